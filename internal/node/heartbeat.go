@@ -22,11 +22,11 @@ type heartbeatState struct {
 	heartbeatAt env.Instant
 	// expiryAt is when a heartbeat or the silence of a peer next needs a tick, possibly before the regular one.
 	expiryAt env.Instant
-	// isStallAnnounced is set if the disk was stalled at the last tick.
-	isStallAnnounced bool
+	// isStallAnnounced is set if the disk or the network was stalled at the last tick, and isNetworkStalled if the latter was.
+	isStallAnnounced, isNetworkStalled bool
 	// isSlow is set if the node was slow at the last tick.
 	isSlow bool
-	// crossSiteHeartbeatSize is the size of all heartbeats that went to the other site.
+	// crossSiteHeartbeatSize is the size of all heartbeats and probes that went to the other site.
 	crossSiteHeartbeatSize uint64
 	// remoteStateID is the highest state ID in a heartbeat from the other site. It is evidence for a promotion.
 	remoteStateID base.StateID
@@ -97,9 +97,10 @@ func (n *Node) detectFailures(delay time.Duration) {
 		n.sendHeartbeats() // A successor that has not heard of the slowness would return the leaderships.
 	}
 
-	if isStalled := n.partition.IsDiskStalled(); isStalled != n.isStallAnnounced {
+	n.isNetworkStalled = detector.IsNetworkStalled(n.now)
+	if isStalled := n.partition.IsDiskStalled() || n.isNetworkStalled; isStalled != n.isStallAnnounced {
 		n.isStallAnnounced = isStalled
-		n.logger.Warn("changed the disk state", "stalled", isStalled)
+		n.logger.Warn("changed the disk or network state", "stalled", isStalled, "network_stalled", n.isNetworkStalled)
 		n.partition.SetStallAnnounced(isStalled)
 		n.sendHeartbeats()
 	} else if n.now.Sub(n.heartbeatAt) >= timing.HeartbeatInterval {
@@ -118,11 +119,12 @@ func (n *Node) sendHeartbeats() {
 			n.sendHeartbeat(p)
 		}
 	}
+	n.sendDueProbes()
 }
 
 func (n *Node) sendHeartbeat(to *peer) {
 	h := heartbeat{storage: n.partition.GetStorageHealth(), Heartbeat: liveness.Heartbeat{
-		IsHealthy:   n.isServing && !n.partition.IsDiskStalled(),
+		IsHealthy:   n.isServing && !n.partition.IsDiskStalled() && !n.isNetworkStalled,
 		IsAttached:  to.attachment.state == stateAttached,
 		IsStopping:  n.isStopping,
 		SyncLatency: max(n.log.GetSyncLatency(), n.log.GetWriteDuration(n.now)),
@@ -131,12 +133,16 @@ func (n *Node) sendHeartbeat(to *peer) {
 		h.topologyVersion, h.retiringStores = n.topology.Version, n.partition.ListRetiringStores(to.topologyVersion)
 	}
 	n.peers.detector.PrepareHeartbeat(n.now, &to.Peer, &h.Heartbeat)
-	header := n.makeHeader(wire.KindHeartbeat)
-	frame := wire.EncodeFrame(&header, h.encode())
+	n.sendLivenessFrame(to, env.LaneControl, wire.KindHeartbeat, h.encode())
+}
+
+func (n *Node) sendLivenessFrame(to *peer, lane env.Lane, kind wire.Kind, payload []byte) {
+	header := n.makeHeader(kind)
+	frame := wire.EncodeFrame(&header, payload)
 	if to.Site != n.options.Self.Site {
 		n.crossSiteHeartbeatSize += uint64(len(frame))
 	}
-	n.environment.SendFrame(to.ID, env.LaneControl, frame)
+	n.environment.SendFrame(to.ID, lane, frame)
 }
 
 func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {

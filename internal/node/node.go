@@ -138,6 +138,9 @@ func (n *Node) dispatchFrame(header *wire.Header, payload, frame []byte) error {
 	if header.Kind == wire.KindHeartbeat {
 		return n.receiveHeartbeat(header, payload)
 	}
+	if header.Kind == wire.KindProbe {
+		return n.receiveProbe(header, payload)
+	}
 	sender := n.peers.findPeer(header.From.GetNode())
 	if !n.isServing || sender == nil || !sender.IsCheckedSender(header) {
 		return nil

@@ -27,7 +27,7 @@ func (n *Node) CollectMeasurements() Measurements {
 func (n *Node) CollectReport() agent.ShardReport {
 	report := n.partition.CollectReport()
 	report.CrossSiteForegroundBytes += n.crossSiteHeartbeatSize
-	report.IsSlow = n.isSlow
+	report.IsSlow, report.NetworkStalled = n.isSlow, n.isNetworkStalled
 	report.Peers = n.peers.describeNeighbors()
 	return report
 }

@@ -16,6 +16,8 @@ func (p *Process) GetHealth() string {
 		return controlpb.HealthDown
 	case !p.IsAdmitted:
 		return controlpb.HealthJoining
+	case p.Load.GetNetworkStalled():
+		return controlpb.HealthNetworkStalled
 	case !p.IsUp:
 		return controlpb.HealthDiskStalled
 	case p.IsUnanswered:

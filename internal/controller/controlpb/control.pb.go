@@ -454,6 +454,8 @@ type Load struct {
 	UnsettledCount uint32                 `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
 	Lagging        []*v1.LaggingShard     `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
 	DiskStalled    bool                   `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// Whether the node's heartbeats pass while its Raft messages do not.
+	NetworkStalled bool `protobuf:"varint,61,opt,name=network_stalled,json=networkStalled,proto3" json:"network_stalled,omitempty"`
 	// Whether the node has declared itself much slower than the others of its site.
 	Slow               bool         `protobuf:"varint,43,opt,name=slow,proto3" json:"slow,omitempty"`
 	LocalPeers         *PeerSummary `protobuf:"bytes,9,opt,name=local_peers,json=localPeers,proto3" json:"local_peers,omitempty"`
@@ -572,6 +574,13 @@ func (x *Load) GetLagging() []*v1.LaggingShard {
 func (x *Load) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *Load) GetNetworkStalled() bool {
+	if x != nil {
+		return x.NetworkStalled
 	}
 	return false
 }
@@ -2125,8 +2134,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\xda\n" +
-	"\n" +
+	"relocation\"\x83\v\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -2135,7 +2143,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\rlagging_count\x18\x05 \x01(\rR\flaggingCount\x12'\n" +
 	"\x0funsettled_count\x18\x06 \x01(\rR\x0eunsettledCount\x121\n" +
 	"\alagging\x18\a \x03(\v2\x17.twinkv.v1.LaggingShardR\alagging\x12!\n" +
-	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12\x12\n" +
+	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12'\n" +
+	"\x0fnetwork_stalled\x18= \x01(\bR\x0enetworkStalled\x12\x12\n" +
 	"\x04slow\x18+ \x01(\bR\x04slow\x12<\n" +
 	"\vlocal_peers\x18\t \x01(\v2\x1b.twinkv.control.PeerSummaryR\n" +
 	"localPeers\x12>\n" +

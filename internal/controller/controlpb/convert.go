@@ -196,11 +196,12 @@ const RefusalRemoved = "the node was removed from the cluster"
 
 // The values of NodeStatus.Health.
 const (
-	HealthUp          = "up"
-	HealthDown        = "down"
-	HealthJoining     = "joining"
-	HealthDiskStalled = "disk-stalled"
-	HealthUnknown     = "unknown"
+	HealthUp             = "up"
+	HealthDown           = "down"
+	HealthJoining        = "joining"
+	HealthDiskStalled    = "disk-stalled"
+	HealthNetworkStalled = "network-stalled"
+	HealthUnknown        = "unknown"
 )
 
 // DescribeSettingsChange returns one phrase for each field that differs.

@@ -135,7 +135,7 @@ func chooseUnavailableAdvice(status *twinkvv1.Status) string {
 	hasFailedNode := slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
 		isMember := node.Role == RoleStorage && node.State != "removed" && (!status.AwaitingRejoin || node.Site == status.PrimarySite)
 		isSilent := node.Health == HealthDown && node.LastContactMs >= float64(timing.ColdStartGrace.Milliseconds())
-		return isMember && (isSilent || node.Health == HealthDiskStalled)
+		return isMember && (isSilent || node.Health == HealthDiskStalled || node.Health == HealthNetworkStalled)
 	})
 	page := "docs/operating/runbook-majority-loss.md"
 	if status.AwaitingRejoin {

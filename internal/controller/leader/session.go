@@ -75,7 +75,7 @@ func (l *Leader) isFresh(s *session) bool {
 }
 
 func (l *Leader) isUp(s *session) bool {
-	return s.isAdmitted && l.isFresh(s) && !s.report.Load.GetDiskStalled()
+	return s.isAdmitted && l.isFresh(s) && !s.report.Load.GetDiskStalled() && !s.report.Load.GetNetworkStalled()
 }
 
 // pruneHandovers drops the expired handovers of s, and returns the others.

@@ -36,6 +36,10 @@ const (
 	StableAfter = 5 * FailoverInterval
 	// DegradedAfter is how long the latency of a peer must stay high, which rules out a compaction or a burst of load.
 	DegradedAfter = 2 * FailoverInterval
+	// DataProbeInterval is the least time between two probes on the connection that carries a peer's Raft messages.
+	DataProbeInterval = 5 * TickInterval
+	// LateProbeAfter is the round trip from which such a probe is late. It allows one TCP retransmission timeout.
+	LateProbeAfter = 3 * HeartbeatInterval
 	// EpisodeInterval is the time within which late heartbeats count as one episode, so that one pause is one episode.
 	EpisodeInterval = ToleratedPause + TickInterval
 	// SlownessWindow is the period over which a node counts its episodes, and the least time for which it stays slow.

@@ -30,6 +30,8 @@ const (
 	KindCatchUp
 	// KindControl is a message to, from or between controllers.
 	KindControl
+	// KindProbe tests the foreground lane between storage nodes. It needs version.V4.
+	KindProbe
 )
 
 // Header starts every frame and describes its sender. Before its first admission a sender has zero

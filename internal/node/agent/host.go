@@ -111,8 +111,9 @@ type ShardReport struct {
 	RecoveredStateID base.StateID
 	RecoveredShards  []base.ShardID
 
-	Peers       []PeerReport
-	DiskStalled bool
+	Peers          []PeerReport
+	DiskStalled    bool
+	NetworkStalled bool
 
 	// These counters are cumulative since the process started.
 	WriteCount               uint64

@@ -85,7 +85,7 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 		ServingCount: uint32(shards.ServingCount),
 		BlockedCount: uint32(shards.BlockedCount), LaggingCount: uint32(shards.LaggingCount),
 		UnsettledCount: uint32(shards.UnsettledCount),
-		DiskStalled:    shards.DiskStalled, Slow: shards.IsSlow, WriteLatencies: shards.WriteLatencies,
+		DiskStalled:    shards.DiskStalled, NetworkStalled: shards.NetworkStalled, Slow: shards.IsSlow, WriteLatencies: shards.WriteLatencies,
 		ThirdVoterCount: uint32(shards.ThirdVoterCount), TemporaryCount: uint32(shards.TemporaryCount),
 		UnprotectedCount: uint32(shards.UnprotectedCount), UnconfirmedCount: uint32(shards.UnconfirmedCount),
 		LocalPeers:    a.summarizePeers(shards.Peers, a.options.Self.Site),

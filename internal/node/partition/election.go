@@ -32,7 +32,7 @@ func (r *replica) visitFollower() bool {
 		r.attemptCount = 1
 		r.timerAt = p.now.Add(time.Duration(rank) * timing.CampaignStagger)
 	}
-	if p.now >= r.timerAt && !r.isInstalling && !p.IsDiskStalled() {
+	if p.now >= r.timerAt && !r.isInstalling && p.canLead() {
 		// The first retries are quick, because the voters suspect a failed leader at different ticks.
 		interval := timing.TickInterval << min(r.attemptCount/2, maxCampaignBackoff+1)
 		r.timerAt = p.now.Add(interval + time.Duration(p.environment.GetRandom().Int64N(int64(interval))))
@@ -83,7 +83,9 @@ func (r *replica) preemptCampaign(request *raft.Message) {
 	last := r.group.GetLastID()
 	isFirstElection := last.Term == r.group.GetTerm() && request.Term == last.Term
 	isAhead := request.GetEntryID().IsBehind(last)
-	if isFirstElection && isAhead && !r.hasReachableLeader() && !r.partition.IsDiskStalled() {
+	if isFirstElection && isAhead && !r.hasReachableLeader() && r.partition.canLead() {
 		r.group.Campaign()
 	}
 }
+
+func (p *Partition) canLead() bool { return !p.isStallAnnounced && !p.IsDiskStalled() }

@@ -29,6 +29,12 @@ type Detector struct {
 	// peers is sorted by ID.
 	peers    []*Peer
 	slowness slownessMonitor
+	// lateProbe is the latest tick at which the probe of any peer was late.
+	lateProbe Contact
+	// congestion is the latest tick at which the peers agreed that their probes of this node are slow. It counts
+	// as stalled for congestionHold after that.
+	congestion     Contact
+	congestionHold time.Duration
 	// overloadStart is the first of the consecutive ticks with isOverloadNearby, or zero. overloadDuration is their span.
 	overloadStart    env.Instant
 	overloadDuration time.Duration
@@ -54,6 +60,9 @@ func (d *Detector) DiscountPause(pause Pause) {
 	for _, p := range d.peers {
 		p.confirmation.DiscountPause(pause)
 		p.echoedAt = pause.ShiftInstant(p.echoedAt)
+		if pause.duration > 0 {
+			p.dataPath = dataPath{}
+		}
 	}
 }
 
@@ -164,7 +173,7 @@ func (d *Detector) FindFailure(now env.Instant, p *Peer) string {
 }
 
 func (d *Detector) markUnreachable(now env.Instant, p *Peer) {
-	p.health, p.reachableSince, p.outlierSince, p.isSlow = 0, 0, 0, false
+	p.health, p.reachableSince, p.outlierSince, p.isSlow, p.dataPath = 0, 0, 0, false, dataPath{}
 	if now.Sub(max(p.reachableAt, d.startedAt)) >= timing.AbsentAfter {
 		p.health = membership.Absent
 	}
@@ -177,13 +186,16 @@ func (d *Detector) markReachable(now env.Instant, p *Peer) {
 	if isInContact && now.Sub(p.reachableSince) >= timing.SteadyAfter {
 		p.health |= membership.Steady
 	}
+	if d.isDataPathSlow(now, p) {
+		p.slowProbe.RecordMessage(now)
+	}
 	if d.isSlow(p) {
 		p.outlierSince = cmp.Or(p.outlierSince, now)
 	} else {
 		p.outlierSince = 0
 	}
 	p.isSlow = p.outlierSince != 0 && now.Sub(p.outlierSince) >= timing.DegradedAfter
-	if p.isSlow || p.declaresSlowness || p.isStopping {
+	if p.isSlow || p.slowProbe.IsLive(now, timing.SlownessWindow) || p.declaresSlowness || p.isStopping {
 		p.degradedAt = now
 		p.health |= membership.Degraded
 		if !p.isStopping {

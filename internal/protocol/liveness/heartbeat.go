@@ -16,7 +16,13 @@ const (
 	roundTripSampleCount = 8
 )
 
-// Heartbeat is the only periodic message between storage nodes. The sender sets the exported fields except Witness,
+// The bits of the flags byte of a Heartbeat. Like every Probe, slowProbeFlag needs version.V4.
+const (
+	slowFlag = 1 << iota
+	slowProbeFlag
+)
+
+// Heartbeat is the periodic message between storage nodes. The sender sets the exported fields except Witness,
 // and Detector.PrepareHeartbeat sets the others.
 type Heartbeat struct {
 	// IsHealthy is set when the sender is serving and its disk makes progress.
@@ -46,6 +52,8 @@ type Heartbeat struct {
 	// isSlow and peakCount are those of the sender's slownessMonitor.
 	isSlow    bool
 	peakCount int
+	// hasSlowProbe is set if the sender's probes of the receiver have been slow since its previous heartbeat.
+	hasSlowProbe bool
 	// steadyPeers are the nodes in the other site that the sender is in contact with.
 	steadyPeers []base.NodeID
 }
@@ -57,7 +65,14 @@ func AppendHeartbeat(buffer []byte, h *Heartbeat) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(buffer, h.IsHealthy), h.IsStopping)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, h.isNeighbor), h.IsAttached)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, h.SyncLatency), h.timeoutExtension)
-	buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendUvarint(buffer, h.lateDelay), h.isSlow), h.peakCount)
+	var flags byte
+	if h.isSlow {
+		flags |= slowFlag
+	}
+	if h.hasSlowProbe {
+		flags |= slowProbeFlag
+	}
+	buffer = codec.AppendUvarint(append(codec.AppendUvarint(buffer, h.lateDelay), flags), h.peakCount)
 	buffer = codec.AppendUvarint(buffer, len(h.steadyPeers))
 	for _, id := range h.steadyPeers {
 		buffer = codec.AppendUvarint(buffer, id)
@@ -80,9 +95,9 @@ func ReadHeartbeat(reader *codec.Reader) Heartbeat {
 		SyncLatency:      time.Duration(reader.ReadUvarint()),
 		timeoutExtension: time.Duration(reader.ReadUvarint()),
 		lateDelay:        time.Duration(reader.ReadUvarint()),
-		isSlow:           reader.ReadBool(),
-		peakCount:        int(reader.ReadUvarint()),
 	}
+	flags := reader.ReadUint8()
+	h.isSlow, h.hasSlowProbe, h.peakCount = flags&slowFlag != 0, flags&slowProbeFlag != 0, int(reader.ReadUvarint())
 	for range reader.ReadCount() {
 		h.steadyPeers = append(h.steadyPeers, base.NodeID(reader.ReadUvarint()))
 	}
@@ -104,6 +119,7 @@ func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 			h.steadyPeers = append(h.steadyPeers, p.ID)
 		}
 	}
+	h.hasSlowProbe = to.slowProbe.GetInstant() > to.sentAt
 	to.sentAt, to.lateDelay = now, 0
 }
 
@@ -171,6 +187,9 @@ func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, is
 	p.isStopping, p.syncLatency = h.IsStopping, h.SyncLatency
 	p.timeoutExtension, p.steadyPeers = h.timeoutExtension, h.steadyPeers
 	p.declaresSlowness, p.peakCount = h.isSlow, h.peakCount
+	if h.hasSlowProbe {
+		p.slowProbeReport.RecordMessage(now)
+	}
 	return result
 }
 

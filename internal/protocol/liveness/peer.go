@@ -48,6 +48,9 @@ type Peer struct {
 	steadyPeers      []base.NodeID
 	// roundTrip is a moving average over the echoes.
 	roundTrip time.Duration
+	dataPath  dataPath
+	// slowProbe is when the delay of dataPath last was an outlier, and slowProbeReport when the peer last said that of its own.
+	slowProbe, slowProbeReport Contact
 	// lateDelay is the value for the next Heartbeat to the peer.
 	lateDelay time.Duration
 	// fastDetectionAt is the instant from which timing.FastSuspectTimeout may apply. A peer that has just started, or

@@ -105,11 +105,16 @@ func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
 		return
 	}
 	if !m.isSlow {
-		// A node may be slow only under the load of its roles. Each relapse doubles the time until it gets them back.
-		if now.Sub(m.exceededAt) > 2*timing.MaxSlownessHold {
-			m.holdDuration = 0
-		}
-		m.holdDuration = min(max(2*m.holdDuration, timing.SlownessWindow), timing.MaxSlownessHold)
+		m.holdDuration = computeNextHold(m.holdDuration, now.Sub(m.exceededAt))
 	}
 	m.isSlow, m.exceededAt = true, now
+}
+
+// computeNextHold returns how long a node gives up its roles for a fault that returns after interval. A node may be
+// slow only under the load of its roles, so each relapse doubles that time.
+func computeNextHold(previous, interval time.Duration) time.Duration {
+	if interval > 2*timing.MaxSlownessHold {
+		previous = 0
+	}
+	return min(max(2*previous, timing.SlownessWindow), timing.MaxSlownessHold)
 }

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/liveness"
+)
+
+func (n *Node) sendDueProbes() {
+	if n.topology == nil || n.topology.ClusterVersion < version.V4 {
+		return
+	}
+	for _, p := range n.peers.sorted {
+		if probe, isDue := n.peers.detector.PrepareProbe(n.now, &p.Peer); isDue {
+			n.sendProbe(p, probe)
+		}
+	}
+}
+
+func (n *Node) sendProbe(to *peer, probe liveness.Probe) {
+	n.sendLivenessFrame(to, env.LaneForeground, wire.KindProbe, liveness.AppendProbe(nil, probe))
+}
+
+func (n *Node) receiveProbe(header *wire.Header, payload []byte) error {
+	probe, err := liveness.DecodeProbe(payload)
+	sender := n.peers.findPeer(header.From.GetNode())
+	if err != nil || sender == nil || !sender.IsCheckedSender(header) {
+		return err
+	}
+	if probe.IsResponse {
+		sender.ReceiveProbeResponse(n.now, probe)
+	} else {
+		probe.IsResponse = true
+		n.sendProbe(sender, probe)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+)
+
+// Heartbeats are small and have their own connection, so they pass a port that drops large packets or lacks bandwidth.
+// A Probe makes a round trip on the connection of the Raft messages instead, and waits behind those.
+
+// probePaddingSize exceeds a jumbo frame, so a padded Probe fills at least one packet.
+const probePaddingSize = 10 << 10
+
+// Probe is a request, or the response that repeats its other fields.
+type Probe struct {
+	IsResponse bool
+	sentAt     env.Instant
+	padding    []byte
+}
+
+// AppendProbe appends the encoding of probe to buffer.
+func AppendProbe(buffer []byte, probe Probe) []byte {
+	return codec.AppendBytes(codec.AppendUvarint(codec.AppendBool(buffer, probe.IsResponse), probe.sentAt), probe.padding)
+}
+
+// DecodeProbe decodes the output of AppendProbe.
+func DecodeProbe(payload []byte) (Probe, error) {
+	reader := codec.MakeReader(payload)
+	probe := Probe{IsResponse: reader.ReadBool(), sentAt: env.Instant(reader.ReadUvarint()), padding: reader.ReadBytes()}
+	return probe, reader.Finish()
+}
+
+// dataPath is the state of the probes of one peer, since it became reachable or this process last paused.
+type dataPath struct {
+	// startedAt and probedAt are when the first and the latest request were sent.
+	startedAt, probedAt env.Instant
+	// pendingSince and paddedSince are the first request and the first padded one since the latest response, or zero.
+	pendingSince, paddedSince env.Instant
+	// roundTrip is that of the latest response.
+	roundTrip time.Duration
+}
+
+func (p *dataPath) getDelay(now env.Instant) time.Duration {
+	return max(p.roundTrip, now.Sub(cmp.Or(p.pendingSince, now)))
+}
+
+// PrepareProbe returns the request that the caller must send to p at now, if one is due.
+//
+// After any late probe, those within the site are padded. Those across the link are padded only while the former get
+// no response, so a congested link gets no further load.
+func (d *Detector) PrepareProbe(now env.Instant, p *Peer) (probe Probe, isDue bool) {
+	path := &p.dataPath
+	isPadded := d.lateProbe.IsLive(now, timing.DegradedAfter) &&
+		(p.Site == d.site || d.countSilentPaths(now, timing.LateProbeAfter, false) > 0)
+	if !p.isProbed() {
+		*path = dataPath{}
+		return Probe{}, false
+	}
+	if !isPadded && now.Sub(path.probedAt) < timing.DataProbeInterval {
+		return Probe{}, false
+	}
+	probe.sentAt, path.probedAt = now, now
+	path.startedAt, path.pendingSince = cmp.Or(path.startedAt, now), cmp.Or(path.pendingSince, now)
+	if isPadded {
+		probe.padding, path.paddedSince = make([]byte, probePaddingSize), cmp.Or(path.paddedSince, now)
+	}
+	return probe, true
+}
+
+func (p *Peer) isProbed() bool { return p.IsNeighbor && p.health.Has(membership.Reachable) }
+
+// ReceiveProbeResponse processes a response of p.
+func (p *Peer) ReceiveProbeResponse(now env.Instant, response Probe) {
+	if path := &p.dataPath; path.startedAt <= response.sentAt && response.sentAt <= path.probedAt {
+		path.pendingSince, path.paddedSince, path.roundTrip = 0, 0, now.Sub(response.sentAt)
+	}
+}
+
+// IsNetworkStalled runs at every tick. It reports whether this node exchanges no large frame with any of its reachable
+// neighbors, or several find it slow. Two such neighbors have only this node in common, and one in its own site rules out the link.
+func (d *Detector) IsNetworkStalled(now env.Instant) bool {
+	if slices.ContainsFunc(d.peers, func(p *Peer) bool { return p.dataPath.getDelay(now) > timing.LateProbeAfter }) {
+		d.lateProbe.RecordMessage(now)
+	}
+	timeout := timing.SuspectTimeout + d.extension
+	if d.isOverloadNearby(now) { // An overloaded node stops reading Raft messages while its inbox is full.
+		timeout = timing.DegradedAfter
+	} else if d.isReportedSlow(now) {
+		if !d.congestion.IsLive(now, d.congestionHold) {
+			d.congestionHold = computeNextHold(d.congestionHold, now.Sub(d.congestion.GetInstant()))
+		}
+		d.congestion.RecordMessage(now)
+	}
+	// A narrow port is congested only while the node takes part, so the end of the reports proves no recovery.
+	return d.congestion.IsLive(now, d.congestionHold) ||
+		d.countSilentPaths(now, timeout, false) > 0 && d.countSilentPaths(now, timeout, true) > 1
+}
+
+func (d *Detector) isReportedSlow(now env.Instant) bool {
+	reportCount, hasSiteReport := 0, false
+	for _, p := range d.peers {
+		if p.slowProbeReport.IsLive(now, timing.FailoverInterval) {
+			reportCount, hasSiteReport = reportCount+1, hasSiteReport || p.Site == d.site
+		}
+	}
+	return reportCount > 1 && hasSiteReport
+}
+
+// countSilentPaths returns the number of probed peers in this site, or in both. It is zero unless each of them has left
+// padded requests without any response for timeout.
+func (d *Detector) countSilentPaths(now env.Instant, timeout time.Duration, includesOtherSite bool) (count int) {
+	for _, p := range d.peers {
+		if !p.isProbed() || p.Site != d.site && !includesOtherSite {
+			continue
+		}
+		if now.Sub(cmp.Or(p.dataPath.paddedSince, now)) <= timeout {
+			return 0
+		}
+		count++
+	}
+	return count
+}
+
+// isDataPathSlow compares the probes of p with those of the other peers of its site, like isOutlier. No link
+// explains a delay within this site, so such a peer is compared with all.
+func (d *Detector) isDataPathSlow(now env.Instant, p *Peer) bool {
+	delay, limit := p.dataPath.getDelay(now), timing.SuspectTimeout+d.getExtension(p)
+	if delay > limit && (now.Sub(p.reachableSince) < timing.StableAfter || d.isOverloadNearby(now)) {
+		limit = timing.DegradedAfter // The backlog of an outage or of an overload is no fault of p.
+	}
+	return delay > limit && slices.ContainsFunc(d.peers, func(other *Peer) bool {
+		return (other.Site == p.Site || p.Site == d.site) && other.isProbed() && other.health.Has(membership.Steady) &&
+			delay > slowFactor*max(other.dataPath.getDelay(now), other.roundTrip)
+	})
+}
