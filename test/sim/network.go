@@ -98,7 +98,7 @@ func (n *Network) CutLink() (heal func()) { return n.Block(n.cluster.GetSite(0),
 func (n *Network) sendFrame(from, to *Process, lane env.Lane, data []byte) {
 	c := n.cluster
 	header, payload, err := wire.DecodeFrame(data)
-	if err != nil || len(data) > wire.MaxFrameSize {
+	if err != nil || len(data) > wire.MaxFrameSize && header.Kind != wire.KindControl || len(data) > wire.MaxControlFrameSize {
 		c.Failf("%s sent an invalid frame of %d bytes: %v", from, len(data), err)
 	}
 	frame := &Frame{From: from, To: to, Lane: lane, Header: header, Payload: payload, data: data}

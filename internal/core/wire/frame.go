@@ -14,8 +14,11 @@ import (
 const (
 	// HeaderSize is the encoded size of a Header.
 	HeaderSize = 42
-	// MaxFrameSize bounds a frame, header included.
+	// MaxFrameSize bounds a frame between storage nodes, header included.
 	MaxFrameSize = 16 << 20
+	// MaxControlFrameSize bounds a frame of KindControl, which can hold the whole state of the controllers. The transport
+	// sends it in parts of MaxFrameSize.
+	MaxControlFrameSize = 256 << 20
 )
 
 // Kind says how a frame's payload is encoded.

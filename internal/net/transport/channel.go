@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/poller"
 )
@@ -70,10 +71,7 @@ func (c *channel) sendFrame(frame []byte) bool {
 		if c.current.socket.GetBacklogSize() >= maxBacklogSizes[c.lane] {
 			return false
 		}
-		// The length shares a TLS record with the start of the frame. The rest needs no copy.
-		headSize := min(len(frame), maxRecordSize-lengthSize)
-		c.scratch = append(binary.LittleEndian.AppendUint32(c.scratch[:0], uint32(len(frame))), frame[:headSize]...)
-		if c.writeLocked(c.scratch, frame[headSize:]) {
+		if c.writeLocked(c.encodeFrameLocked(frame)) {
 			return true
 		}
 	}
@@ -86,6 +84,16 @@ func (c *channel) sendFrame(frame []byte) bool {
 	c.queue = appendFrame(c.queue, frame)
 	c.startDialLocked()
 	return true
+}
+
+func (c *channel) encodeFrameLocked(frame []byte) (head, tail []byte) {
+	if len(frame) > wire.MaxFrameSize {
+		return appendFrame(nil, frame), nil
+	}
+	// The length shares a TLS record with the start of the frame. The rest needs no copy.
+	headSize := min(len(frame), maxRecordSize-lengthSize)
+	c.scratch = append(binary.LittleEndian.AppendUint32(c.scratch[:0], uint32(len(frame))), frame[:headSize]...)
+	return c.scratch, frame[headSize:]
 }
 
 // writeLocked writes encoded frames, in two parts, to the current connection, and closes it if that fails.

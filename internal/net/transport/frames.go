@@ -14,9 +14,14 @@ const (
 	lengthSize = 4
 	// readBufferSize is the most that one read returns. A longer frame is read into its own allocation.
 	readBufferSize = 64 << 10
+	// continuedPartLength replaces the length before wire.MaxFrameSize bytes that are not the last part of their frame.
+	continuedPartLength = 1<<31 | wire.MaxFrameSize
 )
 
 func appendFrame(buffer, frame []byte) []byte {
+	for ; len(frame) > wire.MaxFrameSize; frame = frame[wire.MaxFrameSize:] {
+		buffer = append(binary.LittleEndian.AppendUint32(buffer, continuedPartLength), frame[:wire.MaxFrameSize]...)
+	}
 	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(frame))), frame...)
 }
 
@@ -25,7 +30,14 @@ func getFrameEnd(data []byte) int { return lengthSize + int(binary.LittleEndian.
 
 // readFrames delivers frames until reader fails. The frames of one read share one allocation of
 // exactly their size, so a retained frame pins no unused buffer space.
-func readFrames(reader io.Reader, deliver func(frame []byte)) error {
+func readFrames(reader io.Reader, deliverFrame func(frame []byte)) error {
+	var earlierParts []byte
+	deliver := func(frame []byte) {
+		if earlierParts != nil {
+			frame, earlierParts = append(earlierParts, frame...), nil
+		}
+		deliverFrame(frame)
+	}
 	buffer := make([]byte, readBufferSize)
 	for bufferedSize := 0; ; {
 		readSize, readErr := reader.Read(buffer[bufferedSize:])
@@ -38,14 +50,22 @@ func readFrames(reader io.Reader, deliver func(frame []byte)) error {
 			continue
 		}
 		frameSize := getFrameEnd(rest) - lengthSize
-		if frameSize > wire.MaxFrameSize {
+		isContinued := frameSize == continuedPartLength
+		if len(earlierParts) >= wire.MaxControlFrameSize {
+			return fmt.Errorf("a frame exceeds MaxControlFrameSize=%d", wire.MaxControlFrameSize)
+		}
+		if frameSize > wire.MaxFrameSize && !isContinued {
 			return fmt.Errorf("frame size=%d exceeds MaxFrameSize=%d", frameSize, wire.MaxFrameSize)
 		}
-		frame := make([]byte, frameSize)
+		frame := make([]byte, min(frameSize, wire.MaxFrameSize))
 		if _, err := io.ReadFull(reader, frame[copy(frame, rest[lengthSize:]):]); err != nil {
 			return err
 		}
-		deliver(frame)
+		if isContinued {
+			earlierParts = append(earlierParts, frame...)
+		} else {
+			deliver(frame)
+		}
 		bufferedSize = 0
 	}
 }

@@ -129,8 +129,9 @@ func (t *Transport) getPeerAddress(node *topology.Node) string {
 
 // SendFrame copies frame and sends it to a process that SetPeer has described or that has connected.
 func (t *Transport) SendFrame(to base.NodeID, lane env.Lane, frame []byte) {
-	if len(frame) > wire.MaxFrameSize {
-		panic(fmt.Sprintf("frame size=%d exceeds MaxFrameSize=%d", len(frame), wire.MaxFrameSize))
+	if len(frame) > wire.MaxControlFrameSize {
+		t.options.Logger.Error("dropped an oversized frame", "peer_id", to, "size", len(frame), "limit", wire.MaxControlFrameSize)
+		return
 	}
 	if target := t.findPeer(to); target == nil || !target.channels[lane].sendFrame(frame) {
 		t.counters[lane].refusedFrames.Add(1)

@@ -127,6 +127,17 @@ func TestFramesArriveInOrderOnOneConnection(t *testing.T) {
 	require.Equal(t, uint64(1), second.GetStatistics()[env.LaneForeground].ConnectionCount)
 }
 
+func TestLargeControlFrameIsSentInParts(t *testing.T) {
+	first, second := startPeer(t, 1), startPeer(t, 2)
+	first.SetPeer(second.node)
+	for index, size := range []int{wire.MaxFrameSize - 3, 2*wire.MaxFrameSize - 4, 2*wire.MaxFrameSize + 1<<20, 5} {
+		sendUntilReceived(t, first, second, env.LaneControl, "marker")
+		frame := makeFrame(index, size)
+		first.SendFrame(second.node.ID, env.LaneControl, frame)
+		require.True(t, bytes.Equal(frame, second.receiveData(t, env.LaneControl)), "frame %d", index)
+	}
+}
+
 func TestSimultaneousDialsConverge(t *testing.T) {
 	for range 20 {
 		first, second := startPair(t)
