@@ -101,17 +101,14 @@ func (f *frontend) serveStatus(writer http.ResponseWriter, request *http.Request
 
 // readBody refuses a declared size beyond limit without reading.
 func (e *exchange) readBody(name string, limit int) ([]byte, error) {
-	size := e.request.ContentLength
-	if size < 0 {
-		size = int64(limit)
-	}
+	size := max(e.request.ContentLength, 0)
 	if err := command.CheckLimit(name, int(size), limit); err != nil {
 		return nil, err
 	}
 	if err := e.memory.addBytes(size); err != nil {
 		return nil, err
 	}
-	body, err := receiveBody(e.request, limit)
+	body, err := receiveBody(e.request, limit, e.memory)
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, newRefusal(codeRequestTimeout, "the body did not arrive within %s", transferTimeout)
@@ -124,10 +121,10 @@ func (e *exchange) readBody(name string, limit int) ([]byte, error) {
 	}
 }
 
-// receiveBody reads the declared size, or without one up to limit+1 bytes.
-func receiveBody(request *http.Request, limit int) ([]byte, error) {
+// receiveBody reads the declared size, or without one up to limit+1 bytes, which it charges to memory as they arrive.
+func receiveBody(request *http.Request, limit int, memory *reservation) ([]byte, error) {
 	if request.ContentLength < 0 {
-		return io.ReadAll(io.LimitReader(request.Body, int64(limit)+1))
+		return io.ReadAll(io.TeeReader(io.LimitReader(request.Body, int64(limit)+1), memory))
 	}
 	body := make([]byte, request.ContentLength)
 	_, err := io.ReadFull(request.Body, body)

@@ -37,6 +37,9 @@ func (r *reservation) addBytes(size int64) error {
 
 func (r *reservation) addValue(value []byte) error { return r.addBytes(int64(len(value))) }
 
+// Write implements io.Writer. It reserves the size of data.
+func (r *reservation) Write(data []byte) (int, error) { return len(data), r.addValue(data) }
+
 // addJSONValue reserves a value, the encoder's buffer for it, and the copy that the encoder returns.
 func (r *reservation) addJSONValue(value []byte) error {
 	return r.addBytes(int64(len(value) + 3*jsonapi.EstimateEncodedSize(value)))
