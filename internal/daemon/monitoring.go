@@ -23,6 +23,9 @@ const readinessTimeout = 3 * time.Second
 // IsReady implements server.Backend.
 func (b *backend) IsReady() bool { return probeMachine(b.loop, b.CanServeRequests) }
 
+// HasAvailableShard implements server.Backend.
+func (b *backend) HasAvailableShard() bool { return probeMachine(b.loop, b.Node.HasAvailableShard) }
+
 // probeMachine evaluates condition on the thread of a machine. It returns false if the thread does not answer.
 func probeMachine(machineLoop *loop.Loop, condition func() bool) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)

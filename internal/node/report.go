@@ -32,8 +32,11 @@ func (n *Node) CollectReport() agent.ShardReport {
 	return report
 }
 
-// CanServeRequests reports whether the node can answer or forward a request for at least one shard. Shards serve
-// without the controllers.
+// HasAvailableShard reports whether the node reaches the leader and a majority of one of its own shards.
+func (n *Node) HasAvailableShard() bool { return n.partition.HasAvailableShard() }
+
+// CanServeRequests reports whether the node accepts requests and knows of a serving shard. Only HasAvailableShard shows
+// that it also reaches one. Shards serve without the controllers.
 func (n *Node) CanServeRequests() bool {
 	return n.isServing && (n.agent.IsClusterServing() || n.partition.HasAvailableShard())
 }

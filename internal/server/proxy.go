@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"math"
@@ -27,8 +26,6 @@ import (
 const (
 	// proxyShutdownTimeout is the default max_write_stall, so that a stopping Proxy answers its running requests.
 	proxyShutdownTimeout = 10 * time.Second
-	// proxyProbeTimeout bounds the read of a readiness probe. It outlasts the failover of a leader.
-	proxyProbeTimeout = 2 * time.Second
 )
 
 // ProxyOptions configure a Proxy.
@@ -110,12 +107,7 @@ func (p *Proxy) GetStatus(ctx context.Context) (*twinkvv1.Status, error) {
 }
 
 // IsReady reports whether the leader of a random shard answers a read.
-func (p *Proxy) IsReady() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), proxyProbeTimeout)
-	defer cancel()
-	_, err := p.options.Client.Get(ctx, []byte(rand.Text()))
-	return client.GetCode(err) == client.CodeNotFound
-}
+func (p *Proxy) IsReady() bool { return probeRandomShard(p) }
 
 // GetAddresses returns the addresses that the listeners are bound to.
 func (p *Proxy) GetAddresses() topology.Addresses { return p.addresses }

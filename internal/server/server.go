@@ -46,7 +46,10 @@ type Backend interface {
 	stream.Backend
 	GetSettings() topology.Settings
 	GetStatus(context.Context) (*twinkvv1.Status, error)
+	// IsReady reports whether the node accepts requests and knows of a serving shard.
 	IsReady() bool
+	// HasAvailableShard reports whether it reaches one of its own shards.
+	HasAvailableShard() bool
 }
 
 // Options configure a Server.
@@ -92,7 +95,7 @@ func Start(options Options) (*Server, error) {
 	s.streams.GetShardMap = (&shardMapCache{backend: options.Backend}).getEncodedMap
 	s.forwarder = newForwarder(options.Self, options.Credentials.GetConfigSource(), options.Backend, s.streams)
 	s.frontend = &frontend{
-		clients: s.forwarder, status: options.Backend, memory: s.memory, credentials: options.Credentials, logger: options.Logger,
+		clients: s.forwarder, status: nodeStatus{options.Backend, s.forwarder}, memory: s.memory, credentials: options.Credentials, logger: options.Logger,
 		maxStreamCount: maxCallCountPerConnection,
 	}
 	handler := s.frontend.newHTTPHandler(s.newGatherer(), options.Dashboard)

@@ -172,3 +172,6 @@ func (n *Node) GetStatus(context.Context) (*twinkvv1.Status, error) {
 
 // IsReady implements server.Backend.
 func (n *Node) IsReady() bool { return n.GetTopology() != nil }
+
+// HasAvailableShard implements server.Backend.
+func (n *Node) HasAvailableShard() bool { return n.cluster.Leader.Load() == uint32(n.ID) }
