@@ -46,7 +46,7 @@ func (c *Cluster) runSingleAttempt(operation *Operation) *Attempt {
 // dropReplicationTo keeps nodes up and in contact with the controller, but lets none of their replicas advance.
 func (c *Cluster) dropReplicationTo(nodes ...*Process) {
 	c.Network.Filter = func(frame *Frame) bool {
-		return !slices.Contains(nodes, frame.To) || frame.Header.Kind == wire.KindHeartbeat || frame.Header.Kind == wire.KindControl
+		return !slices.Contains(nodes, frame.To) || frame.IsLivenessCheck() || frame.Header.Kind == wire.KindControl
 	}
 }
 
@@ -248,7 +248,7 @@ func TestConsistentPromotionKeepsSyncWriteWithoutItsVoter(t *testing.T) {
 		u.WaitBetweenSnapshotRounds()
 		u.Network.Filter = func(frame *Frame) bool {
 			isDelayed := frame.From.Spec.Site == east && frame.To.Spec.Site == west && frame.To != voter
-			return !isDelayed || frame.Header.Kind == wire.KindHeartbeat || frame.Header.Kind == wire.KindControl ||
+			return !isDelayed || frame.IsLivenessCheck() || frame.Header.Kind == wire.KindControl ||
 				frame.To == learner && frame.Header.StateID > base.InitialStateID
 		}
 		write := u.runOperation(u.NewPut(u.currentShard, 0))

@@ -29,6 +29,11 @@ type Frame struct {
 	expiresAt time.Duration
 }
 
+// IsLivenessCheck reports whether f is a heartbeat or a probe. A Filter that passes those causes no failover.
+func (f *Frame) IsLivenessCheck() bool {
+	return f.Header.Kind == wire.KindHeartbeat || f.Header.Kind == wire.KindProbe
+}
+
 // Network connects the processes. The frames of a lane arrive in order, except around a reconnection. A
 // frame that meets a blocked route or a stopped process is either lost or retransmitted for a while.
 type Network struct {

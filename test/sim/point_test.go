@@ -200,7 +200,7 @@ func TestPointWithDeposedLeader(t *testing.T) {
 		s.Network.Filter = func(frame *Frame) bool {
 			ends := []*Process{frame.From, frame.To}
 			return !slices.Contains(ends, s.leaderB) || slices.Contains(ends, layout[topology.SlotLearner]) ||
-				hasHeartbeats && frame.Header.Kind == wire.KindHeartbeat && slices.Contains(ends, layout[topology.SlotSecondaryVoter])
+				hasHeartbeats && frame.IsLivenessCheck() && slices.Contains(ends, layout[topology.SlotSecondaryVoter])
 		}
 	}
 	runPointSchedule(t,

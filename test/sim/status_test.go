@@ -50,7 +50,7 @@ func TestStatusOfWipedSecondaryPair(t *testing.T) {
 		require.Equal(t, "No second site is confirmed for 1 shard", status.Headline)
 
 		c.Network.Filter = func(frame *Frame) bool { // Only the refill is prevented.
-			return frame.From.Spec.Site == frame.To.Spec.Site || frame.Header.Kind == wire.KindControl || frame.Header.Kind == wire.KindHeartbeat
+			return frame.From.Spec.Site == frame.To.Spec.Site || frame.Header.Kind == wire.KindControl || frame.IsLivenessCheck()
 		}
 		voter.Start()
 		learner.Start()

@@ -58,10 +58,10 @@ func (c *Cluster) waitForThirdVoter() (host *Process) {
 	return host
 }
 
-// dropEntriesTo lets only heartbeats and control frames reach receiver, until Network.Filter is reset.
+// dropEntriesTo lets only heartbeats, probes and control frames reach receiver, until Network.Filter is reset.
 func (c *Cluster) dropEntriesTo(receiver *Process) {
 	c.Network.Filter = func(frame *Frame) bool {
-		return frame.To != receiver || frame.Header.Kind == wire.KindHeartbeat || frame.Header.Kind == wire.KindControl
+		return frame.To != receiver || frame.IsLivenessCheck() || frame.Header.Kind == wire.KindControl
 	}
 }
 
