@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	apiPathPrefix = "/v1/"
 	keyPathPrefix = "/v1/kv/"
 	scanPath      = "/v1/scan"
 	snapshotPath  = "/v1/snapshot"
@@ -79,6 +78,10 @@ func (f *frontend) newHTTPHandler(gatherer prometheus.Gatherer, dashboard http.H
 	keyRoute := route{
 		http.MethodGet: f.forwardTo(serveGet), http.MethodPut: f.forwardTo(servePut), http.MethodDelete: f.forwardTo(serveDelete),
 	}
+	return addKeyRoute(mux, keyRoute)
+}
+
+func addKeyRoute(mux *http.ServeMux, keyRoute http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		// A ServeMux would redirect a key that contains "//" or "..".

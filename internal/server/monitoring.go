@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -35,14 +34,12 @@ func StartMonitoring(address string, credentials *security.Credentials, gatherer
 
 func newMonitoringHandler(gatherer prometheus.Gatherer, credentials *security.Credentials, isReady func() bool) http.Handler {
 	mux := newMonitoringMux(gatherer, credentials, isReady)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// The status of an unknown path, 404, would mean an absent key. A ServeMux would redirect some keys.
-		if strings.HasPrefix(request.URL.Path, apiPathPrefix) {
-			writeError(writer, newRefusal(client.CodeUnavailable, "the process is no storage node, or is converting its store"))
-		} else {
-			mux.ServeHTTP(writer, request)
-		}
-	})
+	// The status of an unknown path, 404, would mean an absent key.
+	refuseRequest := func(writer http.ResponseWriter, _ *http.Request) {
+		writeError(writer, newRefusal(client.CodeUnavailable, "the process is no storage node, or is converting its store"))
+	}
+	mux.HandleFunc("/v1/", refuseRequest)
+	return addKeyRoute(mux, http.HandlerFunc(refuseRequest))
 }
 
 func reportHealthy() bool { return true }
