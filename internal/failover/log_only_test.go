@@ -33,3 +33,11 @@ func TestLogOnlyVoterCountsOnlyWithoutGap(t *testing.T) {
 	require.True(t, canElectLeader(RankLogs(makeThirdVoterLogs(2))))
 	require.False(t, canElectLeader(RankLogs(makeThirdVoterLogs(3))))
 }
+
+func TestRecoveryChoosesLogOnlyReplicaOnlyIfItsEntriesConnect(t *testing.T) {
+	for tailTerm, expected := range map[base.Term]base.NodeID{1: 2, 2: 5} {
+		logs := []ReplicaLog{makeLog(2, 0, raft.Entry{Term: tailTerm}), makeLog(5, 2, raft.Entry{Term: 2}, raft.Entry{Term: 3})}
+		logs[1].Committed.IsLogOnly, logs[1].FirstIndex, logs[1].previousTerm = true, 3, 2
+		require.Equal(t, makeReplica(expected), makeRecoveryChoice(RankLogs(logs)).Log.ID)
+	}
+}
