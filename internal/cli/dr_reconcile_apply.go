@@ -13,6 +13,8 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/ops/retry"
@@ -60,7 +62,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 	var options reconcile.ApplyOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the conflicts and change no key")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		coordinator, plan, err := flags.readPlan(command)
+		coordinator, plan, err := flags.readPlanOrOutline(command)
 		if err != nil {
 			return err
 		}
@@ -96,7 +98,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
 			err = errors.Join(err, fmt.Errorf("record the end in the audit log: %w", auditError))
 		}
-		if err == nil {
+		if err == nil && (plan.Report.Fence != nil || plan.Report.HoldWrites || options.DryRun) { // An outline follows the rejoin.
 			defer printNextSteps(command, chooseStepAfterApply(command, plan.Report, options.DryRun, len(summary.Conflicts)))
 		}
 		if err == nil && len(summary.Conflicts) > 0 {
@@ -105,6 +107,15 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		return errors.Join(explainRecoveryError(err), printApplySummary(globals, command, summary, options.DryRun))
 	}
 	return command
+}
+
+func (f *coordinatorFlags) readPlanOrOutline(command *cobra.Command) (*failover.Coordinator, *failoverpb.Plan, error) {
+	coordinator, err := f.newCoordinator(command)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := coordinator.ReadPlanOrOutline()
+	return coordinator, plan, explainRecoveryError(err)
 }
 
 func describeApplyOutcome(summary *reconcile.ApplySummary, err error) string {

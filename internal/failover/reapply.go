@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -54,7 +55,32 @@ func ListPromotionCommands(lastTerm base.Term, cluster *topology.Topology) [][]b
 	if cluster.ClusterVersion < version.V3 || !PrecedesGeneration(lastTerm, cluster.Generation) {
 		return nil
 	}
+	if cluster.ClusterVersion >= version.V4 {
+		return [][]byte{command.AppendVersion4PromotionMarker(nil)}
+	}
 	return [][]byte{command.AppendPromotionMarker(nil)}
+}
+
+// ErrNeverPromoted is the ErrNoPromotion of a cluster in its first generation.
+var ErrNeverPromoted = fmt.Errorf("generation=1: %w", ErrNoPromotion)
+
+// ReadPlanOrOutline is ReadPlan. But only the disks that took part in the promotion store its plan. Without any of them,
+// it returns a plan that has only the membership and the generation, which suffice to apply an export.
+func (c *Coordinator) ReadPlanOrOutline() (*failoverpb.Plan, error) {
+	view, err := c.probeCluster()
+	if err != nil {
+		return nil, err
+	}
+	if view.Generation == 1 {
+		return nil, ErrNeverPromoted
+	}
+	if len(view.listPromoted()) > 0 {
+		return c.readPlan(view)
+	}
+	return &failoverpb.Plan{
+		Membership: failoverpb.EncodeMembership(view.Topology, view.shardCount, view.settings),
+		Report:     &twinkvv1.PromotionReport{ClusterName: view.name, Generation: uint32(view.Generation), HoldWrites: view.settings.WritesHeld},
+	}, nil
 }
 
 // Reapplier executes commands on the shard leaders of one generation.
@@ -160,12 +186,19 @@ func (r *Reapplier) sendQueues(node nodeResponse, queues []*ReapplicationQueue) 
 	return hasProgress, nil
 }
 
+// NewPositionQueue returns a dry run whose result has the version through which shard has processed whole transactions
+// of generation. It needs version.V3.
+func NewPositionQueue(shard base.ShardID, generation base.Generation) *ReapplicationQueue {
+	query := command.Reapplication{After: math.MaxUint64, IsDryRun: true, ReapplicationRules: command.ReapplicationRules{Generation: generation}}
+	return &ReapplicationQueue{Shard: shard, Commands: []command.Reapplication{query}}
+}
+
 // ReadPosition returns the version through which shard has processed the exports of the last promotion.
 func (r *Reapplier) ReadPosition(shard base.ShardID) (base.Version, error) {
 	if r.GetClusterVersion() < version.V3 {
 		return 0, version.MakeFeatureError("reading the position of a shard", r.GetClusterVersion(), version.V3)
 	}
-	queue := &ReapplicationQueue{Shard: shard, Commands: []command.Reapplication{{After: math.MaxUint64, IsDryRun: true}}}
+	queue := NewPositionQueue(shard, base.Generation(r.generation-1))
 	if err := r.RunQueues([]*ReapplicationQueue{queue}); err != nil {
 		return 0, err
 	}
@@ -236,7 +269,7 @@ func (p *Participant) reapplyCommands(
 	state *failoverpb.NodeState, commands []*failoverpb.ShardCommand, response *failoverpb.Response, done func(error),
 ) {
 	for _, next := range commands {
-		if err := validateShardCommand(next, base.Generation(state.Generation)); err != nil {
+		if err := validateShardCommand(next, state); err != nil {
 			done(fmt.Errorf("invalid transaction of shard=%d: %w", next.Shard, err))
 			return
 		}
@@ -252,13 +285,21 @@ func MakeKeyQuery(next *failoverpb.ShardCommand) command.Query {
 	return command.Query{Kind: command.QueryScan, After: next.ListAfter, Limit: command.MaxPageItemCount}
 }
 
-func validateShardCommand(next *failoverpb.ShardCommand, generation base.Generation) error {
+func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeState) error {
 	if len(next.Data) == 0 {
 		return command.ValidateQuery(new(MakeKeyQuery(next)))
 	}
 	decoded, err := command.DecodeReapplication(next.Data)
-	if err == nil && decoded.Generation >= generation {
-		err = fmt.Errorf("generation=%d, expected below %d", decoded.Generation, generation)
+	clusterVersion := version.DecodeStored(state.Membership.GetTopology().GetClusterVersion())
+	needsVersion4 := decoded.HasVersion4 || len(decoded.Writes) > min(decoded.CountWrites(), command.MaxOperationCount)
+	switch {
+	case err != nil:
+		return err
+	case uint32(decoded.Generation) >= state.Generation:
+		return fmt.Errorf("generation=%d, expected below %d", decoded.Generation, state.Generation)
+	case needsVersion4 && clusterVersion < version.V4:
+		return version.MakeFeatureError("this command format", clusterVersion, version.V4)
+	default:
+		return nil
 	}
-	return err
 }

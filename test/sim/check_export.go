@@ -218,10 +218,12 @@ func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source)
 	}
 	writers := map[base.ShardID]*exportfile.Writer{}
 	summary, err := reconcile.ExportWrites(plan, sources, c.newReapplier(plan), func(write *reconcile.Write) error {
-		if export.writes[describeExportedWrite(&write.Write, write.Version)] = true; !write.IsUnproven {
-			export.provenVersions[string(write.Key)] = write.Version
+		if !write.IsCondition {
+			if export.writes[describeExportedWrite(&write.Write, write.Version)] = true; !write.IsUnproven {
+				export.provenVersions[string(write.Key)] = write.Version
+			}
+			export.lastVersions[string(write.Key)] = write.Version
 		}
-		export.lastVersions[string(write.Key)] = write.Version
 		if writers[write.Shard] == nil {
 			writers[write.Shard] = exportfile.NewWriter(&export.files[write.Shard], exportfile.MakeOrigin(plan))
 		}

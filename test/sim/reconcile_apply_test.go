@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -151,27 +149,23 @@ func TestLargeTransactionIsAppliedWholeOrNotAtAll(t *testing.T) {
 }
 
 func TestInterruptedLargeTransactionIsCompletedAfterWritesResume(t *testing.T) {
-	runReconcileTest(t, Options{CheckpointSize: 64 << 20}, func(s *reconciledShard) {
-		last := s.commitTransaction(command.Write{Key: s.makeKey("absent0"), Delete: true}).Response.Result.Version
-		s.promoteAfterLoss(east, heldPromotion)
-		var large []command.Write
-		for index := range 6 {
-			large = append(large, s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
-		}
-		file, sentCount := s.encodeExport(last, command.ReapplicationRules{}, large), 0
-		s.beforeStep = func(request *failoverpb.Request) bool {
-			if proto.Size(request) > command.MaxValueSize {
-				sentCount++
-			}
-			return sentCount > 1
-		}
-		_, err := s.tryApply(file, false)
-		require.Error(t, err)
-		require.Contains(t, []int{2, 4}, len(s.readContents()), "the request of the killed step arrives or is lost")
-		s.beforeStep = nil
+	runLargeTransactionTest(t, func(s *reconciledShard, file []byte) {
+		s.applyFirstParts(file)
 		s.ResumeWrites()
+		s.requireLargeTransaction(file)
+	})
+}
+
+func TestApplyAfterPromotedDisksAreReplaced(t *testing.T) {
+	runReconcileTest(t, Options{NodeCount: 2}, func(s *reconciledShard) {
+		file, _, _ := s.dropTransactions(failover.PromoteOptions{})
+		s.Rejoin(east)
+		for _, p := range s.GetSiteNodes(west) {
+			s.WaitUntilSettled()
+			s.rebuildNode(p)
+		}
 		require.Empty(t, s.applyExport(file))
-		require.Len(t, s.readContents(), len(large))
+		require.Equal(t, s.getLastState(), s.readContents())
 	})
 }
 

@@ -173,7 +173,8 @@ func (s *reconciledShard) encodeExport(last base.Version, rules command.Reapplic
 }
 
 func (s *reconciledShard) tryApply(file []byte, isDryRun bool) (*reconcile.ApplySummary, error) {
-	plan := s.ReadPlan()
+	plan, err := s.NewCoordinator(nil).ReadPlanOrOutline()
+	require.NoError(s.t, err)
 	index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
 	require.NoError(s.t, index.AddFile("export", bytes.NewReader(file)))
 	options := reconcile.ApplyOptions{DryRun: isDryRun, WaitForRetry: s.waitForLeaders}

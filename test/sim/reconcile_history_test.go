@@ -114,7 +114,7 @@ func (s *reconciledShard) recoverFromLaggingReplica() shardContents {
 }
 
 func TestExportHasWritesWithIndexesOfRetainedEntries(t *testing.T) {
-	runAtVersions3And4(t, Options{NodeCount: 2}, func(s *reconciledShard) {
+	runAtVersions3And4(t, Options{NodeCount: 2, CheckpointSize: 64 << 20}, func(s *reconciledShard) {
 		s.recoverFromLaggingReplica()
 		s.commitTransaction(s.makeAddition("payment0", 5), command.Write{Key: s.makeKey("hold1/0"), Delete: true})
 		expected := s.getLastState()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -17,7 +18,10 @@ func TestRetainedImportDoesNotConflictWithMergedExport(t *testing.T) {
 		next := &command.Command{RequestID: []byte(requestID), Writes: []command.Write{write}}
 		return &Operation{Command: next, request: command.Request{Command: command.AppendCommand(nil, next)}}
 	}
-	for name, isApplyDropped := range map[string]bool{"dropped apply": true, "retry after expiry": false} {
+	for name, test := range map[string]struct{ isApplyDropped, isInLaterSlot bool }{
+		"dropped apply": {true, true}, "retry after expiry": {false, false}, "dropped apply and retry after expiry": {true, false},
+	} {
+		isApplyDropped := test.isApplyDropped
 		t.Run(name, func(t *testing.T) {
 			runReconcileTest(t, Options{}, func(s *reconciledShard) {
 				earlierFile, debit, _ := s.dropTransactions(heldPromotion)
@@ -26,12 +30,12 @@ func TestRetainedImportDoesNotConflictWithMergedExport(t *testing.T) {
 				s.WaitUntilSettled()
 				s.ResumeWrites()
 				imported := newOperation("imported", s.makeAddition("imported0", -1))
-				if isApplyDropped { // The rejection takes the first slot of the request ID.
+				if test.isInLaterSlot { // The rejection takes the first slot of the request ID.
 					require.Equal(t, command.StatusOutOfBounds, s.retryTransaction(imported).Status)
 				}
 				s.commitRestoration(command.RequestRecord{
 					RequestID: imported.Command.RequestID, Fingerprint: command.ComputeFingerprint(imported.request.Command),
-					Result: command.Result{Version: 2},
+					Result: command.Result{Version: 2}, IsImported: !test.isInLaterSlot, // A later slot needs no mark.
 				})
 				s.cutLinkUntilAsync()
 				s.waitForThirdVoter()
@@ -47,7 +51,7 @@ func TestRetainedImportDoesNotConflictWithMergedExport(t *testing.T) {
 				s.promoteAfterLoss(east, failover.PromoteOptions{})
 				file, summary := s.exportDisks(s.GetSiteNodes(east)...)
 				require.NotEmpty(t, summary.MergedShards)
-				if s.commitTransaction(s.makeAddition("unrelated0", 1)); !isApplyDropped {
+				if s.commitTransaction(s.makeAddition("unrelated0", 1)); !test.isInLaterSlot {
 					s.expireRequestIDs()
 					require.Equal(t, command.StatusOutOfBounds, s.retryTransaction(imported).Status)
 				}
@@ -57,4 +61,30 @@ func TestRetainedImportDoesNotConflictWithMergedExport(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A salvage can lose the position of an apply, and keep the request IDs that it stored.
+func TestMergedExportHasReappliedRequestIDsWithoutPosition(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		s.CreateSnapshot(time.Minute)
+		file, debit, _ := s.dropTransactions(heldPromotion)
+		s.rejoinAndCutLink()
+		require.Empty(t, s.applyExport(file))
+		s.discardLogEntries()
+		for slot := range 2 {
+			database := s.GetLayout(0)[slot].Storage.State.GetEngine()
+			batch := database.NewWriteBatch()
+			for keyspace := range byte(2) { // The request records of shard 0 in period 0.
+				for _, key := range s.GetLayout(0)[slot].listStateKeys([]byte{'r', 0, 0, 0, 0, keyspace, 0, 0, 0, 0}) {
+					batch.Delete(key)
+				}
+			}
+			require.Positive(t, batch.GetSize())
+			require.NoError(t, errors.Join(batch.Commit(), database.Flush()))
+		}
+		s.promoteAfterLoss(west, heldPromotion)
+		require.NotEmpty(t, s.requireFullRecovery(s.GetSiteNodes(west)[:2]...).MergedShards)
+		s.ResumeWrites()
+		require.True(t, s.retryTransaction(debit).Replayed)
+	})
 }

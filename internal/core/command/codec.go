@@ -118,11 +118,11 @@ func DecodeCommand(data []byte, command *Command) error {
 	case undoFormat:
 		command.UndoTo = readUndo(&reader).Target
 		return reader.Finish()
-	case legacyReapplicationFormat, reapplicationFormat:
+	case legacyReapplicationFormat, reapplicationFormat, version4ReapplicationFormat:
 		command.Reapplication = readReapplication(&reader, data[0])
 		return reader.Finish()
-	case promotionMarkerFormat:
-		command.IsPromotionMarker = true
+	case promotionMarkerFormat, version4MarkerFormat:
+		command.IsPromotionMarker, command.TracksConditions = true, data[0] == version4MarkerFormat
 		return reader.Finish()
 	default:
 		reader.Fail()

@@ -68,6 +68,7 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendUndo(nil, Undo{Target: 48}))
 	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))
 	f.Add(AppendPromotionMarker(nil))
+	f.Add(AppendVersion4PromotionMarker(nil))
 	f.Add(AppendRestoreStep(nil, 7, []RequestRecord{{RequestID: []byte("id"), IsImported: true}}))
 	f.Add(AppendExpiration(nil, Stamp{1, 2}, []DueKey{{[]byte("b"), 3}, {[]byte("a"), 5}}))
 	f.Add(AddStamp(AppendCommand(nil, &Command{Writes: []Write{{Key: []byte("a"), Expiry: Expiry{TTL: 9}}}}), Stamp{1, 2}))
@@ -82,6 +83,8 @@ func FuzzDecodeCommand(f *testing.F) {
 		if DecodeCommand(data, &first) == nil {
 			encoded := AppendCommand(nil, &first)
 			switch {
+			case first.TracksConditions:
+				encoded = AppendVersion4PromotionMarker(nil)
 			case first.IsPromotionMarker:
 				encoded = AppendPromotionMarker(nil)
 			case first.RestoreEpoch != 0:

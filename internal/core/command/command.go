@@ -39,6 +39,8 @@ type Command struct {
 	// IsPromotionMarker precedes the commands of clients in a new generation, and the other fields are empty. The shard
 	// then remembers the request IDs that it rejects, so that no Reapplication executes one of them.
 	IsPromotionMarker bool
+	// TracksConditions is set in such a marker from version.V4 on. The shard then remembers the keys of conditions too.
+	TracksConditions bool
 	// Stamp is set in a log entry with an Expiry or with IsExpiration.
 	Stamp Stamp
 	// IsExpiration advances the shard's expiry clock and removes DueKeys. All other fields but Stamp are empty.
@@ -118,6 +120,9 @@ const (
 	StatusDiverged
 	// StatusRefused means that a Reapplication with IsRefused has no other conflict, and nothing was written.
 	StatusRefused
+	// StatusKeyInCondition means that a client's transaction has relied on the present state of a key that a Reapplication
+	// writes, and nothing was written.
+	StatusKeyInCondition
 )
 
 // Result is what applying a Command returns.

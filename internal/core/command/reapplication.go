@@ -12,10 +12,23 @@ const (
 	legacyReapplicationFormat = 4
 	reapplicationFormat       = 8
 	promotionMarkerFormat     = 9
+	// version4ReapplicationFormat replaces reapplicationFormat if ReapplicationRules.HasVersion4 is set.
+	version4ReapplicationFormat = 12
+	// version4MarkerFormat replaces promotionMarkerFormat if Command.TracksConditions is set.
+	version4MarkerFormat = 13
 )
+
+// writeCondition is the kind of an encoded ExportedWrite with IsCondition.
+const writeCondition = writeAdd + 1
+
+// MaxExportedWriteCount bounds Reapplication.Writes, which hold both the writes and the conditions of a Command.
+const MaxExportedWriteCount = 2 * MaxOperationCount
 
 // AppendPromotionMarker appends the encoding of a Command with IsPromotionMarker.
 func AppendPromotionMarker(buffer []byte) []byte { return append(buffer, promotionMarkerFormat) }
+
+// AppendVersion4PromotionMarker is AppendPromotionMarker for a Command with TracksConditions.
+func AppendVersion4PromotionMarker(buffer []byte) []byte { return append(buffer, version4MarkerFormat) }
 
 // ExportedWrite is a write that a promotion has dropped or removed.
 type ExportedWrite struct {
@@ -24,6 +37,26 @@ type ExportedWrite struct {
 	Version base.Version
 	// IsUpdate is set if the transaction may depend on a value that the key had. It matters only with LastDiverged.
 	IsUpdate bool
+	// IsCondition is set if the transaction does not write Key, but had a condition on it. Key then has the conflicts of a
+	// written key, and Version is that of the transaction. It needs version.V4.
+	IsCondition bool
+}
+
+// ListUnwrittenConditions returns the Conditions whose keys c does not write.
+func (c *Command) ListUnwrittenConditions() (conditions []Condition) {
+	if len(c.Conditions) == 0 {
+		return nil
+	}
+	isWritten := make(map[string]bool, len(c.Writes))
+	for index := range c.Writes {
+		isWritten[string(c.Writes[index].Key)] = true
+	}
+	for _, condition := range c.Conditions {
+		if !isWritten[string(condition.Key)] {
+			conditions = append(conditions, condition)
+		}
+	}
+	return conditions
 }
 
 // Reapplication puts one exported transaction back, with its original versions and request IDs, unless one of its keys
@@ -32,7 +65,8 @@ type Reapplication struct {
 	// Version and then RemainingPartCount, which descends, are the position. No write has a higher Version.
 	Version            base.Version
 	RemainingPartCount uint64
-	// IsPart is set if the transaction is too large for one Command. Any client write to the shard is then a conflict.
+	// IsPart is set if the transaction is too large for one Command, and the shard has processed none of its parts. Any
+	// client write to the shard is then a conflict.
 	IsPart bool
 	// After, unless zero, is the Version of a transaction that the shard must have processed.
 	After base.Version
@@ -48,6 +82,8 @@ type ReapplicationRules struct {
 	// Generation is the one that acknowledged the writes. Below version.V3 it must be zero, which stands for the
 	// previous generation and omits all rules from the encoding.
 	Generation base.Generation
+	// HasVersion4 makes the shard store the conflict of each command, and not only that of each key.
+	HasVersion4 bool
 	// IsUnconditional is set if the client's command had no condition and no addition. Its writes then depend on no
 	// other write, and no retry of it can have been rejected.
 	IsUnconditional bool
@@ -69,7 +105,11 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	if r.Generation == 0 {
 		buffer = append(buffer, legacyReapplicationFormat)
 	} else {
-		buffer = codec.AppendBool(codec.AppendUvarint(append(buffer, reapplicationFormat), r.Generation), r.IsMerged)
+		format := byte(reapplicationFormat)
+		if r.HasVersion4 {
+			format = version4ReapplicationFormat
+		}
+		buffer = codec.AppendBool(codec.AppendUvarint(append(buffer, format), r.Generation), r.IsMerged)
 		buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(buffer, r.IsUnconditional), r.IsRefused), r.ComparedAt)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.FirstDiverged), r.LastDiverged)
 	}
@@ -80,6 +120,8 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 		kind := byte(writePut)
 		if write.Delete {
 			kind = writeDelete
+		} else if write.IsCondition {
+			kind = writeCondition
 		}
 		buffer = appendWriteKind(codec.AppendBytes(codec.AppendBytes(buffer, write.Key), write.Value), kind, write.Expiry)
 		if buffer = codec.AppendUvarint(buffer, write.Version); r.Generation != 0 && r.LastDiverged != 0 {
@@ -92,9 +134,10 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 // readReapplication decodes what follows the byte format.
 func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	var rules ReapplicationRules
-	if format == reapplicationFormat {
+	if format == reapplicationFormat || format == version4ReapplicationFormat {
 		rules = ReapplicationRules{
-			Generation: base.Generation(reader.ReadUvarint()), IsMerged: reader.ReadBool(),
+			HasVersion4: format == version4ReapplicationFormat,
+			Generation:  base.Generation(reader.ReadUvarint()), IsMerged: reader.ReadBool(),
 			IsUnconditional: reader.ReadBool(), IsRefused: reader.ReadBool(),
 			ComparedAt:    base.Version(reader.ReadUvarint()),
 			FirstDiverged: base.Version(reader.ReadUvarint()), LastDiverged: base.Version(reader.ReadUvarint()),
@@ -107,12 +150,12 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		Version: base.Version(reader.ReadUvarint()), RemainingPartCount: reader.ReadUvarint(), IsPart: reader.ReadBool(),
 		After: base.Version(reader.ReadUvarint()), IsDryRun: reader.ReadBool(), ReapplicationRules: rules,
 	}
-	for range readOperationCount(reader) {
+	for range reader.ReadBounded(uint64(min(MaxExportedWriteCount, reader.GetRemaining()))) {
 		write := ExportedWrite{Write: Write{Key: reader.ReadBytes(), Value: reader.ReadBytes()}}
 		kind := readWriteKind(reader, &write.Expiry)
 		write.Delete, write.Version = kind == writeDelete, base.Version(reader.ReadUvarint())
-		write.IsUpdate = r.LastDiverged != 0 && reader.ReadBool()
-		if kind > writeDelete || len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
+		write.IsUpdate, write.IsCondition = r.LastDiverged != 0 && reader.ReadBool(), kind == writeCondition
+		if kind > writeDelete && !write.IsCondition || len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
 			reader.Fail()
 		}
 		r.Writes = append(r.Writes, write)
@@ -122,6 +165,16 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	}
 	r.Requests = readImports(reader)
 	return r
+}
+
+// CountWrites returns the number of r.Writes without IsCondition.
+func (r *Reapplication) CountWrites() (count int) {
+	for index := range r.Writes {
+		if !r.Writes[index].IsCondition {
+			count++
+		}
+	}
+	return count
 }
 
 // DecodeReapplication is the inverse of AppendReapplication. Every byte slice aliases data.

@@ -49,13 +49,15 @@ func ApplyTransactions(
 	w := applyWindow{
 		reapplier: reapplier, summary: &ApplySummary{}, isDryRun: options.DryRun,
 		lastGeneration: base.Generation(plan.Report.Generation - 1), affectedShards: indexAffectedShards(plan),
-		removalPath: plan.Report.Removal.GetExportPath(),
+		removalPath: plan.Report.Removal.GetExportPath(), lacksShards: plan.Choices == nil,
 	}
 	if err == nil {
 		w.firstVersions, err = failover.ListFirstVersions(plan)
 	}
-	if err == nil && reapplier.GetClusterVersion() < version.V3 {
-		w.isLegacy, err = true, visitWholeTransactions(transactions, w.checkLegacyTransaction)
+	if err == nil {
+		if w.clusterVersion = reapplier.GetClusterVersion(); w.clusterVersion < version.V4 {
+			err = visitWholeTransactions(transactions, w.checkLegacyTransaction)
+		}
 	}
 	if err == nil {
 		err = visitWholeTransactions(transactions, w.addTransaction)
@@ -80,8 +82,11 @@ func indexAffectedShards(plan *failoverpb.Plan) []*twinkvv1.AffectedShard {
 type applyWindow struct {
 	reapplier *failover.Reapplier
 	summary   *ApplySummary
-	// isLegacy is set below version.V3, where a command has no command.ReapplicationRules.
-	isDryRun, isLegacy bool
+	// clusterVersion is that at the start of the run.
+	clusterVersion version.Version
+	isDryRun       bool
+	// lacksShards is set for a plan from failover.Coordinator.ReadPlanOrOutline that describes no shard.
+	lacksShards bool
 	// The last promotion ended lastGeneration, and stored the writes that it removed at removalPath.
 	lastGeneration base.Generation
 	affectedShards []*twinkvv1.AffectedShard
@@ -105,13 +110,14 @@ type shardGroup struct {
 
 type resultHandler func(sent *command.Reapplication, result *command.Result)
 
-// checkLegacyTransaction fails unless the checks of cluster version 2 find every conflict of transaction.
+// checkLegacyTransaction fails unless the checks of a cluster version below 4 find every conflict of transaction.
 func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	mayBeRejected := len(transaction.Requests) > 0 && !transaction.IsUnconditional
 	needsHeldWrites := mayBeRejected || !transaction.fitsOneCommand()
 	isEarlier := cmp.Or(transaction.Generation, w.lastGeneration) != w.lastGeneration
 	mayDiverge := transaction.LastDiverged != 0 && !transaction.IsUnconditional
-	if isEarlier || mayDiverge || needsHeldWrites && !w.reapplier.AreWritesHeld() {
+	needsVersion3 := isEarlier || mayDiverge || needsHeldWrites && !w.reapplier.AreWritesHeld()
+	if needsVersion3 && w.clusterVersion < version.V3 || transaction.hasCondition() && !w.reapplier.AreWritesHeld() {
 		return fmt.Errorf("cluster version %d cannot check transaction=%d of shard=%d for conflicts; nothing is applied. "+
 			"Rejoin or remove the old site, %s. Then apply again",
 			w.reapplier.GetClusterVersion(), transaction.Version, transaction.Shard, version.UpgradeAdvice)
@@ -132,7 +138,7 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 	}
 	group := w.groups[len(w.groups)-1]
 	outcome := w.prepareTransaction(group, transaction)
-	if !transaction.fitsOneCommand() {
+	if !transaction.fitsOneCommand() || w.clusterVersion < version.V4 && transaction.hasCondition() {
 		return w.applyParts(group, transaction, outcome)
 	}
 	transaction.IsRefused = hasRewindRequest(&transaction.Reapplication)
@@ -159,7 +165,7 @@ func (w *applyWindow) addUnavailable(transaction *Transaction) error {
 		if err != nil {
 			return err
 		}
-		conflict.WriteCount += len(piece.Writes)
+		conflict.WriteCount += piece.CountWrites()
 	}
 	w.summary.Conflicts = append(w.summary.Conflicts, conflict)
 	return nil
@@ -169,13 +175,13 @@ func (w *applyWindow) addUnavailable(transaction *Transaction) error {
 func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transaction) *transactionOutcome {
 	outcome := &transactionOutcome{Conflict: Conflict{Shard: transaction.Shard, Version: transaction.Version}}
 	transaction.Generation = cmp.Or(transaction.Generation, w.lastGeneration)
-	affected := w.affectedShards[transaction.Shard]
+	affected, firstVersion := w.affectedShards[transaction.Shard], w.firstVersions[transaction.Shard]
 	switch removedVersion := base.Version(affected.GetRemovedVersions().GetLast()); {
 	case transaction.IsUnproven:
 		outcome.withheldReason, transaction.After = ReasonUnproven, 0
-	case transaction.FollowsRestore || transaction.Version >= w.firstVersions[transaction.Shard]:
+	case transaction.FollowsRestore || firstVersion != 0 && transaction.Version >= firstVersion:
 		outcome.withheldReason, transaction.After = ReasonRestoreDropped, 0
-	case transaction.Generation != w.lastGeneration && affected != nil:
+	case transaction.Generation != w.lastGeneration && (affected != nil || w.lacksShards):
 		outcome.withheldReason, transaction.After = ReasonLaterPromotion, 0
 	case transaction.Version > removedVersion:
 		transaction.After = max(transaction.After, removedVersion)
@@ -187,67 +193,10 @@ func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transac
 		transaction.After = 0
 	}
 	group.lastVersion, transaction.IsDryRun = transaction.Version, w.isDryRun || outcome.withheldReason != ""
-	if w.isLegacy {
+	if transaction.HasVersion4 = w.clusterVersion >= version.V4; w.clusterVersion < version.V3 {
 		transaction.ReapplicationRules = command.ReapplicationRules{}
 	}
 	return outcome
-}
-
-// applyParts applies a transaction that needs several commands. A dry run of all parts comes first, because a conflict
-// in a later part would leave the earlier ones applied. Only held writes keep its result valid.
-func (w *applyWindow) applyParts(group *shardGroup, transaction *Transaction, outcome *transactionOutcome) error {
-	preview := *outcome
-	err := transaction.visitParts(func(part command.Reapplication) error {
-		// The number of parts is not known yet, so the position is that of the last one.
-		part.IsDryRun, part.IsRefused = true, hasRewindRequest(&part)
-		return w.addCommand(group, part, func(sent *command.Reapplication, result *command.Result) {
-			preview.addResult(sent, result, group.conflictingKeys)
-		})
-	})
-	// This position precedes all parts. An interrupted transaction is completed even if writes have been resumed.
-	isStarted, start := false, command.Reapplication{Version: transaction.Version, RemainingPartCount: maxRemainingPartCount, IsDryRun: true}
-	start.Generation = transaction.Generation
-	if err == nil {
-		err = w.addCommand(group, start, func(_ *command.Reapplication, result *command.Result) { isStarted = result.Replayed })
-	}
-	if err = cmp.Or(err, w.sendCommands()); err != nil {
-		return err
-	}
-	preview.isRefused = preview.isRefused || !isStarted && !w.reapplier.AreWritesHeld()
-	if !transaction.IsDryRun && !preview.hasPassed() {
-		transaction.IsRefused = preview.blocksKeys()
-		err = w.sendParts(group, transaction, preview.commandCount, outcome)
-	} else {
-		*outcome = preview
-	}
-	if err == nil && outcome.blocksKeys() {
-		err = transaction.visitParts(func(part command.Reapplication) error {
-			group.conflictingKeys.addKeys(part.Writes)
-			return nil
-		})
-	}
-	if err == nil {
-		w.summary.addOutcome(outcome)
-	}
-	return err
-}
-
-// maxRemainingPartCount exceeds the number of parts of any transaction.
-const maxRemainingPartCount = 1 << 62
-
-func (w *applyWindow) sendParts(group *shardGroup, transaction *Transaction, partCount int, outcome *transactionOutcome) error {
-	if transaction.IsRefused && w.isLegacy {
-		return fmt.Errorf("transaction=%d of shard=%d needs several commands and has a conflict, which cluster version %d "+
-			"cannot record; upgrade every process, and apply again", transaction.Version, transaction.Shard, version.Negotiated)
-	}
-	err := transaction.visitParts(func(part command.Reapplication) error {
-		partCount--
-		part.RemainingPartCount = uint64(partCount)
-		return w.addCommand(group, part, func(sent *command.Reapplication, result *command.Result) {
-			outcome.addResult(sent, result, group.conflictingKeys)
-		})
-	})
-	return cmp.Or(err, w.sendCommands())
 }
 
 // addCommand takes the last group. It calls handle once the result is known, at the latest in sendCommands.

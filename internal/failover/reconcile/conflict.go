@@ -17,6 +17,8 @@ type Reason string
 const (
 	// ReasonKeyChanged means that the key has been written or deleted since the promotion.
 	ReasonKeyChanged Reason = "key_changed"
+	// ReasonKeyInCondition means that a transaction since the promotion had a condition on the key.
+	ReasonKeyInCondition Reason = "key_in_condition"
 	// ReasonPossiblyDeleted means that the key is absent, and that its shard no longer knows which keys have been
 	// deleted since the promotion.
 	ReasonPossiblyDeleted Reason = "possibly_deleted"
@@ -34,6 +36,9 @@ const (
 	// ReasonRestoreDropped means that a restore or a revert made the write, or ended with the transaction. The export lacks
 	// the changes that it made to the request IDs, so it must run again. It also stands for Write.FollowsRestore.
 	ReasonRestoreDropped Reason = "restore_dropped"
+	// ReasonPartlyApplied means that writes were resumed between two parts of the transaction, and that a later part then
+	// had a conflict. Unlike with every other reason, the shard has the earlier parts.
+	ReasonPartlyApplied Reason = "partly_applied"
 	// ReasonUnproven means Write.IsUnproven.
 	ReasonUnproven Reason = "unproven"
 	// ReasonShardUnavailable means that the shard has not resumed since the promotion.
@@ -46,6 +51,7 @@ const (
 var reasonsByStatus = map[command.Status]Reason{
 	command.StatusConditionFailed:   ReasonKeyChanged,
 	command.StatusDeletesUnknown:    ReasonPossiblyDeleted,
+	command.StatusKeyInCondition:    ReasonKeyInCondition,
 	command.StatusDiverged:          ReasonKeyDiverged,
 	command.StatusRequestIDReused:   ReasonRequestRepeated,
 	command.StatusRejectionsUnknown: ReasonPossiblyRejected,
@@ -67,7 +73,9 @@ type keySet map[uint64]bool
 
 func (s keySet) addKeys(writes []command.ExportedWrite) {
 	for _, write := range writes {
-		s[xxhash.Sum64(write.Key)] = true
+		if !write.IsCondition {
+			s[xxhash.Sum64(write.Key)] = true
+		}
 	}
 }
 
@@ -84,17 +92,19 @@ type transactionOutcome struct {
 	withheldReason Reason
 	// isRefused is set by command.StatusRefused. Without isRewind, the cause is that writes are not held.
 	isRefused, isRewind bool
+	hasAppliedWrite     bool
 	// passedCount counts the commands whose position an earlier attempt had passed.
 	commandCount, passedCount int
 }
 
 // addResult takes the keys of the shard's earlier conflicts, which the shard does not know in a dry run.
 func (o *transactionOutcome) addResult(sent *command.Reapplication, result *command.Result, conflictingKeys keySet) {
-	o.WriteCount += len(sent.Writes)
+	o.WriteCount += sent.CountWrites()
+	o.hasAppliedWrite = o.hasAppliedWrite || result.Status == command.StatusApplied && sent.CountWrites() > 0
 	o.commandCount++
 	o.isRewind = o.isRewind || hasRewindRequest(sent)
 	// The shard records a conflict under each key, so it does not remember that it refused a transaction without one.
-	o.isRefused = o.isRefused || sent.IsRefused && len(sent.Writes) == 0
+	o.isRefused = o.isRefused || sent.IsRefused && sent.CountWrites() == 0
 	if result.Replayed {
 		o.passedCount++
 	}
@@ -112,7 +122,8 @@ func (o *transactionOutcome) addResult(sent *command.Reapplication, result *comm
 		return
 	}
 	o.Reason = reasonsByStatus[result.Status]
-	if o.Reason == ReasonKeyChanged || o.Reason == ReasonPossiblyDeleted || o.Reason == ReasonKeyDiverged {
+	hasKey := slices.Contains([]Reason{ReasonKeyChanged, ReasonKeyInCondition, ReasonPossiblyDeleted, ReasonKeyDiverged}, o.Reason)
+	if hasKey && result.FailedCondition < len(sent.Writes) { // A stored conflict may be of a longer export of the transaction.
 		o.Key = sent.Writes[result.FailedCondition].Key
 	}
 }
@@ -135,6 +146,9 @@ func (s *ApplySummary) addOutcome(outcome *transactionOutcome) {
 		s.Conflicts = append(s.Conflicts, conflict)
 	case outcome.blocksKeys() && outcome.isRewind:
 		conflict.Reason, conflict.Key = ReasonRestoreDropped, nil
+		s.Conflicts = append(s.Conflicts, conflict)
+	case outcome.blocksKeys() && outcome.hasAppliedWrite:
+		conflict.Reason = ReasonPartlyApplied
 		s.Conflicts = append(s.Conflicts, conflict)
 	case outcome.blocksKeys():
 		conflict.Reason = cmp.Or(conflict.Reason, ReasonWritesNotHeld)

@@ -186,7 +186,7 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	endsRewind := func(record command.RequestRecord) bool { return record.IsRewindEnd() }
 	switch {
 	case decoded.Reapplication != nil:
-		writes = listReappliedWrites(decoded.Reapplication, template)
+		return t.addPart(entry.GetID(), decoded.Reapplication, template)
 	case slices.ContainsFunc(decoded.Imports, endsRewind):
 		writes = []Write{makeRequestWrite(new(command.MakeRewindEnd(template.Transaction)), template)}
 	default:
@@ -202,8 +202,18 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	if t.partial == nil && slices.ContainsFunc(writes, func(write Write) bool { return write.Add != nil }) {
 		return fmt.Errorf("the sum of an addition at index=%d is not stored", entry.Index)
 	}
-	for index := range writes {
-		if err := t.emitWrite(writes[index], entry.GetID()); err != nil {
+	if len(writes) == 0 {
+		return nil
+	}
+	if err := t.emitParts(); err != nil { // The old site has served clients without the remaining parts.
+		return err
+	}
+	return t.emitWrites(writes, entry.GetID())
+}
+
+func (t *shardTask) emitWrites(writes []Write, end raft.EntryID) error {
+	for _, write := range writes {
+		if err := t.emitWrite(write, end); err != nil {
 			return err
 		}
 	}
@@ -227,17 +237,10 @@ func listClientWrites(decoded *command.Command, template Write) (writes []Write)
 		}
 		writes = append(writes, template)
 	}
-	return writes
-}
-
-// listReappliedWrites keeps the versions and request IDs of a transaction that two promotions in a row have dropped.
-func listReappliedWrites(reapplied *command.Reapplication, template Write) (writes []Write) {
-	for _, template.ExportedWrite = range reapplied.Writes {
-		template.IsUpdate = !reapplied.IsUnconditional // The entry lacks the conditions.
+	template.RequestID, template.Addition, template.IsCondition = nil, nil, true
+	for _, condition := range decoded.ListUnwrittenConditions() {
+		template.Write, template.IsUpdate = command.Write{Key: condition.Key}, condition.Version != 0
 		writes = append(writes, template)
-	}
-	for index := range reapplied.Requests {
-		writes = append(writes, makeRequestWrite(&reapplied.Requests[index], template))
 	}
 	return writes
 }

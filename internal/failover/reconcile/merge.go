@@ -20,14 +20,23 @@ var ErrApplyFirst = errors.New("the deleted keys can be found only after the ear
 // entries that no store has, and is whole only as one transaction with its deletes.
 type keyDifference struct {
 	openReplica
+	// start is the last entry that is retained or emitted.
+	start    raft.ImageMeta
 	image    *kv.Image
 	template Write
-	// deletedKeys are absent from image. They include every such key that existed at the cursor.
+	// deletedKeys are absent from image. They include every such key that existed at start, unless it has only expired.
 	deletedKeys [][]byte
+	// conditionKeys are known only from the history. Without that, any client command is a conflict.
+	conditionKeys [][]byte
 }
 
 // exportKeys runs a step of one of the kinds mergeByHistory, mergeByComparison and listKeys.
 func (r openReplica) exportKeys(kind stepKind) error {
+	if kind != listKeys {
+		if err := r.applyRemainingParts(); err != nil {
+			return err
+		}
+	}
 	image, err := r.state.OpenImage(r.shard)
 	if err != nil {
 		return err
@@ -35,13 +44,10 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	defer image.Close()
 	r.findSharedVersions(image)
 	end := image.GetMeta()
-	if recoveries := end.Config.Recoveries; r.cursor.Epoch == 0 && len(recoveries) > 0 && recoveries[len(recoveries)-1].GetLastID() == r.cursor.EntryID {
-		r.cursor.Epoch = image.GetState().RecoveredEpoch // The cursor is at shardTask.branch.
-	}
 	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, Rules: command.ReapplicationRules{IsMerged: true}}
-	difference := keyDifference{openReplica: r, image: image, template: template}
+	difference := keyDifference{openReplica: r, start: r.findMergeStart(image), image: image, template: template}
 	switch {
-	case r.cursor.Index == initialIndex: // The shard had no key to delete.
+	case difference.start.Index == initialIndex: // The shard had no key to delete.
 	case kind == mergeByHistory:
 		err = difference.findDeletesInHistory()
 	case kind == mergeByComparison:
@@ -54,9 +60,21 @@ func (r openReplica) exportKeys(kind stepKind) error {
 		return err
 	}
 	r.outputError = difference.visitWrites(func(write *Write) error { return r.emitWrite(*write, end.EntryID) })
-	r.cursor, r.copied, r.isMerged = end, nil, true
+	r.cursor, r.copied, r.parts, r.isMerged = end, nil, nil, true
 	r.trimDiverged()
 	return r.outputError
+}
+
+func (t *shardTask) findMergeStart(image *kv.Image) raft.ImageMeta {
+	start, state := t.cursor, image.GetState()
+	if t.parts != nil {
+		start = t.parts.start
+	}
+	recoveries := state.Applied.Config.Recoveries
+	if start.Epoch == 0 && len(recoveries) > 0 && recoveries[len(recoveries)-1].GetLastID() == start.EntryID {
+		start.Epoch = state.RecoveredEpoch // t.branch has no epoch.
+	}
+	return start
 }
 
 // findSharedVersions advances the cursor over the retained entries that image proves to be in the best log. A stored
@@ -84,18 +102,21 @@ func (t *shardTask) findSharedVersions(image *kv.Image) {
 }
 
 func (d *keyDifference) findDeletesInHistory() error {
-	if d.cursor.Epoch == 0 {
-		return fmt.Errorf("%w: the entries after index=%d may have no epoch", kv.ErrHistoryExpired, d.cursor.Index)
+	if d.start.Epoch == 0 {
+		return fmt.Errorf("%w: the entries after index=%d may have no epoch", kv.ErrHistoryExpired, d.start.Index)
 	}
-	for item, err := range d.image.IterateDifferences(d.cursor.Epoch, base.MaxEpoch, nil) {
+	writtenKeys, conditionKeys, err := d.image.ListKeysUsedAfter(d.start)
+	for _, key := range writtenKeys {
+		stored, err := d.image.Query(&command.Query{Kind: command.QueryGet, Key: key})
 		if err != nil {
 			return err
 		}
-		if item.Version == 0 {
-			d.deletedKeys = append(d.deletedKeys, item.Key)
+		if len(stored.Items) == 0 {
+			d.deletedKeys = append(d.deletedKeys, key)
 		}
 	}
-	return nil
+	d.conditionKeys = conditionKeys
+	return err
 }
 
 // findDeletesByComparison takes the keys that the promoted shard has and the image lacks. That shard must have reached
@@ -129,10 +150,10 @@ func (d *keyDifference) findDeletesByComparison() error {
 	return nil
 }
 
-// visitWrites visits the puts, the deletes, and the request IDs that the replica still remembers.
+// visitWrites visits the puts, the deletes, the conditions, and the request IDs that the replica still remembers.
 func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 	write := d.template
-	for item, err := range d.image.IterateWritesAfter(d.cursor) {
+	for item, err := range d.image.IterateWritesAfter(d.start) {
 		if err != nil {
 			return err
 		}
@@ -148,12 +169,17 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 			return err
 		}
 	}
-	reapplicationEpoch := d.image.FindLastReapplicationEpoch()
-	for request, err := range d.image.IterateRequestsAndRewinds(d.cursor.Epoch, base.MaxEpoch) {
+	for _, key := range d.conditionKeys {
+		write.ExportedWrite = command.ExportedWrite{Write: command.Write{Key: key}, Version: write.Transaction, IsUpdate: true, IsCondition: true}
+		if err := visit(&write); err != nil {
+			return err
+		}
+	}
+	for request, err := range d.image.IterateRequestsAndRewinds(d.start.Epoch, base.MaxEpoch) {
 		if request.IsRewindEnd() {
 			request.RequestRecord = command.MakeRewindEnd(request.Result.Version)
 		}
-		if err == nil && request.Rewind == nil && d.includesRequest(&request, reapplicationEpoch) {
+		if err == nil && request.Rewind == nil && d.includesRequest(&request) {
 			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))
 		}
 		if err != nil {
@@ -163,17 +189,16 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 	return nil
 }
 
-// includesRequest reports whether request belongs to a successful write after the cursor. reapplicationEpoch is that of the
-// last command.Reapplication.
-func (d *keyDifference) includesRequest(request *kv.StoredRequest, reapplicationEpoch base.Epoch) bool {
+// includesRequest reports whether request belongs to a successful write after the cursor.
+func (d *keyDifference) includesRequest(request *kv.StoredRequest) bool {
 	version := request.Result.Version
 	if request.Result.Status != command.StatusApplied || request.IsRestricted() || version == 0 || version > d.template.Transaction {
 		return false
 	}
-	// A restore imports records with old versions too, but a Reapplication writes only the first slot. The request ID of
-	// a rewind makes the transaction a conflict, and is never reapplied.
-	if request.Epoch > reapplicationEpoch || request.IsInLaterSlot || command.IsRewindRequestID(request.RequestID) {
-		return version > computeVersion(d.cursor.EntryID)
+	// A restore imports records with old versions too. Below version.V4 it does not mark them, but a Reapplication writes
+	// only the first slot. The request ID of a rewind makes the transaction a conflict, and is never reapplied.
+	if request.IsImported || request.IsInLaterSlot || command.IsRewindRequestID(request.RequestID) {
+		return version > computeVersion(d.start.EntryID)
 	}
-	return kv.IsWrittenAfter(d.cursor, version, request.Epoch)
+	return kv.IsWrittenAfter(d.start, version, request.Epoch)
 }

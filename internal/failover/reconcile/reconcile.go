@@ -24,7 +24,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
-// Write is one dropped write or, without a key, one request ID. Its slices are valid only during the call that it is
+// Write is one dropped write or condition or, without a key, one request ID. Its slices are valid only during the call that it is
 // passed to.
 type Write struct {
 	// ExportedWrite has Add only if IsUnproven is set and the sum is unknown.

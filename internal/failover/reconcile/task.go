@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,6 +87,8 @@ type shardTask struct {
 	// earlier are the entries after the sharedIndex of laggingLog, through cursor, that copyEarlierEntries has read.
 	earlier    []raft.Entry
 	laggingLog *storedLog
+	// parts are the entries through cursor that wait for the rest of their transaction, or nil.
+	parts *reappliedParts
 	// commitIndex is the highest in any store.
 	commitIndex base.LogIndex
 	// next is the step to run. Its log is nil once the task has ended.
@@ -306,6 +309,10 @@ func (t *shardTask) runSteps(store *offline.Store, storeName string) error {
 			t.failures = append(t.failures, fmt.Errorf("store %s: %w", storeName, err))
 		}
 	}
+	if t.next.log == nil && t.parts != nil && t.outputError == nil {
+		t.partial = cmp.Or(t.partial, &PartialShardError{t.shard, computeVersion(t.parts.start.EntryID), errPartsMissing})
+		return t.emitParts()
+	}
 	return t.outputError
 }
 
@@ -361,7 +368,7 @@ func (t *shardTask) emitWrite(write Write, id raft.EntryID) error {
 		write.After = t.removedVersion
 	}
 	write.Rules.FirstDiverged, write.Rules.LastDiverged = t.getDivergedVersions()
-	if len(write.Key) > 0 {
+	if len(write.Key) > 0 && !write.IsCondition {
 		t.writeCount++
 		t.hasCommittedWrite = t.hasCommittedWrite || write.Committed
 	}

@@ -50,15 +50,17 @@ const maxCommandSize = command.MaxRequestSize + 240<<10
 
 // fitsOneCommand reports whether t is within the limits of one command.
 func (t *Transaction) fitsOneCommand() bool {
-	return t.Pieces == nil && max(len(t.Writes), len(t.Requests)) <= command.MaxOperationCount &&
-		len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize
+	return t.Pieces == nil && max(t.CountWrites(), len(t.Requests)) <= command.MaxOperationCount &&
+		len(t.Writes) <= command.MaxExportedWriteCount && len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize
 }
+
+func (t *Transaction) hasCondition() bool { return t.CountWrites() < len(t.Writes) }
 
 // visitParts divides t into commands, which visit may keep. The request IDs follow all writes, so that an interrupted
 // run leaves no request ID without its write.
 func (t *Transaction) visitParts(visit func(command.Reapplication) error) error {
 	empty := t.Reapplication
-	empty.Writes, empty.Requests, empty.IsPart = nil, nil, true
+	empty.Writes, empty.Requests = nil, nil
 	part, partSize, hasRequests := empty, 0, false
 	reserveSize := func(size int) (err error) {
 		if partSize >= maxPartSize {

@@ -43,7 +43,8 @@ func (g *SpaceGuard) ComputeCatchUpLimit(now env.Instant, storedSize int64) int6
 // NeedsSpace reports whether an encoded command does anything but delete keys. It is not safe for concurrent use.
 func (g *SpaceGuard) NeedsSpace(encoded []byte) bool {
 	if command.DecodeCommand(encoded, &g.command) != nil || len(g.command.Writes) == 0 {
-		return true
+		query := g.command.Reapplication // `dr resume-writes` sends an empty dry run, and must precede the deletes that free space.
+		return query == nil || !query.IsDryRun || len(query.Writes)+len(query.Requests) > 0
 	}
 	return slices.ContainsFunc(g.command.Writes, func(write command.Write) bool { return !write.Delete })
 }

@@ -151,8 +151,10 @@ func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadCha
 	}
 	for index := range page.Pieces {
 		for _, write := range page.Pieces[index].Writes {
-			*encoded.KeyCount++
-			encoded.ByteCount += uint64(len(write.Key) + len(write.Value))
+			if !write.IsCondition {
+				*encoded.KeyCount++
+				encoded.ByteCount += uint64(len(write.Key) + len(write.Value))
+			}
 		}
 		if !request.CountOnly {
 			encoded.Pieces = append(encoded.Pieces, command.AppendReapplication(nil, &page.Pieces[index]))

@@ -146,7 +146,17 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 }
 
 func (l *line) addContents(transaction *command.Reapplication, shardCount int) error {
-	return errors.Join(l.addWrite(transaction, shardCount), l.addRequest(transaction))
+	return errors.Join(l.addWrite(transaction, shardCount), l.addCondition(transaction, shardCount), l.addRequest(transaction))
+}
+
+func (l *line) addCondition(transaction *command.Reapplication, shardCount int) error {
+	if l.ConditionKey == nil && l.BinaryConditionKey == nil {
+		return nil
+	}
+	key, err := jsonapi.DecodeBytes("condition_key", l.ConditionKey, l.BinaryConditionKey)
+	condition := command.ExportedWrite{Write: command.Write{Key: key}, Version: l.Version, IsUpdate: l.Update, IsCondition: true}
+	transaction.Writes = append(transaction.Writes, condition)
+	return cmp.Or(err, command.ValidateExportedWrite(&condition, l.Shard, shardCount))
 }
 
 func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err error) {

@@ -19,7 +19,10 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 	var lines []line
 	indexesByVersion := map[base.Version]int{}
 	for index := range removed.Writes {
-		lines, indexesByVersion[removed.Writes[index].Version] = append(lines, makeLine(&removed.Writes[index])), index
+		write := &removed.Writes[index]
+		if lines = append(lines, makeLine(write)); !write.IsCondition {
+			indexesByVersion[write.Version] = index
+		}
 	}
 	for _, request := range removed.Requests {
 		index, hasWrite := indexesByVersion[request.Result.Version]

@@ -30,19 +30,21 @@ func MakeOrigin(plan *failoverpb.Plan) Origin {
 	return Origin{formatClusterID(plan.Membership.ClusterId), base.Generation(plan.Membership.Generation - 1)}
 }
 
-// line has a write unless it lacks a key, and a request ID if it has one. Version is that of both.
+// line has a write, a condition or neither, and a request ID if it has one. Version is that of each.
 type line struct {
 	jsonapi.Key
 	jsonapi.Value
-	Delete          bool         `json:"delete"`
-	Version         base.Version `json:"version"`
-	Shard           base.ShardID `json:"shard"`
-	RequestID       *string      `json:"request_id,omitempty"`
-	BinaryRequestID []byte       `json:"request_id_base64,omitempty"`
-	Fingerprint     uint64       `json:"request_fingerprint,omitzero,string"`
-	Counters        []int64      `json:"request_counters,omitempty"`
-	Time            time.Time    `json:"time,omitzero"`
-	Committed       bool         `json:"committed"`
+	ConditionKey       *string      `json:"condition_key,omitempty"`
+	BinaryConditionKey []byte       `json:"condition_key_base64,omitempty"`
+	Delete             bool         `json:"delete"`
+	Version            base.Version `json:"version"`
+	Shard              base.ShardID `json:"shard"`
+	RequestID          *string      `json:"request_id,omitempty"`
+	BinaryRequestID    []byte       `json:"request_id_base64,omitempty"`
+	Fingerprint        uint64       `json:"request_fingerprint,omitzero,string"`
+	Counters           []int64      `json:"request_counters,omitempty"`
+	Time               time.Time    `json:"time,omitzero"`
+	Committed          bool         `json:"committed"`
 	// ExpiresAt and TTL are the fields of the write's command.Expiry.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	TTL       int64     `json:"ttl_ms,omitzero"`
@@ -79,8 +81,8 @@ const (
 )
 
 func (l *line) estimateSize() int {
-	size := lineOverhead + len(l.Key.Binary) + len(l.Value.Binary) + len(l.BinaryRequestID)
-	for _, text := range [...]*string{l.Key.Text, l.Value.Text, l.RequestID} {
+	size := lineOverhead + len(l.Key.Binary) + len(l.Value.Binary) + len(l.BinaryRequestID) + len(l.BinaryConditionKey)
+	for _, text := range [...]*string{l.Key.Text, l.Value.Text, l.RequestID, l.ConditionKey} {
 		if text != nil {
 			size += len(*text)
 		}
@@ -92,6 +94,10 @@ func (l *line) estimateSize() int {
 func makeLine(write *command.ExportedWrite) line {
 	result := line{Delete: write.Delete, Version: write.Version, ExpiresAt: write.Expiry.GetTime(), TTL: write.Expiry.TTL}
 	if len(write.Key) == 0 {
+		return result
+	}
+	if write.IsCondition {
+		result.ConditionKey, result.BinaryConditionKey = jsonapi.EncodeBytes(bytes.Clone(write.Key))
 		return result
 	}
 	result.Key.Text, result.Key.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Key))

@@ -158,13 +158,17 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	if err := b.loadReplacedRecords(handle, b.command.Writes); err != nil {
 		return command.Result{}, err
 	}
-	if err := b.recordTombstones(handle, handle.getCurrentTombstones(deletedKey), b.command.Writes); err != nil {
+	conditions := b.command.ListUnwrittenConditions()
+	if err := b.recordCommandTombstones(handle, conditions); err != nil {
 		return command.Result{}, err
 	}
 	for index := range b.command.Writes {
 		if err := b.writeExpiringKey(handle, &b.command.Writes[index], version, b.expiries[index]); err != nil {
 			return command.Result{}, err
 		}
+	}
+	for _, condition := range conditions {
+		b.recordCondition(handle, condition.Key)
 	}
 	result.Version = version
 	return result, nil

@@ -90,6 +90,17 @@ func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
 	return bounds
 }
 
+// changeKind shares a byte with the flag of an encoded change. Below cluster version 4 every change is a changeWrite.
+type changeKind uint8
+
+const (
+	changeWrite changeKind = iota
+	// changeExpiration is the delete of a key whose ttl has ended.
+	changeExpiration
+	// changeCondition changes nothing: the preceding command had a condition on the key. Only exports read it.
+	changeCondition
+)
+
 // change says that key was written or deleted in epoch. One without a key starts the epoch, or names the version
 // of the next key; see listedCommand.
 type change struct {
@@ -97,6 +108,7 @@ type change struct {
 	// hasUndo is set if a kindUndo record holds the replaced value.
 	hasUndo bool
 	key     []byte
+	kind    changeKind
 	// The remaining fields are set only if key is empty.
 	version base.Version
 	// listsAllWrites is set from cluster version 3 on. An older binary lists only the first command of an epoch, and only
@@ -105,7 +117,9 @@ type change struct {
 }
 
 func appendChange(buffer []byte, c change) []byte {
-	buffer = codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo || c.listsAllWrites), c.key)
+	buffer = codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo || c.listsAllWrites)
+	buffer[len(buffer)-1] |= byte(c.kind) << 1
+	buffer = codec.AppendBytes(buffer, c.key)
 	if len(c.key) == 0 {
 		buffer = codec.AppendUvarint(buffer, c.version)
 	}
@@ -113,11 +127,15 @@ func appendChange(buffer []byte, c change) []byte {
 }
 
 func readChange(reader *codec.Reader) change {
-	epoch, flag, key := base.ReadEpoch(reader), reader.ReadBool(), reader.ReadBytes()
+	epoch, flaggedKind, key := base.ReadEpoch(reader), reader.ReadUint8(), reader.ReadBytes()
+	flag, kind := flaggedKind&1 != 0, changeKind(flaggedKind>>1)
+	if kind > changeCondition {
+		reader.Fail()
+	}
 	if len(key) == 0 {
 		return change{epoch: epoch, version: base.Version(reader.ReadUvarint()), listsAllWrites: flag}
 	}
-	return change{epoch: epoch, hasUndo: flag, key: key}
+	return change{epoch: epoch, hasUndo: flag, key: key, kind: kind}
 }
 
 // RaiseVersion passes on the cluster version. It is safe on any goroutine.
@@ -139,14 +157,16 @@ func visitChanges(data []byte, visit func(change)) error {
 	})
 }
 
-// visitAllChanges decodes a sequence of changes, whose keys alias data.
+// visitAllChanges decodes a sequence of changes, whose keys alias data. It omits the conditions.
 func visitAllChanges(data []byte, visit func(change)) error {
 	for reader := codec.MakeReader(data); reader.GetRemaining() > 0; {
 		next := readChange(&reader)
 		if reader.GetError() != nil {
 			return makeRecordError([]byte{byte(kindChanges)})
 		}
-		visit(next)
+		if next.kind != changeCondition {
+			visit(next)
+		}
 	}
 	return nil
 }
@@ -219,7 +239,11 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 	b.recordWriter(handle, version)
 	// A value that is written and replaced within one epoch is in no snapshot.
 	hasUndo := stored.Exists() && replaced.epoch != b.epoch
-	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key})
+	kind := changeWrite
+	if b.command.IsExpiration && b.store.hasVersion4.Load() {
+		kind = changeExpiration
+	}
+	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key, kind: kind})
 	if !hasUndo {
 		return nil
 	}

@@ -19,6 +19,8 @@ type changeScanner struct {
 	unread        engine.KeyRange
 	recentChanges []byte
 	buffer        []byte
+	// includesConditions is set only by an export.
+	includesConditions bool
 }
 
 func makeChangeScanner(reader engine.Reader, record *shardRecord, firstEpoch base.Epoch) changeScanner {
@@ -42,7 +44,8 @@ func (s *changeScanner) readNext() (next change, found bool, err error) {
 		if next = readChange(&reader); reader.GetError() != nil {
 			return change{}, false, makeRecordError([]byte{byte(kindChanges)})
 		}
-		if s.buffer = s.buffer[len(s.buffer)-reader.GetRemaining():]; next.epoch >= s.firstEpoch {
+		s.buffer = s.buffer[len(s.buffer)-reader.GetRemaining():]
+		if next.epoch >= s.firstEpoch && (next.kind != changeCondition || s.includesConditions) {
 			return next, true, nil
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // reapplicationPeriod precedes every period of a deduplicationClock, so its kindRequest records never expire. Their
@@ -19,6 +18,8 @@ import (
 //   - nothing, for the position of the last Reapplication. The fingerprint holds its RemainingPartCount.
 //   - a key, for the first Reapplication with that key that had a conflict. Later writes of the key build on the one
 //     that was not applied, so they conflict too. The fingerprint holds the command.Status of the conflict.
+//   - nothing, and then a position, for the conflict of that Reapplication. The fingerprint holds its command.Status,
+//     and above that the index of its key. These records need version.V4.
 //
 // The period also holds the tombstones.
 const reapplicationPeriod = 0
@@ -66,28 +67,39 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	if err != nil || result.Replayed || r.IsDryRun {
 		return result, err
 	}
-	r.saveRecord(nil, r.RemainingPartCount)
+	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
 	if result.Status == command.StatusApplicable {
 		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites()
 	}
 	for index := range r.Writes {
-		if conflicts[index].result.Version == 0 {
-			r.saveRecord(r.Writes[index].Key, uint64(result.Status))
+		if conflicts[index].result.Version == 0 && !r.Writes[index].IsCondition {
+			r.saveRecord(r.makeRecordKey(r.Writes[index].Key), uint64(result.Status))
 		}
+	}
+	if r.HasVersion4 {
+		r.saveRecord(r.makeConflictKey(), uint64(result.FailedCondition)<<statusBitCount|uint64(result.Status))
 	}
 	return result, nil
 }
 
 func (r reapplier) performWrites() error {
 	for index := range r.Writes {
+		if r.Writes[index].IsCondition {
+			continue
+		}
 		if err := r.batch.writeKey(r.handle, &r.Writes[index].Write, r.Writes[index].Version); err != nil {
 			return err
 		}
 	}
-	if len(r.Writes) == 0 && len(r.Requests) > 0 && !r.isLegacy() && r.batch.epoch != 0 {
+	if r.CountWrites() == 0 && len(r.Requests) > 0 && !r.isLegacy() && r.batch.epoch != 0 {
 		// The old version tells a unitBuilder that no restore has imported these request IDs.
 		r.batch.recordVersion(r.handle, r.Version)
 		r.handle.listed = listedCommand{version: r.Version}
+	}
+	for index := range r.Writes {
+		if r.Writes[index].IsCondition {
+			r.batch.recordCondition(r.handle, r.Writes[index].Key)
+		}
 	}
 	for _, request := range r.Requests {
 		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: r.batch.epoch}
@@ -100,26 +112,29 @@ func (r reapplier) makeRecordKey(key []byte) []byte {
 	return appendReapplicationID(appendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, reapplicationPeriod), r.promotionCount, key)
 }
 
+// statusBitCount is the size of a command.Status in the record of makeConflictKey.
+const statusBitCount = 8
+
+func (r reapplier) makeConflictKey() []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(r.makeRecordKey(nil), r.Version), r.RemainingPartCount)
+}
+
 func appendReapplicationID(prefix []byte, promotionCount uint32, key []byte) []byte {
 	hash := sha256.Sum256(key)
 	return append(codec.AppendUvarint(prefix, promotionCount), hash[:]...)
 }
 
-// FindLastReapplicationEpoch returns the epoch of the shard's last Reapplication, or zero. If a position record is
-// unreadable, it returns the upper bound base.MaxEpoch.
-func (s *Image) FindLastReapplicationEpoch() (epoch base.Epoch) {
-	for promotionCount := countPromotions(s.record.Applied.Term); promotionCount > 0; promotionCount-- {
-		key := appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), promotionCount, nil)
-		err := engine.ScanValues(s.view, key, makePrefixEnd(key), func(_, value []byte) (bool, error) {
+// IsWithinReapplication reports whether the image is from between two parts of one transaction. It is false if a client
+// has written since, or if the position is unreadable.
+func (s *Image) IsWithinReapplication() bool {
+	for count := countPromotions(s.record.Applied.Term); count > countPromotions(s.record.clock.lastTerm); count-- {
+		key := appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), count, nil)
+		if value, found, err := s.view.Get(key, nil); found && err == nil {
 			position, err := decodeRequestRecord(value)
-			epoch = max(epoch, position.epoch)
-			return false, err
-		})
-		if err != nil {
-			return base.MaxEpoch
+			return err == nil && position.fingerprint > 0
 		}
 	}
-	return epoch
+	return false
 }
 
 // loadRecord returns the zero value if there is no record.
@@ -128,10 +143,10 @@ func (r reapplier) loadRecord(key []byte) (requestRecord, error) {
 	return record, err
 }
 
-func (r reapplier) saveRecord(key []byte, fingerprint uint64) {
+func (r reapplier) saveRecord(recordKey []byte, fingerprint uint64) {
 	result := command.Result{Status: command.StatusApplied, Version: r.Version}
 	record := requestRecord{fingerprint: fingerprint, result: result, epoch: r.batch.epoch}
-	r.batch.writes.Set(r.makeRecordKey(key), record.appendTo(nil), nil)
+	r.batch.writes.Set(recordKey, record.appendTo(nil), nil)
 }
 
 func (b *Batch) loadRequestRecord(recordKey []byte) (record requestRecord, found bool, err error) {

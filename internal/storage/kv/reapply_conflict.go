@@ -20,6 +20,11 @@ func (r reapplier) hasClientCommand() bool {
 // findConflict returns StatusApplicable if there is none. conflicts has the first conflict of each key, or zero, and
 // position is the version of the last Reapplication.
 func (r reapplier) findConflict(conflicts []requestRecord, position base.Version, hasPassed bool) (command.Result, error) {
+	if hasPassed && r.HasVersion4 {
+		if first, found, err := r.batch.loadRequestRecord(r.makeConflictKey()); found || err != nil {
+			return command.Result{Status: command.Status(first.fingerprint), FailedCondition: int(first.fingerprint >> statusBitCount), Replayed: true}, err
+		}
+	}
 	for index, conflict := range conflicts {
 		if version := conflict.result.Version; version != 0 && version <= r.Version {
 			return command.Result{Status: command.Status(conflict.fingerprint), FailedCondition: index, Replayed: hasPassed}, nil
@@ -40,10 +45,27 @@ func (r reapplier) findConflict(conflicts []requestRecord, position base.Version
 	if result.Status == command.StatusApplicable && err == nil && !r.isLegacy() {
 		result.Status, err = r.checkShard(position)
 	}
+	if result.Status == command.StatusApplicable && err == nil && r.HasVersion4 && r.hasClientCommand() {
+		result, err = r.checkClientConditions()
+	}
 	if result.Status == command.StatusApplicable && err == nil && r.IsMerged && r.hasClientCommand() {
 		return r.checkRejectedKeys()
 	}
 	return result, err
+}
+
+// checkClientConditions finds a write that would falsify, in retrospect, the condition of a client's transaction. Without
+// the tombstones, the Reapplication counts as following that transaction, which its own unchanged conditions allow.
+func (r reapplier) checkClientConditions() (command.Result, error) {
+	for index := range r.Writes {
+		if r.Writes[index].IsCondition {
+			continue
+		}
+		if isFound, _, err := r.findTombstone(conditionKey, r.Writes[index].Key); isFound || err != nil {
+			return command.Result{Status: command.StatusKeyInCondition, FailedCondition: index}, err
+		}
+	}
+	return command.Result{Status: command.StatusApplicable}, nil
 }
 
 // checkRejectedKeys recognizes a rejected retry by its keys, because a merged transaction may lack its request ID.

@@ -18,6 +18,7 @@ func (s *Store) OpenOverlay() (*Store, error) {
 	overlay, err := Open(engine.NewOverlayEngine(s.engine, ListEngineKinds()), Options{})
 	if err == nil {
 		overlay.hasVersion3.Store(s.hasVersion3.Load())
+		overlay.hasVersion4.Store(s.hasVersion4.Load())
 	}
 	return overlay, err
 }
@@ -70,6 +71,7 @@ func (s *Store) OpenRemoval(
 		requests: requestWindow{image: image, maxCount: maxWindowRequestCount},
 		changes:  makeChangeScanner(image.view, record, epoch),
 	}
+	r.changes.includesConditions = true
 	if r.next, _, err = r.changes.readNext(); err != nil {
 		return nil, err
 	}
@@ -106,6 +108,11 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	piece := &page.Pieces[last]
 	if item.request != nil {
 		piece.Requests, page.Size = append(piece.Requests, *item.request), page.Size+removalItemSize+item.request.GetSize()
+		return nil
+	}
+	if item.isCondition {
+		piece.Writes = append(piece.Writes, command.ExportedWrite{Write: command.Write{Key: item.key}, Version: item.unit, IsCondition: true})
+		page.Size += removalItemSize + len(item.key)
 		return nil
 	}
 	value, err := pastReader{r.image.view, &r.image.record, item.epoch + 1}.getValue(item.key)
@@ -152,7 +159,7 @@ func (r *RemovalReader) readEpoch() (items []removalItem, err error) {
 		lastVersion = r.next.version - 1
 	}
 	for index := range items {
-		if items[index].epoch = epoch; builder.isIndivisible {
+		if items[index].epoch = epoch; builder.isInexact {
 			items[index].unit, items[index].version = lastVersion, lastVersion
 		}
 	}

@@ -10,7 +10,8 @@ import (
 
 // The history has only the value that each epoch left in a key. A command whose write was replaced within its epoch is
 // therefore whole only together with the command that replaced it. A unit is a set of commands of one epoch that are
-// connected by common keys, which is the smallest that can be exported and put back by itself.
+// connected by common keys, which is the smallest that can be exported and put back by itself. A condition
+// connects its command with the earlier writers of its key, so that no unit precedes its cause.
 
 // removalItem is a key or a request ID of a unit.
 type removalItem struct {
@@ -18,6 +19,7 @@ type removalItem struct {
 	unit, version base.Version
 	epoch         base.Epoch
 	key           []byte
+	isCondition   bool
 	request       *command.RequestRecord
 }
 
@@ -30,35 +32,39 @@ type unitBuilder struct {
 	// keys are distinct, and lastWriters has the index of the last command that wrote each.
 	keys        [][]byte
 	lastWriters map[string]int
-	// listed is the last command. isVersionNamed is set if the last change had no key.
-	listed         listedCommand
-	isVersionNamed bool
-	// isIndivisible makes the epoch one unit, because it is not known which writes and request IDs belong together.
-	isIndivisible bool
+	// conditions have the index of their command.
+	conditions []unitCondition
+	// If its isInexact is set, the epoch is one unit, because it is not known which writes and request IDs belong together.
+	commandTracker
 }
 
+// unitCondition is a key on which the command or the unit with index has a condition.
+type unitCondition struct {
+	index int
+	key   string
+}
+
+// addChange omits an expiration, which the promoted shard repeats by itself.
 func (u *unitBuilder) addChange(c change) {
-	version := u.listed.version
-	if len(c.key) == 0 {
-		// A command.Reapplication writes older versions than that of its entry.
-		u.isIndivisible, version = u.isIndivisible || !c.listsAllWrites || c.version < version, c.version
-	} else if u.listed.keyCount == 1 && !u.isVersionNamed {
-		version++
+	if u.trackChange(c) {
+		u.versions, u.parents = append(u.versions, u.version), append(u.parents, len(u.parents))
 	}
-	if version != u.listed.version {
-		u.versions, u.parents, u.listed = append(u.versions, version), append(u.parents, len(u.parents)), listedCommand{version: version}
-	}
-	if u.isVersionNamed = len(c.key) == 0; u.isVersionNamed {
+	if len(c.key) == 0 || c.kind == changeExpiration {
 		return
 	}
-	u.listed.keyCount++
-	writer := len(u.versions) - 1
-	if previous, isKnown := u.lastWriters[string(c.key)]; isKnown {
-		u.parents[u.findRoot(previous)] = writer
-	} else {
+	index := len(u.versions) - 1
+	previous, isWritten := u.lastWriters[string(c.key)]
+	if isWritten {
+		u.parents[u.findRoot(previous)] = index
+	}
+	if c.kind == changeCondition {
+		u.conditions = append(u.conditions, unitCondition{index, string(c.key)})
+		return
+	}
+	if !isWritten {
 		u.keys = append(u.keys, c.key)
 	}
-	u.lastWriters[string(c.key)] = writer
+	u.lastWriters[string(c.key)] = index
 }
 
 func (u *unitBuilder) findRoot(index int) int {
@@ -76,20 +82,29 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		writer := u.lastWriters[string(key)]
 		items = append(items, removalItem{unit: u.versions[u.findRoot(writer)], version: u.versions[writer], key: key})
 	}
+	isListed := map[unitCondition]bool{}
+	for _, condition := range u.conditions {
+		condition.index = u.findRoot(condition.index)
+		writer, isWritten := u.lastWriters[condition.key]
+		if !isListed[condition] && (!isWritten || !u.isInexact && u.findRoot(writer) != condition.index) {
+			isListed[condition] = true
+			items = append(items, removalItem{unit: u.versions[condition.index], key: []byte(condition.key), isCondition: true})
+		}
+	}
 	for index := range requests {
 		request := &requests[index]
 		item := removalItem{request: request, unit: request.Result.Version}
 		switch writer, found := slices.BinarySearch(u.versions, item.unit); {
 		case request.IsRewindEnd():
 			*request = command.MakeRewindEnd(item.unit)
-		case request.Rewind != nil || request.IsRestricted() || !found && !u.isIndivisible:
+		case request.Rewind != nil || request.IsImported || request.IsRestricted() || !found && !u.isInexact:
 			continue // A restore has imported the record. Its write may be absent, so only another restore may bring it back.
-		case !u.isIndivisible:
+		case !u.isInexact:
 			item.unit = u.versions[u.findRoot(writer)]
 		}
 		items = append(items, item)
 	}
-	if !u.isIndivisible {
+	if !u.isInexact {
 		slices.SortStableFunc(items, func(a, b removalItem) int { return cmp.Compare(a.unit, b.unit) })
 	}
 	return items

@@ -28,7 +28,9 @@ func listAccesses(decoded *command.Command) (writtenKeys Loss, requestIDs [][]by
 	if decoded.Reapplication != nil {
 		records = decoded.Reapplication.Requests
 		for _, write := range decoded.Reapplication.Writes {
-			addKey(write.Key)
+			if !write.IsCondition {
+				addKey(write.Key)
+			}
 		}
 	}
 	for _, record := range records {
@@ -40,6 +42,11 @@ func listAccesses(decoded *command.Command) (writtenKeys Loss, requestIDs [][]by
 func listConditionKeys(decoded *command.Command) (keys Loss) {
 	for _, condition := range decoded.Conditions {
 		keys = append(keys, makeSingleKeyRange(makeLossKey(kindData, condition.Key)))
+	}
+	for index := 0; decoded.Reapplication != nil && index < len(decoded.Reapplication.Writes); index++ {
+		if write := &decoded.Reapplication.Writes[index]; write.IsCondition {
+			keys = append(keys, makeSingleKeyRange(makeLossKey(kindData, write.Key)))
+		}
 	}
 	return keys
 }

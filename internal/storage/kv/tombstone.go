@@ -10,8 +10,8 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// A Reapplication may run weeks after its promotion, and must know two events since then that leave no trace in the
-// keys: the delete of a key, and the rejection of a retry. The history and the request IDs cannot tell, because they
+// A Reapplication may run weeks after its promotion, and must know three events since then that leave no trace in the
+// keys: a delete, a condition that held, and the rejection of a retry. The history and the request IDs cannot tell, as they
 // expire. So after a promotion, a shard records a tombstone for each such event (journal/reconcile-deletes.md and
 // journal/reconcile-whole-transactions.md).
 //
@@ -31,9 +31,11 @@ type tombstoneKind uint8
 const (
 	deletedKey tombstoneKind = iota
 	rejectedRequest
+	// conditionKey is a key on which an applied command had a condition, without writing it.
+	conditionKey
 )
 
-var tombstoneKinds = [...]tombstoneKind{deletedKey, rejectedRequest}
+var tombstoneKinds = [...]tombstoneKind{deletedKey, rejectedRequest, conditionKey}
 
 // tombstoneSet names the tombstones of one kind in the generation that follows promotionCount promotions.
 type tombstoneSet struct {
@@ -59,7 +61,7 @@ func (s tombstoneSet) appendKey(buffer []byte, handle *shardHandle, subject []by
 	return binary.BigEndian.AppendUint64(s.appendHeaderKey(buffer, handle), xxhash.Sum64(subject))
 }
 
-// applyPromotionMarker starts both sets of the generation of term. It keeps those of the previous generation, whose
+// applyPromotionMarker starts the sets of the generation of term. It keeps those of the previous generation, whose
 // promotion may still have an export to apply.
 func (b *Batch) applyPromotionMarker(handle *shardHandle, term base.Term) {
 	promotionCount := countPromotions(term)
@@ -68,7 +70,9 @@ func (b *Batch) applyPromotionMarker(handle *shardHandle, term base.Term) {
 			oldest, previous := tombstoneSet{kind, 0}, tombstoneSet{kind, promotionCount - 1}
 			b.writes.DeleteRange(oldest.appendHeaderKey(nil, handle), previous.appendHeaderKey(nil, handle))
 		}
-		b.storeTombstoneHeader(handle, tombstoneSet{kind, promotionCount}, 0)
+		if kind != conditionKey || b.command.TracksConditions {
+			b.storeTombstoneHeader(handle, tombstoneSet{kind, promotionCount}, 0)
+		}
 	}
 }
 
@@ -149,6 +153,41 @@ func (b *Batch) recordTombstones(handle *shardHandle, set tombstoneSet, writes [
 		}
 	}
 	return err
+}
+
+// recordCommandTombstones records the deletes of b.command, and the keys of conditions that have no tombstone yet. It reads
+// before it changes anything.
+func (b *Batch) recordCommandTombstones(handle *shardHandle, conditions []command.Condition) error {
+	set := handle.getCurrentTombstones(conditionKey)
+	keys, err := b.listNewConditionKeys(handle, set, conditions)
+	if err == nil {
+		err = b.recordTombstones(handle, handle.getCurrentTombstones(deletedKey), b.command.Writes)
+	}
+	if err != nil {
+		return err
+	}
+	isReserved, err := b.reserveTombstones(handle, set, uint64(len(keys)))
+	for index := 0; isReserved && index < len(keys); index++ {
+		b.storeTombstone(handle, set, keys[index])
+	}
+	return err
+}
+
+func (b *Batch) listNewConditionKeys(handle *shardHandle, set tombstoneSet, conditions []command.Condition) (keys [][]byte, _ error) {
+	if set.promotionCount == 0 || len(conditions) == 0 {
+		return nil, nil
+	}
+	if _, isComplete, err := b.loadTombstoneHeader(handle, set); !isComplete {
+		return nil, err
+	}
+	for _, condition := range conditions {
+		if _, isFound, err := b.loadRequestRecord(set.appendKey(nil, handle, condition.Key)); err != nil {
+			return nil, err
+		} else if !isFound {
+			keys = append(keys, condition.Key)
+		}
+	}
+	return keys, nil
 }
 
 // recordRejection records that b.command, which has a request ID, wrote nothing. A successful retry needs no tombstone,

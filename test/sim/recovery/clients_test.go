@@ -140,6 +140,9 @@ func (s *scenario) drawTransaction(a *account) *transaction {
 		if s.DrawChance(0.5) {
 			version := sim.DrawItem(s.Cluster, []base.Version{0, a.getState().versions[string(key)]})
 			t.Conditions = append(t.Conditions, command.Condition{Key: key, Version: version})
+			if s.DrawChance(0.3) {
+				continue
+			}
 		}
 		if s.DrawChance(0.35) {
 			t.Writes = append(t.Writes, command.Write{Key: key, Delete: true})

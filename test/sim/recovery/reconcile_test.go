@@ -67,6 +67,8 @@ type reconciliation struct {
 	unacknowledgedKeys map[string]bool
 	// rejectedKeys are the keys of the transactions that were rejected since the promotion.
 	rejectedKeys map[string]bool
+	// conditionKeys are those on which a transaction since the promotion had a condition that held.
+	conditionKeys map[string]bool
 	// conflictKeys are those of the units with a conflict.
 	conflictKeys   map[string]bool
 	salvagedShards map[base.ShardID]bool
@@ -79,7 +81,7 @@ func makeReconciliation() reconciliation {
 	return reconciliation{
 		changedKeys: map[string]bool{}, addressedKeys: map[string]bool{}, conflictKeys: map[string]bool{},
 		unacknowledgedKeys: map[string]bool{}, salvagedShards: map[base.ShardID]bool{}, hasConflict: map[unitID]bool{},
-		rejectedKeys: map[string]bool{},
+		rejectedKeys: map[string]bool{}, conditionKeys: map[string]bool{},
 	}
 }
 
@@ -92,6 +94,9 @@ func (r *reconciliation) recordChanges(previous state, next revision) {
 	if next.execution != nil {
 		for key := range next.execution.writes {
 			r.addressedKeys[key] = true
+		}
+		for _, condition := range next.execution.transaction.Conditions {
+			r.conditionKeys[string(condition.Key)] = r.conditionKeys[string(condition.Key)] || next.execution.isApplied()
 		}
 	}
 }
@@ -272,6 +277,7 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 		addReason("key_diverged", key, p.unacknowledgedKeys[key], false)
 		addReason("possibly_rejected", key, u.isMerged && p.rejectedKeys[key], false)
 		addReason("earlier_conflict", key, false, p.conflictKeys[key])
+		addReason("key_in_condition", key, p.conditionKeys[key], p.conditionKeys[key] && len(p.salvagedShards) == 0)
 	}
 	lastValues := map[string]string{}
 	for _, e := range u.executions {
@@ -279,6 +285,16 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 		addReason("request_repeated", string(t.RequestID), len(t.executions) > 1, t.answeredAt > p.promotedAt)
 		addReason("possibly_deleted", "", p.salvagedShards[e.unit.Shard], false)
 		addReason("possibly_rejected", "", p.salvagedShards[e.unit.Shard], false)
+		for _, condition := range t.Conditions {
+			key := string(condition.Key)
+			_, isWritten := e.writes[key]
+			if _, isWrittenBefore := lastValues[key]; !isWritten && !isWrittenBefore {
+				addReason("key_changed", key, p.addressedKeys[key], p.changedKeys[key])
+				addReason("key_diverged", key, p.unacknowledgedKeys[key], false)
+				addReason("earlier_conflict", key, false, p.conflictKeys[key])
+				s.counts["condition on an unwritten key"]++
+			}
+		}
 		maps.Copy(lastValues, e.writes)
 	}
 	for _, key := range slices.Sorted(maps.Keys(lastValues)) {

@@ -1,0 +1,174 @@
+package reconcile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// maxRemainingPartCount exceeds the number of parts of any transaction.
+const maxRemainingPartCount = 1 << 62
+
+// makeStartQuery returns a dry run that precedes all parts of a transaction. It is replayed once the shard has processed one.
+func makeStartQuery(generation base.Generation, transaction base.Version) command.Reapplication {
+	rules := command.ReapplicationRules{Generation: generation}
+	return command.Reapplication{Version: transaction, RemainingPartCount: maxRemainingPartCount, IsDryRun: true, ReapplicationRules: rules}
+}
+
+// partSender applies a transaction that needs several commands.
+type partSender struct {
+	*applyWindow
+	group       *shardGroup
+	transaction *Transaction
+	partCount   uint64
+	// isStarted is set once the shard has processed a part. The others then follow even if writes have been resumed.
+	isStarted bool
+}
+
+// applyParts starts with a dry run of all parts, because a conflict in a later part would leave the earlier ones applied.
+// Only held writes keep its result valid.
+func (w *applyWindow) applyParts(group *shardGroup, transaction *Transaction, outcome *transactionOutcome) error {
+	s := partSender{applyWindow: w, group: group, transaction: transaction}
+	if err := s.readProgress(outcome); err != nil {
+		return err
+	}
+	preview := *outcome
+	if err := s.sendParts(&preview, true); err != nil {
+		return err
+	}
+	preview.isRefused = preview.isRefused || !s.isStarted && !w.reapplier.AreWritesHeld()
+	transaction.IsRefused = preview.blocksKeys()
+	switch {
+	case transaction.IsDryRun || preview.hasPassed():
+		*outcome = preview
+	case transaction.IsRefused && w.clusterVersion < version.V3:
+		return fmt.Errorf("transaction=%d of shard=%d needs several commands and has a conflict, which cluster version %d "+
+			"cannot record; upgrade every process, and apply again", transaction.Version, transaction.Shard, version.Negotiated)
+	default:
+		outcome.Reason, outcome.Key = preview.Reason, preview.Key
+		if err := s.sendParts(outcome, false); err != nil {
+			return err
+		}
+	}
+	if w.summary.addOutcome(outcome); !outcome.blocksKeys() {
+		return nil
+	}
+	return transaction.visitParts(func(part command.Reapplication) error {
+		group.conflictingKeys.addKeys(part.Writes)
+		return nil
+	})
+}
+
+// readProgress sets partCount and isStarted. If a later promotion has retained only the first parts, it lets the others
+// follow, unless the export of that promotion has been applied.
+func (s *partSender) readProgress(outcome *transactionOutcome) error {
+	t := s.transaction
+	err := t.visitParts(func(command.Reapplication) error {
+		s.partCount++
+		return nil
+	})
+	if err == nil {
+		err = s.addCommand(s.group, makeStartQuery(t.Generation, t.Version), func(_ *command.Reapplication, result *command.Result) {
+			s.isStarted = result.Replayed
+		})
+	}
+	if err = cmp.Or(err, s.sendCommands()); err != nil || !s.isStarted || outcome.withheldReason != ReasonLaterPromotion {
+		return err
+	}
+	position, err := s.reapplier.ReadPosition(t.Shard)
+	if position == 0 {
+		outcome.withheldReason, t.IsDryRun = "", s.isDryRun
+	}
+	return err
+}
+
+// sendParts waits for the result of each part that can change the shard, so that none is applied after a conflict.
+func (s *partSender) sendParts(outcome *transactionOutcome, isDryRun bool) error {
+	remainingCount := s.partCount
+	err := s.transaction.visitParts(func(part command.Reapplication) error {
+		remainingCount--
+		part.RemainingPartCount, part.IsDryRun = remainingCount, isDryRun
+		part.IsRefused = part.IsRefused || hasRewindRequest(&part) || !isDryRun && outcome.blocksKeys()
+		if part.IsPart = !s.isStarted || s.clusterVersion < version.V3; s.isStarted {
+			part.ComparedAt = 0
+		}
+		sent := part
+		if s.clusterVersion < version.V4 {
+			part.Writes, sent.Writes = replaceConditions(part.Writes, isDryRun)
+		}
+		err := s.addCommand(s.group, sent, func(_ *command.Reapplication, result *command.Result) {
+			outcome.addResult(&part, result, s.group.conflictingKeys)
+		})
+		if err != nil || isDryRun {
+			return err
+		}
+		s.isStarted = true
+		return s.sendCommands()
+	})
+	return cmp.Or(err, s.sendCommands())
+}
+
+// replaceConditions returns writes with the conditions last, and in the same order what a shard below version.V4 gets.
+// A dry run checks each condition as a put, and any other command omits it.
+func replaceConditions(writes []command.ExportedWrite, isDryRun bool) (ordered, replaced []command.ExportedWrite) {
+	replaced = slices.DeleteFunc(slices.Clone(writes), func(write command.ExportedWrite) bool { return write.IsCondition })
+	ordered = slices.Clone(replaced)
+	for _, write := range writes {
+		if !write.IsCondition {
+			continue
+		}
+		if ordered = append(ordered, write); isDryRun {
+			write.IsCondition = false
+			replaced = append(replaced, write)
+		}
+	}
+	return ordered, replaced
+}
+
+// ListPartlyAppliedShards returns the shards that have processed only the first parts of a transaction.
+func ListPartlyAppliedShards(reapplier *failover.Reapplier, plan *failoverpb.Plan) (shards []base.ShardID, _ error) {
+	if reapplier.GetClusterVersion() < version.V3 { // Its shards do not report their position.
+		return nil, nil
+	}
+	var unread []base.ShardID
+	for shard, affected := range indexAffectedShards(plan) {
+		if !affected.GetUnavailable() {
+			unread = append(unread, base.ShardID(shard))
+		}
+	}
+	// An export of the last promotion starts with any parts that it has dropped, so only the latest position counts.
+	last := base.Generation(plan.Report.Generation - 1)
+	for generation := last; generation >= max(last-1, 1); generation-- {
+		var positions, starts []*failover.ReapplicationQueue
+		for _, shard := range unread {
+			positions = append(positions, failover.NewPositionQueue(shard, generation))
+		}
+		if err := reapplier.RunQueues(positions); err != nil {
+			return nil, err
+		}
+		unread = nil
+		for _, queue := range positions {
+			if position := queue.Results[0].Version; position == 0 {
+				unread = append(unread, queue.Shard)
+			} else { // The position of a transaction in part is just before that transaction.
+				query := makeStartQuery(generation, position+1)
+				starts = append(starts, &failover.ReapplicationQueue{Shard: queue.Shard, Commands: []command.Reapplication{query}})
+			}
+		}
+		if err := reapplier.RunQueues(starts); err != nil {
+			return nil, err
+		}
+		for _, queue := range starts {
+			if queue.Results[0].Replayed {
+				shards = append(shards, queue.Shard)
+			}
+		}
+	}
+	return shards, nil
+}

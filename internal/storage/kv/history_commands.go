@@ -1,0 +1,75 @@
+package kv
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// recordCondition follows the writes of a command that had a condition on another key.
+func (b *Batch) recordCondition(handle *shardHandle, key []byte) {
+	if b.needsHistory(handle) && b.store.hasVersion4.Load() {
+		handle.recordChange(change{epoch: b.epoch, key: key, kind: changeCondition})
+	}
+}
+
+// commandTracker finds the command of each change in a list that it reads from the start of an epoch.
+type commandTracker struct {
+	listedCommand
+	// isVersionNamed is set if the last change had no key.
+	isVersionNamed bool
+	// isInexact is set once a change shows that the list lacks commands, or has the older versions of a command.Reapplication.
+	isInexact bool
+}
+
+// trackChange makes version that of the command of c, and reports whether c starts that command.
+func (t *commandTracker) trackChange(c change) (isNew bool) {
+	version := t.version
+	switch {
+	case c.kind == changeCondition:
+		return false
+	case len(c.key) == 0:
+		t.isInexact, version = t.isInexact || !c.listsAllWrites || c.version < version, c.version
+	case t.keyCount == 1 && !t.isVersionNamed:
+		version++
+	}
+	if isNew = version != t.version; isNew {
+		t.listedCommand = listedCommand{version: version}
+	}
+	if t.isVersionNamed = len(c.key) == 0; !t.isVersionNamed {
+		t.keyCount++
+	}
+	return isNew
+}
+
+// ListKeysUsedAfter returns, sorted, the keys that the commands after start may have written or deleted, and the other
+// keys on which they had a condition. It omits a key that has only expired.
+func (s *Image) ListKeysUsedAfter(start raft.ImageMeta) (writtenKeys, conditionKeys [][]byte, _ error) {
+	if err := s.record.checkReadable(start.Epoch); err != nil {
+		return nil, nil, err
+	}
+	var tracker commandTracker
+	changes, isWritten := makeChangeScanner(s.view, &s.record, start.Epoch), map[string]bool{}
+	for changes.includesConditions = true; ; {
+		next, found, err := changes.readNext()
+		if err != nil {
+			return nil, nil, err
+		} else if !found {
+			break
+		}
+		tracker.trackChange(next)
+		isLater := tracker.isInexact || next.epoch > start.Epoch || IsWrittenAfter(start, tracker.version, next.epoch)
+		if isLater && len(next.key) > 0 && next.kind != changeExpiration {
+			isWritten[string(next.key)] = isWritten[string(next.key)] || next.kind == changeWrite
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(isWritten)) {
+		if isWritten[key] {
+			writtenKeys = append(writtenKeys, []byte(key))
+		} else {
+			conditionKeys = append(conditionKeys, []byte(key))
+		}
+	}
+	return writtenKeys, conditionKeys, nil
+}
