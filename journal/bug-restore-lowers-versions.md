@@ -16,11 +16,11 @@ Every restore raised the terms of all shards by four generations' versions. A pr
 A cluster's own versions already increase, so a restore of its own backup raises nothing. That also ends the exhaustion of the versions after about 50 restores in place.
 The file `restores` now names each target. An entry without one may be a restore in place by an earlier release, so the next restore skips four generations beyond it.
 
-The backup of another cluster still needs the raise. If the target holds keys, a leader performs it only in sync, or if the shard has no replica in the other site. The raise is a
-phase of its own, so that refusal precedes every change of a key or a request ID.
+The backup of another cluster still needs the raise. If the target holds keys, each shard raises its term in steps of half a promotion's skip, and starts a step only when the previous
+term has committed in sync. A promotion then drops at most one step. Outside sync the restore is refused, unless the shard has no replica in the other site. The raise is a phase of its
+own, so that refusal precedes every change of a key or a request ID.
 
-The link can still fail between that check and the commit of the raised term; see the README's known issues. Closing that needs the secondary site to store the term before
-the election, where the promotion reads it. A larger skip in each promotion cannot do it, because the raise has no bound.
+The first attempt raised the term at once if the leader was in sync. A simulation that cut the link at that moment still lowered the versions.
 
 ## The same mistake elsewhere
 
@@ -29,8 +29,8 @@ A revert and an import raise no term. The terms that a reboot skips are far belo
 ## Test
 
 `TestVersionsIncreaseAfterDroppedRestoreInPlace` and `TestRestoreRaisesVersionsOfUsedClusterOnlyInBothSites` in test/e2e/snapshots.
-`TestRestorePassesPromotionsOfRecordedRestoreWithoutTarget` in internal/ops/backup.
+`TestRestorePassesPromotionsOfRecordedRestoreWithoutTarget` in internal/ops/backup. `TestVersionsIncreaseAfterLinkCutDuringRaise` in test/sim.
 
 ## Cost
 
-One more entry in each shard. Outside sync, a restore of another cluster's backup into a cluster with keys needs `--allow-async`. Earlier binaries refuse the new `restores` file.
+A restore of another cluster's backup into a cluster with keys takes at least nine elections in each shard instead of one, and outside sync it needs `--allow-async`. Earlier binaries refuse the new `restores` file.

@@ -17,13 +17,13 @@ between replicas. A revert now writes through the same call and batch as a resto
 
 ## The same mistake elsewhere
 
-A restore with `--overwrite` or `--prefix` had the same gap, and has the same check. A restore into an empty cluster omits it: applications must not use that cluster yet.
+A restore had the same gap, and has the same check.
 
 ## Test
 
-`TestRevertAndRestoreKeepConcurrentDelete` in test/e2e/snapshots.
+`TestRevertAndRestoreKeepConcurrentDelete` in test/e2e/snapshots. `TestGuardSeesDeletesThatAreOnlyAppended` in test/sim.
 
 ## Cost
 
-Each batch that creates a key reads the names of all keys that its shard has changed since the start, which is quadratic in the size of a shard. It is not measured. The command fails if the
+Once a shard has deleted a key, each batch that creates one reads the names of all keys that its shard has changed since the start, which is quadratic in the size of a shard. It is not measured. The command fails if the
 leader has lost that history.

@@ -34,9 +34,9 @@ func (n *Node) SubmitInTerm(minTerm uint32, request command.Request) {
 	n.partition.SubmitInTerm(minTerm, request)
 }
 
-// FindTermAtRisk reports whether a promotion could drop a higher term of a shard that the node leads.
-func (n *Node) FindTermAtRisk(shard base.ShardID) (term base.Term, isAtRisk bool) {
-	return n.partition.FindTermAtRisk(shard)
+// ComputeTermHeadroom says how far the term of a shard that the node leads can rise safely.
+func (n *Node) ComputeTermHeadroom(shard base.ShardID) partition.TermHeadroom {
+	return n.partition.ComputeTermHeadroom(shard)
 }
 
 // ReadExpiryClock returns a lower bound of the expiry clock of shard, in milliseconds.

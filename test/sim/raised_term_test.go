@@ -3,31 +3,27 @@ package sim
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
-// The link fails just after a leader in sync has accepted the raised term of a restore from another cluster's backup.
-func TestKnownIssueLinkCutDuringRaiseLowersVersions(t *testing.T) {
+// The link fails just after a leader in sync has started a step of a restore from another cluster's backup.
+func TestVersionsIncreaseAfterLinkCutDuringRaise(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		leader := s.FindLeader(0)
 		leader.Call(func() {
-			term, isAtRisk := leader.GetNode().FindTermAtRisk(0)
-			require.False(t, isAtRisk)
-			leader.GetNode().SubmitInTerm(uint32(term)+uint32(4*base.VersionsPerGeneration/base.VersionsPerTerm),
+			leader.GetNode().SubmitInTerm(leader.GetNode().ComputeTermHeadroom(0).MaxReplicatedTerm,
 				command.Request{Command: command.AppendRestoration(nil, nil), Responder: ignoringResponder{}})
 		})
 		s.cutLinkUntilAsync()
-		dropped := s.commitTransaction(s.makePut("lease0", 0))
+		droppedVersion := s.commitTransaction(s.makePut("lease0", 0)).Response.Result.Version
+		require.Greater(t, droppedVersion, base.VersionsPerGeneration/4)
 		s.promoteAfterLoss(east, heldPromotion)
+		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
+		require.Empty(t, s.applyExport(file))
 		s.ResumeWrites()
-		later := s.commitTransaction(s.makePut("lease0", 0))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) {
-			assert.Greater(t, later.Response.Result.Version, dropped.Response.Result.Version)
-		})
+		require.Greater(t, s.commitTransaction(s.makePut("lease0", 0)).Response.Result.Version, droppedVersion)
 	})
 }

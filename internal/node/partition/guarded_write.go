@@ -22,6 +22,8 @@ type ChangeGuard struct {
 	// deleted the key. IsDeleted is set too if the key is absent again, or if an entry that is not applied may delete it.
 	IsChanged, IsDeleted map[string]bool
 	FirstEpoch           base.Epoch
+	// NeedsOnlyDeletes lets IsChanged be incomplete, so a shard without a recent delete reads no history.
+	NeedsOnlyDeletes bool
 	// AdmitWrite runs once on the partition's thread. The maps are complete only if code is CodeOK.
 	AdmitWrite func(code command.Code) bool
 }
@@ -81,5 +83,11 @@ func (p *Partition) SubmitGuarded(guard *ChangeGuard, request command.Request) {
 			p.SubmitRequests(request)
 		}
 	}
-	r.getApplyQueue().addBarrier(nil, func() { p.submitStorageTask(env.QueueHistory, readHistory, finish) })
+	r.getApplyQueue().addBarrier(nil, func() {
+		if guard.NeedsOnlyDeletes && !p.store.MayHaveDeletedSince(request.Shard, guard.FirstEpoch) {
+			finish()
+		} else {
+			p.submitStorageTask(env.QueueHistory, readHistory, finish)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -25,14 +26,28 @@ func (p *Partition) SubmitInTerm(minTerm uint32, request command.Request) {
 	p.SubmitRequests(request)
 }
 
-// FindTermAtRisk reports whether the partition leads shard in term, and can commit without the other site's replicas. A
-// promotion of those would drop a raised term, and continue with lower versions.
-func (p *Partition) FindTermAtRisk(shard base.ShardID) (term base.Term, isAtRisk bool) {
+// TermHeadroom says how far the lower 32 bits of a leader's term can rise, so that a promotion which drops that rise
+// still continues with higher versions.
+type TermHeadroom struct {
+	Term uint32
+	// MaxTerm always applies. MaxReplicatedTerm applies once an entry of Term is in both sites.
+	MaxTerm, MaxReplicatedTerm uint32
+}
+
+// ComputeTermHeadroom returns the zero value unless the partition leads shard.
+func (p *Partition) ComputeTermHeadroom(shard base.ShardID) TermHeadroom {
 	r := p.findReplica(shard)
-	if r == nil || r.leadership == nil || p.isInSync() {
-		return 0, false
+	if r == nil || r.leadership == nil {
+		return TermHeadroom{}
 	}
-	return r.leadership.term, slices.ContainsFunc(r.group.GetConfig().Members, func(m raft.Member) bool { return m.Site != p.options.Self.Site })
+	term := uint32(r.leadership.term)
+	if !slices.ContainsFunc(r.group.GetConfig().Members, func(m raft.Member) bool { return m.Site != p.options.Self.Site }) {
+		return TermHeadroom{term, math.MaxUint32, math.MaxUint32}
+	}
+	// A promotion skips the unused recovery numbers of the generation. Half of them remain for forced recoveries.
+	unusedCount := base.RecoveriesPerGeneration - r.leadership.term.GetRecoveryNumber()%base.RecoveriesPerGeneration
+	step := uint32(base.ComputeVersion(base.MakeRecoveryTerm(unusedCount), 0) / 2 / base.VersionsPerTerm)
+	return TermHeadroom{term, term, term + min(step, math.MaxUint32-term)}
 }
 
 // ReadExpiryClock returns the expiry clock after an entry that the leader of shard would stamp now, or zero elsewhere.

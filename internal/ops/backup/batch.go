@@ -23,9 +23,8 @@ const (
 
 // writeBatch collects one command for each shard. Each write requires that its key is unchanged since a snapshot.
 type writeBatch struct {
-	nodes   *nodeCaller
-	limiter *rate.Limiter
-	// snapshotEpoch is zero if the cluster was empty. A write then requires only that its key is absent.
+	nodes         *nodeCaller
+	limiter       *rate.Limiter
 	snapshotEpoch base.Epoch
 	// handleConflict takes a changed key. Unless it fails, the other writes are committed without that one.
 	handleConflict func(key []byte) error

@@ -26,12 +26,9 @@ func (r *restorer) restoreGroup(ctx context.Context, group int) (totals Totals, 
 	if err != nil {
 		return totals, err
 	}
-	batch := &writeBatch{nodes: r.nodes, limiter: r.limiter, handleConflict: func(key []byte) error {
+	batch := &writeBatch{nodes: r.nodes, limiter: r.limiter, snapshotEpoch: r.replaced.Epoch, handleConflict: func(key []byte) error {
 		return fmt.Errorf("a client wrote key=%.64q during the restore", key)
 	}}
-	if r.comparesTarget() {
-		batch.snapshotEpoch = r.replaced.Epoch
-	}
 	for _, shard := range r.listSourceShards(group) {
 		restored, err := r.chain.visitKeys(shard, r.Prefix, func(item *adminpb.Item) error {
 			replacedVersion := versions[string(item.Key)]

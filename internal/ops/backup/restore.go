@@ -13,7 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/ops/retry"
-	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 // minPrepareConcurrency is the number of shards that raise their term at once. Each mostly waits for its election.
@@ -63,8 +62,10 @@ type restorer struct {
 	target  *client.Client
 	nodes   *nodeCaller
 	limiter *rate.Limiter
-	// minTerm and asyncMinTerm are those of adminpb.ImportRequestsRequest. minTerm is zero if the versions stay.
-	minTerm, asyncMinTerm uint32
+	// floorTerm and minTerm are the results of computeFloorTerm and computeMinTerm, or zero if the versions stay.
+	floorTerm, minTerm uint32
+	// raisesInSteps is set if a promotion of the target must not lower the versions of its keys.
+	raisesInSteps bool
 	// replaced is the target's snapshot before the first write, and createdAt its local time.
 	replaced  base.Snapshot
 	createdAt time.Time
@@ -100,9 +101,7 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 		return nil, err
 	}
 	r.createdAt = time.Now()
-	if r.comparesTarget() {
-		defer r.nodes.holdHistory(ctx, r.replaced)()
-	}
+	defer r.nodes.holdHistory(ctx, r.replaced)()
 	r.plans = slices.Repeat([]shardPlan{{rewind: command.Rewind{Prefix: r.Prefix, End: r.replaced.Epoch}}}, r.target.GetShardCount())
 	defer r.holdRequests(ctx)()
 	if err := r.checkPreconditions(ctx); err != nil {
@@ -169,17 +168,15 @@ func (r *restorer) runPhases(ctx context.Context) error {
 
 // importRewinds tells every shard of the target that the restore replaces its earlier writes.
 func (r *restorer) importRewinds(ctx context.Context, phase string, isFinished bool) error {
-	return r.importIntoAllShards(ctx, phase, func(shard int) *adminpb.ImportRequestsRequest {
-		return r.makeImportRequest(encodeRewinds(r.plans[shard].listRewinds(isFinished)...))
+	return r.runTargetShards(ctx, phase, func(ctx context.Context, shard int) (Totals, error) {
+		_, err := r.nodes.importRequests(ctx, shard, r.makeImportRequest(encodeRewinds(r.plans[shard].listRewinds(isFinished)...)))
+		return Totals{}, err
 	})
 }
 
-func (r *restorer) importIntoAllShards(ctx context.Context, phase string, makeRequest func(shard int) *adminpb.ImportRequestsRequest) error {
+func (r *restorer) runTargetShards(ctx context.Context, phase string, run shardFunc) error {
 	options := r.Options
 	options.Concurrency = max(r.Concurrency, minPrepareConcurrency)
-	_, err := options.runShards(ctx, phase, len(r.plans), func(ctx context.Context, shard int) (Totals, error) {
-		_, err := r.nodes.importRequests(ctx, shard, makeRequest(shard))
-		return Totals{}, err
-	})
+	_, err := options.runShards(ctx, phase, len(r.plans), run)
 	return err
 }

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
@@ -27,25 +24,25 @@ const (
 // ErrNotInSync refuses to raise the versions of a cluster that holds keys, while a promotion could lower them again.
 var ErrNotInSync = errors.New("the backup of another cluster raises the versions of all keys, which needs both sites")
 
-// planVersions sets r.minTerm and r.asyncMinTerm. The newest backup of whole bounds the versions, even if an earlier
+// planVersions prepares raiseVersions. The newest backup of whole bounds the versions, even if an earlier
 // snapshot is restored.
 func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 	newest := whole.getNewest().manifest
 	if newest.ClusterID == formatClusterID(r.replaced.Cluster) && newest.Generation <= uint32(r.replaced.Generation) && r.KnownVersion == 0 {
 		return nil // The source cluster itself continues above all its versions.
 	}
-	floorTerm, err := computeFloorTerm(newest, r.KnownVersion)
-	if err != nil {
+	var err error
+	if r.floorTerm, err = computeFloorTerm(newest, r.KnownVersion); err != nil {
 		return err
 	}
 	if !r.AllowAsync && r.comparesTarget() {
 		if err := r.checkEmpty(ctx, nil); errors.Is(err, ErrNotEmpty) {
-			r.asyncMinTerm = floorTerm
+			r.raisesInSteps = true
 		} else if err != nil {
 			return err
 		}
 	}
-	if r.minTerm = computeMinTerm(floorTerm, r.replaced.Cluster, time.Now()); r.IsUnrecorded {
+	if r.minTerm = computeMinTerm(r.floorTerm, r.replaced.Cluster, time.Now()); r.IsUnrecorded {
 		return nil
 	}
 	if r.minTerm, err = reserveTerm(whole.backups[0].path, r.minTerm, r.replaced.Cluster); err != nil {
@@ -59,13 +56,31 @@ func (r *restorer) raiseVersions(ctx context.Context) error {
 	if r.minTerm == 0 {
 		return nil
 	}
-	err := r.importIntoAllShards(ctx, "raised the versions of", func(int) *adminpb.ImportRequestsRequest {
-		return &adminpb.ImportRequestsRequest{MinTerm: r.minTerm, AsyncMinTerm: r.asyncMinTerm}
+	return r.runTargetShards(ctx, "raised the versions of", func(ctx context.Context, shard int) (Totals, error) {
+		return Totals{}, r.raiseTerm(ctx, shard)
 	})
-	if status.Code(err) == codes.FailedPrecondition {
-		return fmt.Errorf("%w: %w", ErrNotInSync, err)
+}
+
+// raiseTerm makes each step smaller than the skip of a promotion, and starts it once the previous one is in both sites.
+func (r *restorer) raiseTerm(ctx context.Context, shard int) error {
+	request := &adminpb.ImportRequestsRequest{MinTerm: r.minTerm}
+	if r.raisesInSteps {
+		request.MinTerm = 0
 	}
-	return err
+	for {
+		switch response, err := r.nodes.importRequests(ctx, shard, request); {
+		case err != nil || request.MinTerm == r.minTerm:
+			return err
+		case response.Term == 0: // A binary of cluster version 3 names no step.
+			request.MinTerm = r.minTerm
+		case response.MaxSafeTerm > response.Term:
+			request.MinTerm = min(response.MaxSafeTerm, r.minTerm)
+		case response.Term >= r.floorTerm:
+			return nil
+		default:
+			return ErrNotInSync
+		}
+	}
 }
 
 // computeFloorTerm returns a Raft term whose versions exceed all that the cluster of m has issued.

@@ -57,19 +57,24 @@ func (s *backupService) ImportKeys(ctx context.Context, request *adminpb.ImportK
 	}
 	responder := &importResponder{}
 	var changedIndexes []uint32
-	submitWrite := func(isGuarded bool) error {
+	listsConflicts := request.SnapshotEpoch != 0
+	createsKey := slices.ContainsFunc(decoded.Conditions, func(c command.Condition) bool { return c.Version == 0 })
+	submitWrite := func(isRejected bool) error {
+		write := command.Request{Shard: shard, Command: request.Command, Responder: responder}
+		var guard *partition.ChangeGuard
+		if listsConflicts && (createsKey || isRejected) {
+			guard = newImportGuard(decoded.Conditions, base.Epoch(request.SnapshotEpoch), &changedIndexes, func(err error) { responder.done(err) })
+			guard.NeedsOnlyDeletes = !isRejected
+		}
 		return s.awaitTarget(ctx, request.Target, func(done func(error)) {
-			responder.done = done
-			if write := (command.Request{Shard: shard, Command: request.Command, Responder: responder}); isGuarded {
-				s.node.SubmitGuarded(newImportGuard(decoded.Conditions, base.Epoch(request.SnapshotEpoch), &changedIndexes, done), write)
+			if responder.done = done; guard != nil {
+				s.node.SubmitGuarded(guard, write)
 			} else {
 				s.node.SubmitRequests(write)
 			}
 		})
 	}
-	listsConflicts := request.SnapshotEpoch != 0
-	isGuarded := listsConflicts && slices.ContainsFunc(decoded.Conditions, func(c command.Condition) bool { return c.Version == 0 })
-	if err = submitWrite(isGuarded); err == nil && listsConflicts && !isGuarded && responder.result.Status != command.StatusApplied {
+	if err = submitWrite(false); err == nil && listsConflicts && responder.result.Status == command.StatusConditionFailed {
 		err = submitWrite(true) // It repeats the rejection, and finds all conflicts instead of the first.
 	}
 	if err != nil {
@@ -150,32 +155,31 @@ func (s *backupService) ImportRequests(
 	}
 	shard, responder := base.ShardID(request.Target.GetShard()), &importResponder{}
 	var expiryClock int64
+	var headroom partition.TermHeadroom
 	err = s.awaitTarget(ctx, request.Target, func(done func(error)) {
 		current := s.node.GetTopology().ClusterVersion
 		if current < version.V3 {
 			done(status.Error(codes.Unavailable, version.MakeFeatureError("a restore or a revert", current, version.V3).Error()))
 			return
 		}
-		minTerm := request.MinTerm
-		if term, mayLoseTerm := s.node.FindTermAtRisk(shard); mayLoseTerm && request.AsyncMinTerm != 0 {
-			if minTerm = 0; uint32(term) < request.AsyncMinTerm {
-				done(status.Error(codes.FailedPrecondition, "the cluster is not in sync"))
-				return
-			}
-		}
 		startEpoch := base.Epoch(request.StartEpoch)
 		if current < version.V4 {
 			startEpoch = 0
 		}
-		responder.done, expiryClock = done, s.node.ReadExpiryClock(shard)
-		s.node.SubmitInTerm(minTerm, command.Request{Shard: shard, Command: encodeRestoration(startEpoch, records), Responder: responder})
+		responder.done, expiryClock, headroom = done, s.node.ReadExpiryClock(shard), s.node.ComputeTermHeadroom(shard)
+		s.node.SubmitInTerm(request.MinTerm, command.Request{Shard: shard, Command: encodeRestoration(startEpoch, records), Responder: responder})
 	})
 	if err != nil {
 		return nil, err
 	}
 	switch result := responder.result; result.Status {
 	case command.StatusApplied:
-		return &adminpb.ImportRequestsResponse{StateId: uint64(responder.stateID), ExpiryClockMs: expiryClock}, nil
+		if responder.stateID.GetMode() == base.ModeSync {
+			headroom.MaxTerm = headroom.MaxReplicatedTerm
+		}
+		return &adminpb.ImportRequestsResponse{
+			StateId: uint64(responder.stateID), ExpiryClockMs: expiryClock, Term: headroom.Term, MaxSafeTerm: headroom.MaxTerm,
+		}, nil
 	case command.StatusConditionFailed:
 		return nil, status.Errorf(codes.Aborted, "a client repeated request ID=%q during the restore", records[result.FailedCondition].RequestID)
 	default:

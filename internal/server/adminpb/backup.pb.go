@@ -1168,11 +1168,8 @@ type ImportRequestsRequest struct {
 	// The shard first raises the lower 32 bits of its Raft term to this value, and thereby all later versions.
 	MinTerm  uint32     `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	Requests []*Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
-	// Unless it is zero, a leader ignores min_term while a promotion could drop that term. It then answers
-	// FAILED_PRECONDITION if its term is below this value.
-	AsyncMinTerm uint32 `protobuf:"varint,4,opt,name=async_min_term,json=asyncMinTerm,proto3" json:"async_min_term,omitempty"`
 	// The command.Command.RestoreEpoch of a restore, and zero in a revert. It is ignored below cluster version 4.
-	StartEpoch    uint64 `protobuf:"varint,5,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
+	StartEpoch    uint64 `protobuf:"varint,4,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,13 +1225,6 @@ func (x *ImportRequestsRequest) GetRequests() []*Request {
 	return nil
 }
 
-func (x *ImportRequestsRequest) GetAsyncMinTerm() uint32 {
-	if x != nil {
-		return x.AsyncMinTerm
-	}
-	return 0
-}
-
 func (x *ImportRequestsRequest) GetStartEpoch() uint64 {
 	if x != nil {
 		return x.StartEpoch
@@ -1247,6 +1237,10 @@ type ImportRequestsResponse struct {
 	StateId uint64                 `protobuf:"varint,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// The leader's reading of the shard's expiry clock.
 	ExpiryClockMs int64 `protobuf:"varint,2,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
+	// The lower 32 bits of the leader's term.
+	Term uint32 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The highest min_term whose loss in a promotion would lower no version.
+	MaxSafeTerm   uint32 `protobuf:"varint,4,opt,name=max_safe_term,json=maxSafeTerm,proto3" json:"max_safe_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1285,20 @@ func (x *ImportRequestsResponse) GetStateId() uint64 {
 func (x *ImportRequestsResponse) GetExpiryClockMs() int64 {
 	if x != nil {
 		return x.ExpiryClockMs
+	}
+	return 0
+}
+
+func (x *ImportRequestsResponse) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ImportRequestsResponse) GetMaxSafeTerm() uint32 {
+	if x != nil {
+		return x.MaxSafeTerm
 	}
 	return 0
 }
@@ -1377,17 +1385,18 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x0esnapshot_epoch\x18\x03 \x01(\x04R\rsnapshotEpoch\"Z\n" +
 	"\x12ImportKeysResponse\x12)\n" +
 	"\x10conflict_indexes\x18\x01 \x03(\rR\x0fconflictIndexes\x12\x19\n" +
-	"\bstate_id\x18\x02 \x01(\x04R\astateId\"\xe1\x01\n" +
+	"\bstate_id\x18\x02 \x01(\x04R\astateId\"\xbb\x01\n" +
 	"\x15ImportRequestsRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\rR\aminTerm\x122\n" +
-	"\brequests\x18\x03 \x03(\v2\x16.twinkv.backup.RequestR\brequests\x12$\n" +
-	"\x0easync_min_term\x18\x04 \x01(\rR\fasyncMinTerm\x12\x1f\n" +
-	"\vstart_epoch\x18\x05 \x01(\x04R\n" +
-	"startEpoch\"[\n" +
+	"\brequests\x18\x03 \x03(\v2\x16.twinkv.backup.RequestR\brequests\x12\x1f\n" +
+	"\vstart_epoch\x18\x04 \x01(\x04R\n" +
+	"startEpoch\"\x93\x01\n" +
 	"\x16ImportRequestsResponse\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12&\n" +
-	"\x0fexpiry_clock_ms\x18\x02 \x01(\x03R\rexpiryClockMs*W\n" +
+	"\x0fexpiry_clock_ms\x18\x02 \x01(\x03R\rexpiryClockMs\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\rR\x04term\x12\"\n" +
+	"\rmax_safe_term\x18\x04 \x01(\rR\vmaxSafeTerm*W\n" +
 	"\vCopyContent\x12\x15\n" +
 	"\x11COPY_CONTENT_FULL\x10\x00\x12\x15\n" +
 	"\x11COPY_CONTENT_KEYS\x10\x01\x12\x1a\n" +

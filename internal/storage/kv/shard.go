@@ -36,6 +36,8 @@ type shardRecord struct {
 	recentChanges []byte
 	// listed describes the end of the changes. It is not stored, and the zero value is always valid.
 	listed listedCommand
+	// No entry from deleteFreeEpoch on has deleted a key. It is not stored, and zero means unknown.
+	deleteFreeEpoch base.Epoch
 	// discarded holds the records that DiscardRange has removed. It is empty without FaultDiscarded.
 	discarded Loss
 	// replacementCount counts the creations and installations of the shard in this process. It is not stored.

@@ -32,6 +32,13 @@ func (s *Image) FindUnchangedItems(page []command.Item, epoch base.Epoch) ([]boo
 	return isUnchanged, s.damage.observeError(s.record.Shard, err)
 }
 
+// MayHaveDeletedSince is false only if no applied entry of shard from the epoch first on has deleted a key. It does no
+// I/O, and is safe on any goroutine.
+func (s *Store) MayHaveDeletedSince(shard base.ShardID, first base.Epoch) bool {
+	epoch := s.getCommitted(shard).deleteFreeEpoch
+	return epoch == 0 || epoch > first
+}
+
 // FindChangedKeys returns those of keys that an entry from the epoch first on has written or deleted, each with whether
 // it exists now. It ignores the values of keys.
 func (s *Image) FindChangedKeys(first base.Epoch, keys map[string]bool) (isPresent map[string]bool, err error) {

@@ -138,7 +138,8 @@ func TestRevertAndRestoreKeepConcurrentDelete(t *testing.T) {
 	require.Equal(t, []string{"pending/1"}, report.Conflicts.Examples)
 	require.Equal(t, map[string]string{"pending/0": "old", "pending/2": "old"}, f.readKeys(f.store, ""))
 
-	err = f.restoreWithOptions(path, backup.RestoreOptions{Options: makePhaseOptions("verified", settlePayment), Overwrite: true})
+	f.writeKeys("pending/", 3, "")
+	err = f.restoreWithOptions(path, backup.RestoreOptions{Options: makePhaseOptions("verified", settlePayment)})
 	require.ErrorContains(t, err, `a client wrote key="pending/1" during the restore`)
 }
 

@@ -41,7 +41,8 @@ func TestVersionsIncreaseAfterDroppedRestoreInPlace(t *testing.T) {
 
 	source.RunCommand("restore", path, "--prefix=rates/", "--overwrite")
 	lostVersion := source.issueVersion("lease")
-	target.RunCommand("restore", path)
+	target.putWithTTL("other", 0) // The restore then raises the versions in steps.
+	target.RunCommand("restore", path, "--prefix=rates/")
 	require.Greater(t, target.issueVersion("lease"), lostVersion)
 }
 
