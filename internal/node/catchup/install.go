@@ -107,7 +107,11 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 		t.state, t.wakeAt = stateWaiting, 0
 		p.host.FinishInstall(t.shard, term, &staged.meta)
 	}
-	p.host.SubmitOrdered(t.shard, func() error { return staged.writer.Commit(staged.meta) }, func() {
+	commitImage := (*kv.Installer).Commit
+	if view.RepairIndex != 0 {
+		commitImage = (*kv.Installer).CommitRepair
+	}
+	p.host.SubmitOrdered(t.shard, func() error { return commitImage(staged.writer, staged.meta) }, func() {
 		switch {
 		case t.state == stateRemoved:
 		case view.Commit > 0:

@@ -116,6 +116,9 @@ func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *raf
 	}
 	r.isInstalling = false
 	if meta != nil {
+		if r.damage != nil {
+			r.archiveCoveredEntries(meta.EntryID)
+		}
 		r.group.InstallImage(term, *meta)
 		r.invalidateRounds()
 		r.invalidateNeighbors()

@@ -110,7 +110,7 @@ func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {
 	}
 	offset, err := b.findRecordOffset(handle, through+1)
 	if errors.Is(err, disk.ErrReadFailed) { // A later call trims the archive, or a repair drops it.
-		_ = b.store.damage.observeError(shard, err)
+		_ = b.store.damage.observeArchiveError(shard, through+1, err)
 		return nil
 	}
 	if errors.Is(err, ErrCorrupt) { // The replica that needs this entry cannot use the later ones either.
@@ -225,7 +225,7 @@ func (s *Store) ReadArchiveInto(
 		return true, nil
 	})
 	s.archiveReadSize.Add(int64(size))
-	return previous, entries, s.damage.observeError(shard, err)
+	return previous, entries, s.damage.observeArchiveError(shard, from+base.LogIndex(len(entries)), err)
 }
 
 // TakeArchiveReadSize returns the bytes of entry data that ReadArchive has returned since the last call.

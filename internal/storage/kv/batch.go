@@ -85,12 +85,13 @@ func (b *Batch) DeleteShard(shard base.ShardID) error {
 	b.markChanged(handle)
 	b.discardInstall(handle)
 	b.discardContents(handle)
+	b.discardArchive(handle)
 	handle.shardRecord = shardRecord{ShardState: ShardState{Shard: shard}, replacementCount: handle.replacementCount}
 	handle.resetFilters(&b.store.filterBudget)
 	return nil
 }
 
-// discardContents deletes every record of the shard, except its shardRecord and a staged image.
+// discardContents deletes every record of the shard, except its shardRecord, its archive and a staged image.
 func (b *Batch) discardContents(handle *shardHandle) {
 	if !handle.exists {
 		return
@@ -99,7 +100,6 @@ func (b *Batch) discardContents(handle *shardHandle) {
 	if !handle.Applied.IsLogOnly {
 		deleteKeyspace(b.writes, handle.Shard, handle.keyspace)
 	}
-	b.discardArchive(handle)
 	b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
 }
 

@@ -37,6 +37,23 @@ func (r *shardRecord) checkFault() error {
 type damageSet struct {
 	mutex  sync.Mutex
 	shards map[base.ShardID]bool
+	// archiveIndexes maps a base.ShardID to the base.LogIndex of the archived entry whose read has failed last.
+	archiveIndexes sync.Map
+}
+
+// observeArchiveError is observeError for the read of the archived entry at index.
+func (d *damageSet) observeArchiveError(shard base.ShardID, index base.LogIndex, err error) error {
+	if errors.Is(d.observeError(shard, err), ErrCorrupt) {
+		d.archiveIndexes.Store(shard, index)
+	}
+	return err
+}
+
+// hasUnreadableArchiveEntry repeats the last failed read of the archive of handle.
+func (s *Store) hasUnreadableArchiveEntry(handle *shardHandle) bool {
+	stored, _ := s.damage.archiveIndexes.LoadAndDelete(handle.Shard)
+	index, hasFailed := stored.(base.LogIndex)
+	return hasFailed && index >= handle.ArchiveFirst && scanArchive(s.engine, handle.Shard, index, func(_, _ []byte) (bool, error) { return false, nil }) != nil
 }
 
 // observeError adds shard if err reports damage. It returns err.
@@ -67,8 +84,12 @@ func (s *Store) TakeDamage() Damage {
 	defer s.damage.mutex.Unlock()
 	defer clear(s.damage.shards)
 	for _, key := range found.Keys {
-		if len(key) >= shardPrefixSize {
-			s.damage.shards[base.ShardID(binary.BigEndian.Uint32(key[1:]))] = true
+		if len(key) < shardPrefixSize {
+			continue
+		}
+		shard := base.ShardID(binary.BigEndian.Uint32(key[1:]))
+		if s.damage.shards[shard] = true; keyKind(key[0]) == kindArchive {
+			s.damage.archiveIndexes.Store(shard, base.LogIndex(binary.BigEndian.Uint64(key[shardPrefixSize:])))
 		}
 	}
 	return Damage{

@@ -72,7 +72,17 @@ func (i *Installer) WriteChunk(data []byte) error {
 
 // Commit atomically replaces the shard by the staged image, with an empty archive. It is durable after
 // the next Store.Flush. A log-only image has no chunks.
-func (i *Installer) Commit(meta raft.ImageMeta) error {
+func (i *Installer) Commit(meta raft.ImageMeta) error { return i.replaceShard(meta, false) }
+
+// CommitRepair is Commit, except that it keeps an archive without known damage. Lagging replicas may have no other
+// source for its entries.
+func (i *Installer) CommitRepair(meta raft.ImageMeta) error {
+	applied := i.handle.Applied
+	continuesLog := !applied.IsLogOnly && applied.Index <= meta.Index && applied.Term.GetRecoveryNumber() == meta.Term.GetRecoveryNumber()
+	return i.replaceShard(meta, continuesLog && !i.batch.store.hasUnreadableArchiveEntry(i.handle))
+}
+
+func (i *Installer) replaceShard(meta raft.ImageMeta, keepsArchive bool) error {
 	handle, batch := i.handle, i.batch
 	if handle.installer != i {
 		return ErrInstallEnded
@@ -86,6 +96,10 @@ func (i *Installer) Commit(meta raft.ImageMeta) error {
 	}
 	batch.markChanged(handle)
 	batch.discardContents(handle)
+	if !keepsArchive {
+		batch.discardArchive(handle)
+	}
+	replaced := handle.shardRecord
 	batch.writes.Delete(appendKeyspacePrefix(nil, kindInstall, handle.Shard, i.keyspace))
 	handle.installer, handle.shardRecord = nil, shardRecord{
 		ShardState:        ShardState{Shard: handle.Shard, Applied: meta, Fault: i.fault, HistoryBounds: i.header.history},
@@ -96,6 +110,8 @@ func (i *Installer) Commit(meta raft.ImageMeta) error {
 		discarded:         i.discarded,
 		replacementCount:  handle.replacementCount + 1,
 	}
+	handle.ArchiveFirst, handle.ArchiveLast = replaced.ArchiveFirst, replaced.ArchiveLast
+	handle.ArchiveSize, handle.archiveEnd = replaced.ArchiveSize, replaced.archiveEnd
 	handle.expiry.earliestDeadline.Store(0)
 	handle.resetFilters(&batch.store.filterBudget)
 	return batch.Commit()
