@@ -25,6 +25,8 @@ const (
 	statBlockSize = 512
 )
 
+var statFileSystem = unix.Fstatfs
+
 // Monitor measures the free space of a directory, and manages its ballast.
 type Monitor struct {
 	ballast        *os.File
@@ -45,14 +47,15 @@ func OpenMonitor(directory string, maxCheckpointSize int64, onFailure func(error
 	m.usage.Store(&Usage{})
 	totalSize, _, _, err := m.measureDisk()
 	m.checkpointSize = min(maxCheckpointSize, totalSize/reserveDivisor/checkpointsPerBallast)
-	if err = errors.Join(err, m.refreshUsage()); err != nil {
+	if err = errors.Join(err, m.refreshUsage(0)); err != nil {
 		return nil, errors.Join(err, ballast.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	m.stopPolling = cancel
 	m.polling.Go(func() {
 		for ; ctx.Err() == nil; m.waitForPoll(ctx) {
-			if err := m.refreshUsage(); err != nil {
+			// The program that fills the disk may take what is freed now, so one checkpoint stays for the next start.
+			if err := m.refreshUsage(m.checkpointSize); err != nil {
 				onFailure(err)
 				return
 			}
@@ -84,11 +87,12 @@ func (m *Monitor) Close() error {
 
 func (m *Monitor) measureDisk() (totalSize, usedSize, availableSize int64, err error) {
 	var stat unix.Statfs_t
-	err = os.NewSyscallError("fstatfs", unix.Fstatfs(int(m.ballast.Fd()), &stat))
+	err = os.NewSyscallError("fstatfs", statFileSystem(int(m.ballast.Fd()), &stat))
 	return int64(stat.Blocks) * stat.Frsize, int64(stat.Blocks-stat.Bfree) * stat.Frsize, int64(stat.Bavail) * stat.Frsize, err
 }
 
-func (m *Monitor) refreshUsage() error {
+// refreshUsage shrinks the ballast to keptSize if the disk is full.
+func (m *Monitor) refreshUsage(keptSize int64) error {
 	var stat unix.Stat_t
 	totalSize, usedSize, availableSize, err := m.measureDisk()
 	if err = errors.Join(err, unix.Fstat(int(m.ballast.Fd()), &stat)); err != nil {
@@ -103,14 +107,22 @@ func (m *Monitor) refreshUsage() error {
 	usage.SetFreeSize(max(availableSize-missingSize, 0))
 	m.usage.Store(&usage)
 	switch {
-	case stat.Blocks > 0 && availableSize < usage.ReserveSize/2:
-		return m.ballast.Truncate(0)
-	case missingSize > 0 && usage.Level < LevelExhausted:
-		// The file's size stays zero, so that a copy of the directory omits the space.
-		err = unix.Fallocate(int(m.ballast.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, ballastSize)
-		if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EINTR) || errors.Is(err, unix.EOPNOTSUPP) {
-			return nil // The reserve protects the node without a ballast, and the next poll tries again.
+	case stat.Blocks*statBlockSize > keptSize*3/2 && availableSize < usage.ReserveSize/2: // An allocation may be rounded up.
+		if err := m.ballast.Truncate(0); err != nil || keptSize == 0 {
+			return err
 		}
+		return m.allocateBallast(keptSize)
+	case missingSize > 0 && usage.Level < LevelExhausted:
+		return m.allocateBallast(ballastSize)
+	}
+	return nil
+}
+
+func (m *Monitor) allocateBallast(size int64) error {
+	// The file's size stays zero, so that a copy of the directory omits the space.
+	err := unix.Fallocate(int(m.ballast.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, size)
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EINTR) || errors.Is(err, unix.EOPNOTSUPP) {
+		return nil // The reserve protects the node without a ballast, and the next poll tries again.
 	}
 	return os.NewSyscallError("fallocate", err)
 }
