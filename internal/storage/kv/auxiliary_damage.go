@@ -30,6 +30,11 @@ func (s *Store) FindAuxiliaryDamage(shard base.ShardID) (AuxiliaryDamage, error)
 	if len(loss) > 0 {
 		return AuxiliaryDamage{}, fmt.Errorf("%w: shard=%d has unreadable keys or request IDs", ErrCorrupt, shard)
 	}
+	return s.FindUnreadableAuxiliaryRecords(shard, damagedRanges), nil
+}
+
+// FindUnreadableAuxiliaryRecords is FindAuxiliaryDamage without the keys and request IDs. It does not read damagedRanges.
+func (s *Store) FindUnreadableAuxiliaryRecords(shard base.ShardID, damagedRanges engine.RangeSet) AuxiliaryDamage {
 	isUnreadable := func(prefix []byte) bool {
 		keys := engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)}
 		if slices.ContainsFunc(damagedRanges, keys.Overlaps) {
@@ -45,7 +50,7 @@ func (s *Store) FindAuxiliaryDamage(shard base.ShardID) (AuxiliaryDamage, error)
 			isUnreadable(appendKeyspacePrefix(nil, kindUndo, shard, record.keyspace)),
 		IncludesArchive: isUnreadable(appendShardPrefix(nil, kindArchive, shard)) ||
 			isUnreadable(appendShardPrefix(nil, kindNoEffect, shard)),
-	}, nil
+	}
 }
 
 // DiscardAuxiliaryDamage drops the records that FindAuxiliaryDamage has named, and clears the shard's Fault. With

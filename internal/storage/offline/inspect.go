@@ -174,6 +174,9 @@ func (s *Store) readContents(
 		}
 		next += base.LogIndex(len(entries))
 	}
+	if found := s.State.FindUnreadableAuxiliaryRecords(state.Shard, nil); found != (kv.AuxiliaryDamage{}) {
+		return nil, fmt.Errorf("%w: unreadable history=%t, unreadable archive=%t", engine.ErrCorrupt, found.IncludesHistory, found.IncludesArchive)
+	}
 	checksum, err := image.ComputeChecksum()
 	if err != nil {
 		return nil, err

@@ -60,12 +60,22 @@ func ReadCorrectedPayload(segment io.ReaderAt, offset int64, size int) ([]byte, 
 	return ReadPayload(bytes.NewReader(sectors), offset%sectorPayloadSize, size, nil)
 }
 
-// VerifySectors returns ErrCorrupt unless all sectors of data, a part of a segment, are intact.
+// VerifySectors returns ErrCorrupt unless all sectors of data are intact. data starts at a block of a segment, and ends
+// within its batches. A sector of zeros is valid only as the padding of a batch.
 func VerifySectors(data []byte) error {
+	var previous sector
 	for offset := 0; offset < len(data); offset += disk.SectorSize {
-		if !decodeSector(data, offset).intact {
+		current := decodeSector(data, offset)
+		if !current.intact {
 			return fmt.Errorf("%w: a sector has an invalid checksum", ErrCorrupt)
 		}
+		if offset%disk.BlockSize != 0 && previous.remainingSize <= sectorPayloadSize {
+			continue
+		}
+		if minSequence := max(previous.sequence, 1); current.sequence < minSequence {
+			return fmt.Errorf("%w: a sector has sequence=%d, expected at least %d", ErrCorrupt, current.sequence, minSequence)
+		}
+		previous = current
 	}
 	return nil
 }

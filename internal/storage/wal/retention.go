@@ -58,17 +58,18 @@ func (l *Log) ReturnSegment(number SegmentNumber, mayReuse bool) error {
 	return nil
 }
 
-// reuseSegment requires manifestMutex. It changes nothing if the segment is one of the first, smaller ones.
+// reuseSegment requires manifestMutex. It changes nothing if the segment is one of the first, smaller ones, or is larger: no
+// batch would overwrite the deleted values at its end.
 func (l *Log) reuseSegment(number SegmentNumber) (isReused bool, err error) {
 	file, err := l.directory.OpenFile(number.GetFileName())
 	if err != nil {
 		return false, err
 	}
 	size, err := file.GetSize()
-	if err == nil && size >= l.segmentSize {
+	if err == nil && size == l.segmentSize {
 		err = file.Sync() // A process may have been killed while it created the file.
 	}
-	if err = errors.Join(err, file.Close()); err != nil || size < l.segmentSize {
+	if err = errors.Join(err, file.Close()); err != nil || size != l.segmentSize {
 		return false, err
 	}
 	l.lastNumber++
