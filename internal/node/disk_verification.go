@@ -157,6 +157,9 @@ func (n *Node) makeDiskReport() *controlpb.DiskReport {
 		AwaitedSequence: uint64(v.awaitedSequence), HasQuarantinedStore: n.options.HasQuarantinedStore,
 	}
 	report.Detached = n.peers.listWitnesses(func(p *peer) bool { return p.attachment.state == stateDetached })
+	if !v.IsVerified && !v.isNewDisk {
+		report.UnverifiedEpoch = new(uint64(n.partition.GetEpoch()))
+	}
 	if v.surveyID != 0 && n.isServing {
 		report.SurveyId = v.surveyID
 		n.partition.AnswerSurvey(v.surveyStartedAt, report)
@@ -176,6 +179,7 @@ func (n *Node) receiveDiskDirective(directive *controlpb.DiskDirective) {
 	}
 	v := &n.verification
 	v.IsWaived = v.IsWaived || directive.GetWaived()
+	v.ReservedEpoch = max(v.ReservedEpoch, base.Epoch(directive.GetReservedEpoch()))
 	v.ReplacementNodes = controlpb.ConvertIDs[base.NodeID](directive.GetReplacementNodes())
 	v.RebuildingNodes = controlpb.ConvertIDs[base.NodeID](directive.GetRebuildingNodes())
 	if id := directive.GetSurveyId(); id != v.surveyID {

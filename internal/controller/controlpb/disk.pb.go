@@ -36,8 +36,10 @@ type DiskReport struct {
 	NeededNodes []uint32 `protobuf:"varint,5,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
 	// Whether the data directory holds a quarantined store, which shows that its volume is mounted.
 	HasQuarantinedStore bool `protobuf:"varint,6,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node's epoch, if its disk may have forgotten later ones.
+	UnverifiedEpoch *uint64 `protobuf:"varint,170,opt,name=unverified_epoch,json=unverifiedEpoch,proto3,oneof" json:"unverified_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -112,6 +114,13 @@ func (x *DiskReport) GetHasQuarantinedStore() bool {
 	return false
 }
 
+func (x *DiskReport) GetUnverifiedEpoch() uint64 {
+	if x != nil && x.UnverifiedEpoch != nil {
+		return *x.UnverifiedEpoch
+	}
+	return 0
+}
+
 // DiskDirective is what the controllers have committed about an admitted node's disk.
 type DiskDirective struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -128,8 +137,10 @@ type DiskDirective struct {
 	RebuildingNodes []uint32 `protobuf:"varint,6,rep,packed,name=rebuilding_nodes,json=rebuildingNodes,proto3" json:"rebuilding_nodes,omitempty"`
 	// The surveyed nodes that wait with a new disk. The others wait for their removal.
 	ReplacementNodes []uint32 `protobuf:"varint,7,rep,packed,name=replacement_nodes,json=replacementNodes,proto3" json:"replacement_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// NodeRecord.reserved_epoch.
+	ReservedEpoch uint64 `protobuf:"varint,170,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskDirective) Reset() {
@@ -211,6 +222,13 @@ func (x *DiskDirective) GetReplacementNodes() []uint32 {
 	return nil
 }
 
+func (x *DiskDirective) GetReservedEpoch() uint64 {
+	if x != nil {
+		return x.ReservedEpoch
+	}
+	return 0
+}
+
 // DiskEvidence is the last that a peer saw of a disk before it detached from that node.
 type DiskEvidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -268,7 +286,7 @@ var File_internal_controller_controlpb_disk_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/controlpb/disk.proto\x12\x0etwinkv.control\x1a)internal/controller/controlpb/state.proto\"\x8f\x02\n" +
+	"(internal/controller/controlpb/disk.proto\x12\x0etwinkv.control\x1a)internal/controller/controlpb/state.proto\"\xd5\x02\n" +
 	"\n" +
 	"DiskReport\x123\n" +
 	"\bdetached\x18\x01 \x03(\v2\x17.twinkv.control.WitnessR\bdetached\x12)\n" +
@@ -276,7 +294,9 @@ const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\tsurvey_id\x18\x03 \x01(\x06R\bsurveyId\x12-\n" +
 	"\x12independent_shards\x18\x04 \x03(\rR\x11independentShards\x12!\n" +
 	"\fneeded_nodes\x18\x05 \x03(\rR\vneededNodes\x122\n" +
-	"\x15has_quarantined_store\x18\x06 \x01(\bR\x13hasQuarantinedStore\"\xac\x02\n" +
+	"\x15has_quarantined_store\x18\x06 \x01(\bR\x13hasQuarantinedStore\x12/\n" +
+	"\x10unverified_epoch\x18\xaa\x01 \x01(\x04H\x00R\x0funverifiedEpoch\x88\x01\x01B\x13\n" +
+	"\x11_unverified_epoch\"\xd4\x02\n" +
 	"\rDiskDirective\x12-\n" +
 	"\x12committed_sequence\x18\x01 \x01(\x04R\x11committedSequence\x128\n" +
 	"\bevidence\x18\x02 \x03(\v2\x1c.twinkv.control.DiskEvidenceR\bevidence\x12\x16\n" +
@@ -284,7 +304,8 @@ const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\tsurvey_id\x18\x04 \x01(\x06R\bsurveyId\x12%\n" +
 	"\x0esurveyed_nodes\x18\x05 \x03(\rR\rsurveyedNodes\x12)\n" +
 	"\x10rebuilding_nodes\x18\x06 \x03(\rR\x0frebuildingNodes\x12+\n" +
-	"\x11replacement_nodes\x18\a \x03(\rR\x10replacementNodes\"`\n" +
+	"\x11replacement_nodes\x18\a \x03(\rR\x10replacementNodes\x12&\n" +
+	"\x0ereserved_epoch\x18\xaa\x01 \x01(\x04R\rreservedEpoch\"`\n" +
 	"\fDiskEvidence\x12\x1d\n" +
 	"\n" +
 	"peer_store\x18\x01 \x01(\rR\tpeerStore\x121\n" +
@@ -326,6 +347,7 @@ func file_internal_controller_controlpb_disk_proto_init() {
 		return
 	}
 	file_internal_controller_controlpb_state_proto_init()
+	file_internal_controller_controlpb_disk_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

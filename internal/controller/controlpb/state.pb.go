@@ -395,8 +395,11 @@ type NodeRecord struct {
 	Witness        *Witness `protobuf:"bytes,7,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The process whose disk an operator has declared current.
 	WaivedIncarnation uint64 `protobuf:"fixed64,20,opt,name=waived_incarnation,json=waivedIncarnation,proto3" json:"waived_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The epoch to which the last process with an unverified disk may skip, and that process.
+	ReservedEpoch       uint64 `protobuf:"varint,170,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
+	ReservedIncarnation uint64 `protobuf:"fixed64,171,opt,name=reserved_incarnation,json=reservedIncarnation,proto3" json:"reserved_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -481,6 +484,20 @@ func (x *NodeRecord) GetWitness() *Witness {
 func (x *NodeRecord) GetWaivedIncarnation() uint64 {
 	if x != nil {
 		return x.WaivedIncarnation
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetReservedEpoch() uint64 {
+	if x != nil {
+		return x.ReservedEpoch
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetReservedIncarnation() uint64 {
+	if x != nil {
+		return x.ReservedIncarnation
 	}
 	return 0
 }
@@ -1316,7 +1333,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +
 	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12(\n" +
-	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\"\xc6\x02\n" +
+	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\"\xa2\x03\n" +
 	"\n" +
 	"NodeRecord\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.twinkv.control.NodeR\x04node\x12\x17\n" +
@@ -1326,7 +1343,9 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0fadmission_count\x18\x06 \x01(\x04R\x0eadmissionCount\x121\n" +
 	"\awitness\x18\a \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12-\n" +
-	"\x12waived_incarnation\x18\x14 \x01(\x06R\x11waivedIncarnation\"\xab\x01\n" +
+	"\x12waived_incarnation\x18\x14 \x01(\x06R\x11waivedIncarnation\x12&\n" +
+	"\x0ereserved_epoch\x18\xaa\x01 \x01(\x04R\rreservedEpoch\x122\n" +
+	"\x14reserved_incarnation\x18\xab\x01 \x01(\x06R\x13reservedIncarnation\"\xab\x01\n" +
 	"\aWitness\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12 \n" +

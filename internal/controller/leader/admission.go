@@ -118,6 +118,7 @@ func (l *Leader) decideAdmissions() *controlpb.Change {
 			next := l.admitProcess(change, record, s.report.DiskId, s.header.From.GetStoreSerial(), s.header.Incarnation)
 			// This exposes every copy of the disk that lacks the process, and withdraws the evidence of the last one.
 			next.Witness = controlpb.EncodeWitness(&s.header, s.report.DiskId)
+			l.reserveEpoch(next, s.report.Disk)
 		} else if refusal == replacementRefusal {
 			waitingNames = append(waitingNames, node.Name)
 		}

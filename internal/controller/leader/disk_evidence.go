@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
 )
 
 // makeDiskDirective returns what an admitted process needs to verify its disk. It uses only committed state: a
@@ -20,6 +21,9 @@ func (l *Leader) makeDiskDirective(node *topology.Node, s *session) *controlpb.D
 	directive := &controlpb.DiskDirective{
 		CommittedSequence: record.Witness.GetSequence(),
 		Waived:            record.WaivedIncarnation == uint64(s.header.Incarnation),
+	}
+	if record.ReservedIncarnation == uint64(s.header.Incarnation) {
+		directive.ReservedEpoch = record.ReservedEpoch
 	}
 	s.witnessPushed = directive.CommittedSequence
 	directive.SurveyId, directive.SurveyedNodes = l.getSurvey()
@@ -79,4 +83,17 @@ func (l *Leader) trustDisk(request *twinkvv1.TrustDiskRequest) (*controlpb.Chang
 	}
 	return change, fmt.Sprintf("trusted the disks of %s without the answers of unreachable peers",
 		strings.Join(names, ", ")), nil
+}
+
+// reserveEpoch gives the process that record admits an epoch above all that its disk can have forgotten. Those include the
+// epochs after the skip of another node, so each reservation exceeds all earlier ones by the gap.
+func (l *Leader) reserveEpoch(record *controlpb.NodeRecord, report *controlpb.DiskReport) {
+	if report == nil || report.UnverifiedEpoch == nil {
+		return
+	}
+	highest := max(*report.UnverifiedEpoch, uint64(l.state.Mode.ActiveID.GetFirstEpoch()))
+	for _, other := range l.state.Stored.Nodes {
+		highest = max(highest, other.ReservedEpoch)
+	}
+	record.ReservedEpoch, record.ReservedIncarnation = highest+epoch.SkipGap, record.Incarnation
 }

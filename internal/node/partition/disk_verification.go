@@ -18,6 +18,8 @@ type DiskVerification struct {
 	// HasSeenSync is set if the mode has been sync since the admission. Every entry that committed with an
 	// earlier process is then on a voter in each site.
 	HasSeenSync bool
+	// ReservedEpoch is above every epoch that the disk can have forgotten, or zero if the controllers have reserved none.
+	ReservedEpoch base.Epoch
 	// SurveyedNodes wait for the controllers to admit their new disks or to remove them. The slice is never modified.
 	SurveyedNodes []base.NodeID
 	// ReplacementNodes are the surveyed nodes with new disks. The slice is never modified.
@@ -25,6 +27,9 @@ type DiskVerification struct {
 	// RebuildingNodes are the surveyed nodes that have quarantined their earlier stores. The slice is never modified.
 	RebuildingNodes []base.NodeID
 }
+
+// GetEpoch returns the node's epoch.
+func (p *Partition) GetEpoch() base.Epoch { return p.snapshots.machine.GetEpoch() }
 
 // HasComparisons reports whether a restarted replica had not seen a leader commit at the last FinishComparisons.
 func (p *Partition) HasComparisons() bool { return len(p.restarted) > 0 }

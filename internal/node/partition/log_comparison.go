@@ -39,6 +39,9 @@ type logComparison struct {
 	isCreated bool
 	// hasSkippedTerms is set once the replica's term is above any that it can have forgotten.
 	hasSkippedTerms bool
+	// skipBase is the term from which it last skipped. The terms of consideredSenders have entered that skip.
+	skipBase          base.Term
+	consideredSenders []base.ReplicaID
 	// queriedLeader leads queriedTerm, and was asked for its members. The leader of checkedTerm has answered.
 	queriedLeader            base.ReplicaID
 	queriedTerm, checkedTerm base.Term
@@ -97,12 +100,12 @@ func (r *replica) checkMessage(message *raft.Message) bool {
 		return true
 	}
 	if !r.partition.disk.IsVerified {
-		r.partition.snapshots.machine.SkipForgottenEpochs()
+		r.partition.snapshots.machine.SkipForgottenEpochs(r.partition.disk.ReservedEpoch)
 	}
 	sender := candidate{message.From, message.GetEntryID(), cmp.Or(message.Config, r.group.MergeRecentConfigs())}
 	// If the leader has named no members, only its entries reveal those that the disk has forgotten.
 	if message.Term != c.checkedTerm || !c.hasLeaderMembers && !r.partition.disk.IsVerified {
-		r.skipForgottenTerms(message.Term, sender.config)
+		r.skipForgottenTerms(message, sender.config)
 	}
 	switch message.Type {
 	case raft.MessagePreVoteResponse:
@@ -183,17 +186,33 @@ func (r *replica) isExemptFromComparison(term base.Term) bool {
 
 // skipForgottenTerms raises the term if the witness of a member of config is missing. That deposes the leader, if
 // there is one. A leader of the new term is elected after this process started, so following it is safe.
-func (r *replica) skipForgottenTerms(senderTerm base.Term, config *raft.Config) {
+func (r *replica) skipForgottenTerms(message *raft.Message, config *raft.Config) {
 	c, self := r.comparison, config.FindMember(r.group.GetID())
-	if c.hasSkippedTerms || c.isCreated && (self == nil || self.IsLearner()) { // A member that is really new starts as a learner.
+	if c.hasSkippedTerms && !r.mayRevealForgottenSkip(message) {
+		return
+	}
+	if c.isCreated && (self == nil || self.IsLearner()) { // A member that is really new starts as a learner.
 		return
 	}
 	if slices.ContainsFunc(config.Members, func(member raft.Member) bool { return !r.isWitnessChecked(member.ID) }) {
-		c.hasSkippedTerms = true
-		r.partition.snapshots.machine.SkipForgottenEpochs() // The disk of an erased replica may count as verified.
-		r.group.SkipToTerm(max(senderTerm, r.group.GetTerm()) + termGap)
+		c.hasSkippedTerms, c.skipBase = true, max(message.Term, r.group.GetTerm())
+		c.consideredSenders = append(c.consideredSenders, message.From)
+		r.partition.snapshots.machine.SkipForgottenEpochs(r.partition.disk.ReservedEpoch) // The disk of an erased replica may count as verified.
+		r.group.SkipToTerm(c.skipBase + termGap)
 		r.markDirty()
 	}
+}
+
+// mayRevealForgottenSkip reports whether message is the first of its sender, and has a term that the last skip did not start
+// from. Another replica may have skipped to that term, and the elections after it may be forgotten too. A vote ends this
+// check, because the answers of the voters precede it.
+func (r *replica) mayRevealForgottenSkip(message *raft.Message) bool {
+	c := r.comparison
+	if slices.Contains(c.consideredSenders, message.From) {
+		return false
+	}
+	c.consideredSenders = append(c.consideredSenders, message.From)
+	return message.Term > c.skipBase && r.group.GetHardState().Vote == 0
 }
 
 // listAwaited returns the voters of target that may hold a committed entry which target lacks, and this disk has lost.

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -9,9 +10,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
-// epochGap exceeds the number of rounds between two witnesses of the controllers: regular rounds take 18 hours for it. The
+// SkipGap exceeds the number of rounds between two witnesses of the controllers: regular rounds take 18 hours for it. The
 // epochs between two async states suffice for 262,144 such gaps.
-const epochGap = 1 << 16
+const SkipGap = 1 << 16
 
 // claimList is a sequence of encoded claims. It changes only with a leadership or a membership, so most messages carry
 // just its hash.
@@ -88,11 +89,11 @@ func (m *Machine) saveEpoch() {
 }
 
 // SkipForgottenEpochs keeps the promises of handleClaims that a rollback of the disk may have erased. Only the first call
-// has an effect.
-func (m *Machine) SkipForgottenEpochs() {
+// has an effect. reserved is the epoch that the controllers have reserved for this process, or zero.
+func (m *Machine) SkipForgottenEpochs(reserved base.Epoch) {
 	if !m.member.hasSkippedEpochs {
 		m.member.hasSkippedEpochs = true
-		m.epoch += epochGap
+		m.RaiseEpoch(cmp.Or(reserved, m.epoch+SkipGap))
 		m.saveEpoch()
 	}
 }
