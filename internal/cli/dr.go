@@ -107,7 +107,7 @@ func explainRecoveryError(err error) error {
 			" power log or all clients show, or with --no-evidence", err)
 	case errors.Is(err, failover.ErrShardsUncovered):
 		return fmt.Errorf("%w\nStart the missing nodes, or bring the primary site back. If neither is possible, pass "+
-			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr import' can later restore those shards from any surviving disk", err)
+			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr import' can later restore the unavailable shards from any surviving disk", err)
 	case errors.Is(err, failover.ErrRemovalIncomplete):
 		return fmt.Errorf("%w\nRun 'twinkv dr promote' on the machine that has the export directory", err)
 	case errors.Is(err, failover.ErrRemovalUnexported):
@@ -116,7 +116,7 @@ func explainRecoveryError(err error) error {
 	case errors.Is(err, failover.ErrUndoMissing):
 		return fmt.Errorf("%w\nStop that node, name it as dead, and run 'twinkv dr import' on the directories of other replicas", err)
 	case errors.Is(err, failover.ErrCopiesIncomplete):
-		return fmt.Errorf("%w\nAdd the data directories of the other voters. If they are lost, pass --confirm-data-loss CLUSTER_NAME", err)
+		return fmt.Errorf("%w\nAdd the current data directories of the other voters, or start the stopped nodes. If they are lost, pass --confirm-data-loss CLUSTER_NAME", err)
 	default:
 		return err
 	}

@@ -12,8 +12,9 @@ func newCoverageCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "coverage",
 		Short: "Count the shards of which each site's running nodes hold a replica",
-		Long:  "Coverage needs no controller and changes nothing. A replica counts even if it lags.",
-		Args:  cobra.NoArgs,
+		Long: "Coverage needs no controller and changes nothing. A replica counts even if it lags.\n" +
+			"A shard is outdated if it has moved from the running nodes to missing ones.",
+		Args: cobra.NoArgs,
 	}
 	flags := addCoordinatorFlags(command, globals)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -27,9 +28,9 @@ func newCoverageCommand(globals *globalFlags) *cobra.Command {
 		}
 		current, _, _ := globals.fetchStatus(command.Context()) // Without a status, no fence is offered.
 		return globals.printResultAndSteps(command, coverages, listStepsAfterCoverage(command, current), func(t *table) {
-			t.addRow("SITE", "PROMOTION TARGET", "SHARDS WITH A REPLICA", "MISSING NODES")
+			t.addRow("SITE", "PROMOTION TARGET", "SHARDS WITH A REPLICA", "OUTDATED", "MISSING NODES")
 			for _, site := range coverages {
-				t.addRow(site.Site, site.IsPromotionTarget, fmt.Sprintf("%d of %d", site.CoveredCount, site.ShardCount), formatList(site.MissingNodes))
+				t.addRow(site.Site, site.IsPromotionTarget, fmt.Sprintf("%d of %d", site.CoveredCount, site.ShardCount), site.OutdatedCount, formatList(site.MissingNodes))
 			}
 		})
 	}

@@ -60,6 +60,7 @@ type nodeResponse struct {
 	Reapplied *failoverpb.ReapplyResult
 	UndoState failoverpb.UndoState
 	LogStarts []*failoverpb.LogStart
+	Layouts   *failoverpb.KnownLayouts
 }
 
 func (r nodeResponse) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
@@ -249,7 +250,7 @@ func (c *Coordinator) runStep(
 	for i, reply := range c.callInParts(nodes, request) {
 		answered := nodeResponse{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(),
 			reply.Response.GetProposal(), reply.Response.GetSurvey(), reply.Response.GetChanges(),
-			reply.Response.GetReapplied(), reply.Response.GetUndoState(), reply.Response.GetLogStarts()}
+			reply.Response.GetReapplied(), reply.Response.GetUndoState(), reply.Response.GetLogStarts(), reply.Response.GetLayouts()}
 		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
 		}

@@ -12,6 +12,9 @@ import (
 // ErrShardsUncovered refuses a fence or a promotion that would leave shards without any replica.
 var ErrShardsUncovered = errors.New("the site to be promoted lacks shards")
 
+// ErrReplicasOutdated is the ErrShardsUncovered of shards that would continue from a replica that has been replaced.
+var ErrReplicasOutdated = fmt.Errorf("%w or their current replicas", ErrShardsUncovered)
+
 // SiteCoverage counts the shards of which the answering nodes of a site hold a replica, however far behind.
 type SiteCoverage struct {
 	Site string `json:"site"`
@@ -19,6 +22,8 @@ type SiteCoverage struct {
 	IsPromotionTarget bool `json:"promotion_target"`
 	ShardCount        int  `json:"shard_count"`
 	CoveredCount      int  `json:"covered_shard_count"`
+	// OutdatedCount is the part of CoveredCount that has been moved from the answering nodes to missing ones.
+	OutdatedCount int `json:"outdated_shard_count"`
 	// MissingNodes did not answer with an intact disk.
 	MissingNodes []string `json:"missing_nodes"`
 }
@@ -73,14 +78,19 @@ func (v *clusterView) computeCoverage(site base.SiteID, nodes []nodeResponse) (S
 			coverage.CoveredCount++
 		}
 	}
+	coverage.OutdatedCount = len(v.findMissingSuccessors(site, nodes, logsByShard))
 	return coverage, err
 }
 
 // checkCoverage fails unless every shard is covered, or confirmation is the cluster's name.
 func (v *clusterView) checkCoverage(coverage SiteCoverage, confirmation string) error {
 	isConfirmed, err := v.parseConfirmation(confirmation)
-	if err != nil || isConfirmed || coverage.CoveredCount == coverage.ShardCount {
+	if err != nil || isConfirmed || coverage.CoveredCount-coverage.OutdatedCount == coverage.ShardCount {
 		return err
+	}
+	if coverage.OutdatedCount > 0 {
+		return fmt.Errorf("%w: %s; %d of those have moved to the missing nodes and would lose every write since, and %d shards would become unavailable",
+			ErrReplicasOutdated, coverage, coverage.OutdatedCount, coverage.ShardCount-coverage.CoveredCount)
 	}
 	return fmt.Errorf("%w: %s, so %d shards would become unavailable",
 		ErrShardsUncovered, coverage, coverage.ShardCount-coverage.CoveredCount)

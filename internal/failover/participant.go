@@ -71,6 +71,7 @@ type Participant struct {
 	promotion recordReplica
 	// installers has the imports that lack their last chunk.
 	installers map[base.ShardID]ShardInstaller
+	layouts    layoutRecorder
 	// staged has the parts of an incomplete request, or is nil.
 	staged *failoverpb.RequestPart
 	// queue starts with the running request.
@@ -277,7 +278,7 @@ func (p *Participant) readNode(read *failoverpb.Read, response *failoverpb.Respo
 
 func (p *Participant) fillResponse(read *failoverpb.Read, response *failoverpb.Response) {
 	if read.GetLogs() {
-		response.Logs = appendLogs(nil, p.host.ListLogs())
+		response.Logs, response.Layouts = appendLogs(nil, p.host.ListLogs()), p.describeLayouts()
 	}
 	if read.GetProposal() {
 		response.Proposal = p.proposal

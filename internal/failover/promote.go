@@ -268,6 +268,7 @@ func (c *Coordinator) buildPlan(
 		}
 	}
 	report := facts.computeVerdict(logsByShard, view.getNodeName)
+	nameMissingSuccessors(report, view.findMissingSuccessors(facts.site, survivors, logsByShard))
 	report.ClusterName, report.PromotedSite, report.Generation = view.name, view.SiteNames[facts.site], uint32(next.Generation)
 	// highestUsed bounds every state ID of the old generation, so none of them is reused (I5).
 	report.StateId = uint64((bounds.highestUsed + 1).GetNextAsync())

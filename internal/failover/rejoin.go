@@ -9,6 +9,7 @@ import (
 // NoteTopology records that the site which a promotion fenced has rejoined, if a layout of current names one of its nodes.
 // The host calls it before it uses current, so the record precedes every entry that adds a member in that site.
 func (p *Participant) NoteTopology(current *topology.Topology) {
+	p.layouts.current = current
 	if current.Generation == 1 || p.record.RejoinedGeneration == uint32(current.Generation) {
 		return
 	}

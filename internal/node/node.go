@@ -189,6 +189,7 @@ func (n *Node) runTick() {
 	isFailingOver := n.peers.detector.HasRecentFailure(n.now, n.settings.MaxWriteStall)
 	n.partition.RunTick(isFailingOver, n.peers.detector.IsStarved())
 	n.maintainLog()
+	n.recovery.SaveLayouts(n.now)
 	n.recovery.ExchangeRecord(n.now, n.identity.Generation, n.agent)
 }
 

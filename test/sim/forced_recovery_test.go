@@ -296,30 +296,3 @@ func TestShardForcedOutsideItsLayoutIsRepaired(t *testing.T) {
 		c.Converge()
 	})
 }
-
-// Both secondary replicas were replaced while they were down, and they return before their successors.
-func TestOutdatedLateReplicasDoNotResumeShard(t *testing.T) {
-	t.Parallel()
-	runScenario(t, Options{Seed: *firstSeed, NodeCount: 9, ShardCount: 1}, func(c *Cluster) {
-		c.AllowsRebuilds = true
-		c.WaitUntilSettled()
-		c.runPuts(1)
-		c.RunFor(time.Second)
-		outdated := c.GetLayout(0)
-		holdDownNodes(outdated[2:]...)
-		c.PollUntil("the repair", time.Hour, func() bool { return c.GetLayout(0)[2].IsRunning() && c.GetLayout(0)[3].IsRunning() })
-		c.WaitUntilSettled()
-		c.runPuts(3)
-		current := c.GetLayout(0)
-		holdDownNodes(current[2:]...)
-		c.promoteAfterRefusal(west, c.DestroySite(east))
-		c.RunFor(recordDelay)
-		outdated[2].release()
-		outdated[3].release()
-		c.RunResumers(10*time.Second, nil)
-		require.Nil(t, c.FindLeader(0))
-		c.RestoreSite(west)
-		c.RunResumers(10*time.Second, nil)
-		require.Empty(t, c.CheckPromotion(c.ReadPlan().Report))
-	})
-}

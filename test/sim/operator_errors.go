@@ -162,6 +162,10 @@ func (c *Cluster) promoteAfterRefusal(site base.SiteID, evidence failover.FenceO
 		uncoveredCount, err := c.countUncoveredShards(site), run("")
 		c.countOutcome(name, err)
 		isRefused := errors.Is(err, failover.ErrShardsUncovered)
+		lacksNode := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return !p.IsRunning() || p.isDamaged })
+		if errors.Is(err, failover.ErrReplicasOutdated) && lacksNode {
+			uncoveredCount++
+		}
 		// A snapshot that has arrived may be installed during the command.
 		if isRefused && uncoveredCount == 0 || err == nil && c.countUncoveredShards(site) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have no replica", name, err, uncoveredCount)

@@ -765,8 +765,10 @@ type Response struct {
 	UndoState UndoState      `protobuf:"varint,40,opt,name=undo_state,json=undoState,proto3,enum=twinkv.recovery.UndoState" json:"undo_state,omitempty"`
 	Reapplied *ReapplyResult `protobuf:"bytes,7,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
 	// Set in the answer to each RequestPart. A binary that lacks that step answers without it.
-	PartReceived  bool        `protobuf:"varint,70,opt,name=part_received,json=partReceived,proto3" json:"part_received,omitempty"`
-	LogStarts     []*LogStart `protobuf:"bytes,71,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty"`
+	PartReceived bool        `protobuf:"varint,70,opt,name=part_received,json=partReceived,proto3" json:"part_received,omitempty"`
+	LogStarts    []*LogStart `protobuf:"bytes,71,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty"`
+	// Set together with logs.
+	Layouts       *KnownLayouts `protobuf:"bytes,72,opt,name=layouts,proto3" json:"layouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +873,74 @@ func (x *Response) GetLogStarts() []*LogStart {
 	return nil
 }
 
+func (x *Response) GetLayouts() *KnownLayouts {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
+}
+
+// KnownLayouts are the last layouts that a node has received or stored.
+type KnownLayouts struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Generation      uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	TopologyVersion uint64                 `protobuf:"varint,2,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	Layouts         []byte                 `protobuf:"bytes,3,opt,name=layouts,proto3" json:"layouts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KnownLayouts) Reset() {
+	*x = KnownLayouts{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownLayouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownLayouts) ProtoMessage() {}
+
+func (x *KnownLayouts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownLayouts.ProtoReflect.Descriptor instead.
+func (*KnownLayouts) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KnownLayouts) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *KnownLayouts) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *KnownLayouts) GetLayouts() []byte {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
+}
+
 type Reapply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Commands      []*ShardCommand        `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
@@ -880,7 +950,7 @@ type Reapply struct {
 
 func (x *Reapply) Reset() {
 	*x = Reapply{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +962,7 @@ func (x *Reapply) String() string {
 func (*Reapply) ProtoMessage() {}
 
 func (x *Reapply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +975,7 @@ func (x *Reapply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reapply.ProtoReflect.Descriptor instead.
 func (*Reapply) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reapply) GetCommands() []*ShardCommand {
@@ -927,7 +997,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1009,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1022,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardCommand) GetShard() uint32 {
@@ -987,7 +1057,7 @@ type ReapplyResult struct {
 
 func (x *ReapplyResult) Reset() {
 	*x = ReapplyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1069,7 @@ func (x *ReapplyResult) String() string {
 func (*ReapplyResult) ProtoMessage() {}
 
 func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1082,7 @@ func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReapplyResult.ProtoReflect.Descriptor instead.
 func (*ReapplyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReapplyResult) GetResults() []*CommandResult {
@@ -1045,7 +1115,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1127,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1140,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1132,7 +1202,7 @@ type ListedKey struct {
 
 func (x *ListedKey) Reset() {
 	*x = ListedKey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1214,7 @@ func (x *ListedKey) String() string {
 func (*ListedKey) ProtoMessage() {}
 
 func (x *ListedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1227,7 @@ func (x *ListedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedKey.ProtoReflect.Descriptor instead.
 func (*ListedKey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListedKey) GetKey() []byte {
@@ -1186,7 +1256,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1268,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1281,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Survey) GetMaxSnapshotEpoch() uint64 {
@@ -1244,7 +1314,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1326,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1339,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SurveyResult) GetSnapshot() string {
@@ -1318,7 +1388,7 @@ type EmptyReplica struct {
 
 func (x *EmptyReplica) Reset() {
 	*x = EmptyReplica{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1400,7 @@ func (x *EmptyReplica) String() string {
 func (*EmptyReplica) ProtoMessage() {}
 
 func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1413,7 @@ func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyReplica.ProtoReflect.Descriptor instead.
 func (*EmptyReplica) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EmptyReplica) GetShard() uint32 {
@@ -1386,7 +1456,7 @@ type ReplicaEpochs struct {
 
 func (x *ReplicaEpochs) Reset() {
 	*x = ReplicaEpochs{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1468,7 @@ func (x *ReplicaEpochs) String() string {
 func (*ReplicaEpochs) ProtoMessage() {}
 
 func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1481,7 @@ func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
 func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaEpochs) GetShard() uint32 {
@@ -1531,7 +1601,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1613,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1626,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -1779,7 +1849,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1861,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1874,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -1859,7 +1929,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1941,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1954,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -1939,7 +2009,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2021,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2034,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -2013,7 +2083,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2095,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2108,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochRange) GetFirst() uint64 {
@@ -2071,7 +2141,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2153,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2166,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -2156,7 +2226,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2238,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2251,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -2251,7 +2321,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2333,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2346,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -2352,7 +2422,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bLogStart\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xee\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa7\x04\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
@@ -2366,7 +2436,14 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\treapplied\x18\a \x01(\v2\x1e.twinkv.recovery.ReapplyResultR\treapplied\x12#\n" +
 	"\rpart_received\x18F \x01(\bR\fpartReceived\x128\n" +
 	"\n" +
-	"log_starts\x18G \x03(\v2\x19.twinkv.recovery.LogStartR\tlogStarts\"D\n" +
+	"log_starts\x18G \x03(\v2\x19.twinkv.recovery.LogStartR\tlogStarts\x127\n" +
+	"\alayouts\x18H \x01(\v2\x1d.twinkv.recovery.KnownLayoutsR\alayouts\"s\n" +
+	"\fKnownLayouts\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12)\n" +
+	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12\x18\n" +
+	"\alayouts\x18\x03 \x01(\fR\alayouts\"D\n" +
 	"\aReapply\x129\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"W\n" +
 	"\fShardCommand\x12\x14\n" +
@@ -2514,7 +2591,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*RequestPart)(nil),                // 1: twinkv.recovery.RequestPart
@@ -2524,92 +2601,94 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Read)(nil),                       // 5: twinkv.recovery.Read
 	(*LogStart)(nil),                   // 6: twinkv.recovery.LogStart
 	(*Response)(nil),                   // 7: twinkv.recovery.Response
-	(*Reapply)(nil),                    // 8: twinkv.recovery.Reapply
-	(*ShardCommand)(nil),               // 9: twinkv.recovery.ShardCommand
-	(*ReapplyResult)(nil),              // 10: twinkv.recovery.ReapplyResult
-	(*CommandResult)(nil),              // 11: twinkv.recovery.CommandResult
-	(*ListedKey)(nil),                  // 12: twinkv.recovery.ListedKey
-	(*Survey)(nil),                     // 13: twinkv.recovery.Survey
-	(*SurveyResult)(nil),               // 14: twinkv.recovery.SurveyResult
-	(*EmptyReplica)(nil),               // 15: twinkv.recovery.EmptyReplica
-	(*ReplicaEpochs)(nil),              // 16: twinkv.recovery.ReplicaEpochs
-	(*NodeState)(nil),                  // 17: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 18: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 19: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 20: twinkv.recovery.Plan
-	(*EpochRange)(nil),                 // 21: twinkv.recovery.EpochRange
-	(*Choices)(nil),                    // 22: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 23: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 24: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 25: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 26: twinkv.control.PromotionRecord
-	(*ReadChanges)(nil),                // 27: twinkv.recovery.ReadChanges
-	(*AdvanceUndo)(nil),                // 28: twinkv.recovery.AdvanceUndo
-	(*controlpb.Witness)(nil),          // 29: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 30: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 31: twinkv.recovery.ChangePage
-	(UndoState)(0),                     // 32: twinkv.recovery.UndoState
-	(*v1.NodeSpec)(nil),                // 33: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 34: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 35: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 36: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 37: twinkv.recovery.Undo
+	(*KnownLayouts)(nil),               // 8: twinkv.recovery.KnownLayouts
+	(*Reapply)(nil),                    // 9: twinkv.recovery.Reapply
+	(*ShardCommand)(nil),               // 10: twinkv.recovery.ShardCommand
+	(*ReapplyResult)(nil),              // 11: twinkv.recovery.ReapplyResult
+	(*CommandResult)(nil),              // 12: twinkv.recovery.CommandResult
+	(*ListedKey)(nil),                  // 13: twinkv.recovery.ListedKey
+	(*Survey)(nil),                     // 14: twinkv.recovery.Survey
+	(*SurveyResult)(nil),               // 15: twinkv.recovery.SurveyResult
+	(*EmptyReplica)(nil),               // 16: twinkv.recovery.EmptyReplica
+	(*ReplicaEpochs)(nil),              // 17: twinkv.recovery.ReplicaEpochs
+	(*NodeState)(nil),                  // 18: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 19: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 20: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 21: twinkv.recovery.Plan
+	(*EpochRange)(nil),                 // 22: twinkv.recovery.EpochRange
+	(*Choices)(nil),                    // 23: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 24: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 25: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 26: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 27: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 28: twinkv.recovery.ReadChanges
+	(*AdvanceUndo)(nil),                // 29: twinkv.recovery.AdvanceUndo
+	(*controlpb.Witness)(nil),          // 30: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 31: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 32: twinkv.recovery.ChangePage
+	(UndoState)(0),                     // 33: twinkv.recovery.UndoState
+	(*v1.NodeSpec)(nil),                // 34: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 35: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 36: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 37: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 38: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	25, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	26, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	2,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	19, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	19, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	20, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	20, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	5,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	22, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	26, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	23, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	27, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	4,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	3,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
-	13, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	27, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	28, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
-	8,  // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
+	14, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
+	28, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	29, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
+	9,  // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
-	29, // 14: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	25, // 15: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	30, // 16: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	17, // 17: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	19, // 18: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	14, // 19: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	31, // 20: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	32, // 21: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
-	10, // 22: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	30, // 14: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	26, // 15: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	31, // 16: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	18, // 17: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	20, // 18: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	15, // 19: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	32, // 20: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	33, // 21: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
+	11, // 22: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	6,  // 23: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
-	9,  // 24: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
-	11, // 25: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	12, // 26: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	16, // 27: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	15, // 28: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	33, // 29: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	18, // 30: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	25, // 31: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	34, // 32: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	35, // 33: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	29, // 34: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	3,  // 35: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	26, // 36: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	30, // 37: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	30, // 38: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	34, // 39: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	22, // 40: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	36, // 41: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	21, // 42: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.EpochRange
-	37, // 43: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	25, // 44: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	24, // 45: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	3,  // 46: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 47: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	7,  // 48: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	48, // [48:49] is the sub-list for method output_type
-	47, // [47:48] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	8,  // 24: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
+	10, // 25: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
+	12, // 26: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	13, // 27: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	17, // 28: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	16, // 29: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
+	34, // 30: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	19, // 31: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	26, // 32: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	35, // 33: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	36, // 34: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	30, // 35: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	3,  // 36: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	27, // 37: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	31, // 38: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	31, // 39: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	35, // 40: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	23, // 41: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	37, // 42: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	22, // 43: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.EpochRange
+	38, // 44: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	26, // 45: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	25, // 46: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 47: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 48: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 49: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	49, // [49:50] is the sub-list for method output_type
+	48, // [48:49] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2634,14 +2713,14 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Reapply)(nil),
 		(*Request_Part)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
