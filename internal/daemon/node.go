@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/fdlimit"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
@@ -39,7 +40,9 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		return err
 	}
 	defer monitor.Close()
-	database, err := statedir.OpenEngine(storePath, log, engine.Options{CacheSize: p.Self.CacheSize, RunParallel: chooseFlushRunner(), Logger: p.Logger})
+	database, err := statedir.OpenEngine(storePath, log, engine.Options{
+		CacheSize: p.Self.CacheSize, MaxLogSegmentCount: fdlimit.GetQuotas().LogSegmentCount, RunParallel: chooseFlushRunner(), Logger: p.Logger,
+	})
 	if err != nil {
 		return node.ClassifyStorageError(err)
 	}

@@ -1,7 +1,7 @@
 // Package fdlimit divides the process's limit on file descriptors, so that no use can exhaust those of another.
 //
-// Seven sixteenths of the limit belong to no quota. They serve established peer connections, outgoing connections, the
-// write-ahead log and the storage engine, which keeps all its files open.
+// Six sixteenths of the limit belong to no quota. They serve established peer connections, outgoing connections, the
+// write-ahead log and the storage engine, which keeps all its other files open.
 package fdlimit
 
 import (
@@ -13,6 +13,7 @@ import (
 const (
 	maxClientConnectionCount = 32768
 	maxPeerHandshakeCount    = 1024
+	maxLogSegmentCount       = 1024
 )
 
 // Quotas are numbers of descriptors.
@@ -21,6 +22,8 @@ type Quotas struct {
 	ClientConnectionCount int
 	// PeerHandshakeCount covers the connections to the peer listener that have not finished their handshake.
 	PeerHandshakeCount int
+	// LogSegmentCount covers the log segments that the storage engine retains for their values.
+	LogSegmentCount int
 }
 
 // GetQuotas divides RLIMIT_NOFILE, whose soft limit the Go runtime has raised to the hard limit.
@@ -32,5 +35,6 @@ func GetQuotas() Quotas {
 	return Quotas{
 		ClientConnectionCount: int(min(limit.Cur/2, maxClientConnectionCount)),
 		PeerHandshakeCount:    int(min(limit.Cur/16, maxPeerHandshakeCount)),
+		LogSegmentCount:       int(min(limit.Cur/16, maxLogSegmentCount)),
 	}
 }

@@ -25,8 +25,6 @@ const (
 	// maxSmallFileCount.
 	smallFileDivisor  = 8
 	maxSmallFileCount = 64
-	// maxLogSegmentCount bounds the open files of the retained log.
-	maxLogSegmentCount = 1024
 	// maxGroupCount is the number of value files that share one scan of the index.
 	maxGroupCount = 16
 	// maxDebtFileCount is the backlog, in full value files, from which cleaning runs without pauses.
@@ -119,7 +117,7 @@ func (p *planner) isExtentDue(index int, totals *extentTotals) (isDue, isUrgent 
 		if !p.conditions.IsSpaceLow {
 			maxShare = minYoungLogGarbageShare
 		}
-		isUrgent = totals.logSegmentCount > maxLogSegmentCount ||
+		isUrgent = totals.logSegmentCount > p.options.MaxLogSegmentCount ||
 			p.getLogAge(e) >= 1 && (totals.expiredLogSize >= p.options.getValueFileSize() || totals.hasOverdueLog)
 	} else {
 		isDue = p.isCleanupDue(e.garbageSince, totals.untidyLiveSize, cleanupCopyRate) ||
@@ -161,7 +159,7 @@ func (p *planner) planCleaning() (plan cleanPlan) {
 		return plan
 	}
 	plan.groups, plan.debt = p.selectGroups(groups), minDebt+Debt(urgentSize)/Debt(maxDebtFileCount*fileSize+totals.size/8)
-	if p.conditions.IsSpaceLow {
+	if p.conditions.IsSpaceLow || totals.logSegmentCount/2 >= p.options.MaxLogSegmentCount {
 		plan.debt = MaxDebt
 	}
 	return plan

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"time"
 )
 
@@ -77,6 +78,9 @@ type Options struct {
 	BufferSize int
 	// MaxInlineSize is the largest body that is always stored in the index. The default is 64.
 	MaxInlineSize int
+	// MaxLogSegmentCount is the number of retained log segments, which are all open, above which they are cleaned. The
+	// default is no limit.
+	MaxLogSegmentCount int
 	// CleanupDelay is how long a small amount of garbage waits for its removal. The default is one minute.
 	CleanupDelay time.Duration
 	// RunParallel, if it is set, calls work for each index below count, in any order or concurrently, and returns after
@@ -91,6 +95,7 @@ func (o *Options) applyDefaults() {
 	o.CacheSize = cmp.Or(o.CacheSize, defaultCacheSize)
 	o.BufferSize = cmp.Or(o.BufferSize, int(max(minBufferSize, min(o.CacheSize/3, maxBufferSize))))
 	o.MaxInlineSize = cmp.Or(o.MaxInlineSize, defaultMaxInlineSize)
+	o.MaxLogSegmentCount = cmp.Or(o.MaxLogSegmentCount, math.MaxInt)
 	o.CleanupDelay = cmp.Or(o.CleanupDelay, defaultCleanupDelay)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 }
