@@ -133,7 +133,8 @@ func (c *creator) copySnapshot(ctx context.Context) (err error) {
 
 func (c *creator) makeRequest(attempt *nodeAttempt) *adminpb.CopyShardRequest {
 	return &adminpb.CopyShardRequest{
-		Target: attempt.target, Snapshot: c.manifest.Snapshot, BaseSnapshot: c.manifest.BaseSnapshot,
+		KeepsExpiry: true,
+		Target:      attempt.target, Snapshot: c.manifest.Snapshot, BaseSnapshot: c.manifest.BaseSnapshot,
 		Unthrottled: c.isUnthrottled,
 	}
 }

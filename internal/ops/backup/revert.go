@@ -186,7 +186,8 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 
 func (r *reverter) listDifferences(attempt *nodeAttempt) (itemStream, error) {
 	return attempt.client.ListDifferences(attempt.ctx, &adminpb.CopyShardRequest{
-		Target: attempt.target, Snapshot: r.current.String(), BaseSnapshot: r.past.String(), Prefix: r.Prefix,
+		KeepsExpiry: true,
+		Target:      attempt.target, Snapshot: r.current.String(), BaseSnapshot: r.past.String(), Prefix: r.Prefix,
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -23,6 +24,9 @@ const maxExportCount = 8
 
 // filePageSize is the size, before compression, at which an adminpb.FilePage ends.
 const filePageSize = 512 << 10
+
+// errExpiryDropped refuses a caller that may be of cluster version 2, which would make each key with a ttl permanent.
+var errExpiryDropped = errors.New("the shard has keys with a ttl, which an earlier twinkv binary may drop: use one of cluster version 4")
 
 type exportStream = grpc.ServerStreamingServer[adminpb.CopyShardResponse]
 
@@ -51,6 +55,8 @@ type shardExport struct {
 	request *adminpb.CopyShardRequest
 	view    *kv.Image
 	stream  exportStream
+	// refusesExpiry makes an item with an expiry fail with errExpiryDropped.
+	refusesExpiry bool
 	// items are not sent yet. Their keys and values have pendingSize bytes.
 	items       []*adminpb.Item
 	pendingSize int
@@ -126,9 +132,12 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 	export := &shardExport{
 		snapshotInterval: interval, request: request, view: view, stream: stream,
 		encoder: adminpb.AcquirePageEncoder(), pacer: s.pacer, chargedTime: readThreadTime(),
+		refusesExpiry: !request.KeepsExpiry && s.node.GetTopology().ClusterVersion >= version.V4,
 	}
 	defer adminpb.ReleasePageEncoder(export.encoder)
 	switch err := run(export); {
+	case errors.Is(err, errExpiryDropped):
+		return status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, kv.ErrHistoryExpired):
 		return status.Error(codes.OutOfRange, err.Error())
 	case err != nil:
@@ -167,6 +176,9 @@ func (s *backupService) openView(ctx context.Context, target *adminpb.ShardTarge
 }
 
 func (e *shardExport) addItem(item *adminpb.Item) error {
+	if e.refusesExpiry && item.TtlMs != 0 {
+		return errExpiryDropped
+	}
 	e.items, e.pendingSize = append(e.items, item), e.pendingSize+len(item.Key)+len(item.Value)
 	if len(e.items) < command.MaxPageItemCount && e.pendingSize < command.MaxPageSize {
 		return nil
@@ -177,6 +189,9 @@ func (e *shardExport) addItem(item *adminpb.Item) error {
 }
 
 func (e *shardExport) addFileItem(item *adminpb.Item) error {
+	if e.refusesExpiry && item.TtlMs != 0 {
+		return errExpiryDropped
+	}
 	if err := e.encoder.AddItem(item); err != nil || e.encoder.GetPendingSize() < filePageSize {
 		return err
 	}

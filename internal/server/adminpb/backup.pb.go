@@ -199,8 +199,10 @@ type CopyShardRequest struct {
 	Unthrottled bool `protobuf:"varint,6,opt,name=unthrottled,proto3" json:"unthrottled,omitempty"`
 	// For ListKeys: list the absent keys that a remembered request may have written instead, with ITEM_KIND_ABSENT.
 	ListsDeletedKeys bool `protobuf:"varint,7,opt,name=lists_deleted_keys,json=listsDeletedKeys,proto3" json:"lists_deleted_keys,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The caller keeps the expiry of each item. From cluster version 4 on, a call without it fails at a key with a ttl.
+	KeepsExpiry   bool `protobuf:"varint,20,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyShardRequest) Reset() {
@@ -271,6 +273,13 @@ func (x *CopyShardRequest) GetUnthrottled() bool {
 func (x *CopyShardRequest) GetListsDeletedKeys() bool {
 	if x != nil {
 		return x.ListsDeletedKeys
+	}
+	return false
+}
+
+func (x *CopyShardRequest) GetKeepsExpiry() bool {
+	if x != nil {
+		return x.KeepsExpiry
 	}
 	return false
 }
@@ -1314,14 +1323,15 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xf5\x01\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\x98\x02\n" +
 	"\x10CopyShardRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12#\n" +
 	"\rbase_snapshot\x18\x03 \x01(\tR\fbaseSnapshot\x12\x16\n" +
 	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12 \n" +
 	"\vunthrottled\x18\x06 \x01(\bR\vunthrottled\x12,\n" +
-	"\x12lists_deleted_keys\x18\a \x01(\bR\x10listsDeletedKeysJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
+	"\x12lists_deleted_keys\x18\a \x01(\bR\x10listsDeletedKeys\x12!\n" +
+	"\fkeeps_expiry\x18\x14 \x01(\bR\vkeepsExpiryJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
 	"\x11CopyShardResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.twinkv.backup.ItemR\x05items\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.twinkv.backup.CopySummaryR\asummary\x12+\n" +
