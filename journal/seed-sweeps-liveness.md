@@ -78,7 +78,7 @@ Each change was first applied to that commit. The rows without a seed came from 
 
 # Two seeds of 2664001
 
-Both are open. The descriptions come from the final states only.
+Both were open at that commit; bug-removed-leader-never-learns.md has the fix of the second. The descriptions come from the final states only.
 
 | Seed | Final state | Suspect |
 |---|---|---|

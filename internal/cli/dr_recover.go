@@ -189,7 +189,7 @@ func newReadmitCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "readmit NODE...",
 		Short: "Continue the shards that a promotion left unavailable, without waiting for their other replica",
-		Long: "Such a shard resumes by itself once all of its nodes that missed the promotion are running again.\n" +
+		Long: "Such a shard resumes by itself once all nodes that missed the promotion are running again.\n" +
 			"Readmit continues it from the named nodes alone. Writes that only an absent node holds are dropped.",
 		Args: cobra.MinimumNArgs(1), PostRun: printStatusStep,
 	}
