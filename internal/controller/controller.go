@@ -117,7 +117,11 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 	if envelope.Promotion != nil {
 		return c.replica.ReceivePromotion(header, envelope.Promotion)
 	}
-	if node := c.replica.ObserveNodeFrame(header, envelope.Report.GetTopologyVersion()); node != nil {
+	followedVersion := envelope.Report.GetFollowedTopologyVersion()
+	if followedVersion != 0 {
+		c.replica.ObserveLedGeneration(header.Generation)
+	}
+	if node := c.replica.ObserveNodeFrame(header, max(envelope.Report.GetTopologyVersion(), followedVersion)); node != nil {
 		c.receiveFromNode(node, header, &envelope)
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // runWithStoppedPrimary cuts the link, stops enough of the primary site that it acknowledges nothing, and runs script.
@@ -25,7 +24,7 @@ func runWithStoppedPrimary(t *testing.T, script func(t *testing.T, c *Cluster, r
 				c.WaitUntilSettled()
 				c.RunFor(time.Second)
 				c.Network.CutLink()
-				controllers := c.SelectProcesses(func(p *Process) bool { return p.Spec.Site == east && p.Spec.Role == topology.RoleController })
+				controllers := c.listSiteControllers(east)
 				nodes := c.GetSiteNodes(east)[:stopped.nodeCount]
 				processes := slices.Concat(controllers[:stopped.controllerCount], nodes)
 				for _, p := range processes {

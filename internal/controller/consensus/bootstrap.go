@@ -40,6 +40,10 @@ type bootstrapState struct {
 	memberHeardAt env.Instant
 	// promoted is the first state of the latest generation that a promoted node has offered, or nil.
 	promoted *controlpb.ClusterState
+	// offeredGenerations has the generation that each storage node has last offered.
+	offeredGenerations map[base.NodeID]base.Generation
+	// ledGeneration is the highest generation in which a storage node has followed a controller leader.
+	ledGeneration base.Generation
 	// joinedAt is when the replica created, joined or restored its group.
 	joinedAt env.Instant
 	// loggedAt is the last warning that no cluster can be created.
@@ -55,12 +59,18 @@ func (r *Replica) ObserveClusterID(header *wire.Header) {
 	}
 }
 
+// ObserveLedGeneration records that generation has had a controller leader, so that no second group is created for it.
+func (r *Replica) ObserveLedGeneration(generation base.Generation) {
+	r.bootstrap.ledGeneration = max(r.bootstrap.ledGeneration, generation)
+}
+
 // IsEstablished reports whether the replica has taken part in an election. Until then it has promised nothing.
 func (r *Replica) IsEstablished() bool { return r.group != nil && r.group.GetTerm() > bootstrapTerm }
 
 // ReceivePromotion records the first state of a new generation, whose group a later Tick creates.
 func (r *Replica) ReceivePromotion(header *wire.Header, promotion *controlpb.Promotion) error {
 	r.observeGeneration(header.Generation)
+	r.bootstrap.offeredGenerations[header.From.GetNode()] = header.Generation
 	if uint32(header.Generation) <= r.bootstrap.promoted.GetGeneration() {
 		return nil
 	}
@@ -87,7 +97,7 @@ func (r *Replica) tryBootstrap() {
 	site := r.options.Self.Site
 	if promoted := r.bootstrap.promoted; promoted != nil {
 		isPrimary := controlpb.DecodeSite(promoted.Roles.PrimarySite) == site
-		if isPrimary && r.shouldCreateGroup(base.Generation(promoted.Generation)) {
+		if isPrimary && !r.mayHaveHadGroup(promoted) && r.shouldCreateGroup(base.Generation(promoted.Generation)) {
 			stored := proto.CloneOf(promoted)
 			if r.state != nil {
 				r.state.CopyHistory(stored, r.listFinalEvents())
@@ -110,6 +120,21 @@ func (r *Replica) tryBootstrap() {
 		clusterID := base.ClusterID(r.environment.GetRandom().Uint64() | 1)
 		r.createGroup(r.options.Spec.MakeBootstrapState(clusterID, r.options.Versions.Max, r.environment.GetWallTime()))
 	}
+}
+
+// mayHaveHadGroup reports whether the generation of promoted may have had a group, whose disks are absent. A node that has been
+// down since the promotion still offers it. An empty controller therefore needs the offers of half of the site's storage nodes.
+func (r *Replica) mayHaveHadGroup(promoted *controlpb.ClusterState) bool {
+	generation := base.Generation(promoted.Generation)
+	var site mode.NodeSet
+	for _, record := range promoted.Nodes {
+		node := controlpb.DecodeNode(record.Node)
+		if node.Role == topology.RoleStorage && node.Site == r.options.Self.Site && node.State != topology.NodeRemoved {
+			site.Nodes = append(site.Nodes, node.ID)
+		}
+	}
+	lacksOffer := func(id base.NodeID) bool { return r.bootstrap.offeredGenerations[id] != generation }
+	return r.bootstrap.ledGeneration >= generation || r.state == nil && site.HasMajority(lacksOffer)
 }
 
 // findBootstrapBlocker returns why no cluster may be created now, or "". A secondary site that answers as

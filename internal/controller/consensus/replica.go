@@ -100,7 +100,7 @@ func Open(environment env.Environment, directory disk.FS, host Host, options Opt
 		nodeEvidence: NodeEvidence{RemoteContact: now.Add(-time.Hour)},
 		// An earlier process may have acknowledged a lease round just before this one started.
 		rounds:    receivedRounds{lastGrant: now},
-		bootstrap: bootstrapState{emptyNodes: map[base.NodeID]env.Instant{}},
+		bootstrap: bootstrapState{emptyNodes: map[base.NodeID]env.Instant{}, offeredGenerations: map[base.NodeID]base.Generation{}},
 	}
 	r.registerNodes(options.Spec.Nodes)
 	if err := r.openStorage(directory); err != nil {

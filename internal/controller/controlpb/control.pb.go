@@ -199,8 +199,10 @@ type Report struct {
 	BarrierId uint64 `protobuf:"varint,130,opt,name=barrier_id,json=barrierId,proto3" json:"barrier_id,omitempty"`
 	// The AgentRecord's consented_sync_id.
 	ConsentedSyncId uint64 `protobuf:"varint,131,opt,name=consented_sync_id,json=consentedSyncId,proto3" json:"consented_sync_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The topology version on the node's disk, once it has followed a controller leader of its generation. Otherwise zero.
+	FollowedTopologyVersion uint64 `protobuf:"varint,170,opt,name=followed_topology_version,json=followedTopologyVersion,proto3" json:"followed_topology_version,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -376,6 +378,13 @@ func (x *Report) GetBarrierId() uint64 {
 func (x *Report) GetConsentedSyncId() uint64 {
 	if x != nil {
 		return x.ConsentedSyncId
+	}
+	return 0
+}
+
+func (x *Report) GetFollowedTopologyVersion() uint64 {
+	if x != nil {
+		return x.FollowedTopologyVersion
 	}
 	return 0
 }
@@ -2100,7 +2109,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
-	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xc4\x06\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\x81\a\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -2128,7 +2137,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\thas_lease\x189 \x01(\bR\bhasLease\x12\x1e\n" +
 	"\n" +
 	"barrier_id\x18\x82\x01 \x01(\x04R\tbarrierId\x12+\n" +
-	"\x11consented_sync_id\x18\x83\x01 \x01(\x04R\x0fconsentedSyncId\"\xab\x01\n" +
+	"\x11consented_sync_id\x18\x83\x01 \x01(\x04R\x0fconsentedSyncId\x12;\n" +
+	"\x19followed_topology_version\x18\xaa\x01 \x01(\x04R\x17followedTopologyVersion\"\xab\x01\n" +
 	"\x14ProcessConfiguration\x12.\n" +
 	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +

@@ -28,7 +28,7 @@ type Promotion struct {
 }
 
 // SetPromotion adopts the topology of a new generation, and offers it to the controllers until a leader of
-// that generation answers. The host calls it once its Identity has the generation, and after each restart.
+// that generation has answered. The host calls it once its Identity has the generation, and after each restart.
 func (a *Agent) SetPromotion(promotion *Promotion) {
 	generation := promotion.Topology.Generation
 	if a.topology != nil && a.topology.Generation > generation {
@@ -46,7 +46,7 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 		a.host.SetSettings(a.settings)
 		a.setTopology(promotion.Topology, nil)
 	}
-	if a.leader.generation >= generation {
+	if a.leader.generation >= generation || a.hasFollowedLeader(generation) {
 		return
 	}
 	a.leader, a.challenge, a.nextOfferAt = controllerLeader{}, 0, 0
@@ -60,6 +60,12 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 		},
 	}
 	a.ReportNow()
+}
+
+// hasFollowedLeader reports whether any process of this disk has stored the settings of a controller leader of generation.
+// That group may have changed the control state, so no other one may start from the promotion.
+func (a *Agent) hasFollowedLeader(generation base.Generation) bool {
+	return a.record.Generation == uint32(generation) && a.record.LeaseSettingsVersion > 0
 }
 
 func (a *Agent) offerPromotion(now env.Instant) {

@@ -35,6 +35,9 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		report.LeaseSettingsVersion, report.HasLease = record.LeaseSettingsVersion, record.LeaseNs > 0
 		report.ConsentedSyncId, report.BarrierId = record.ConsentedSyncId, uint64(a.barrierID)
 	}
+	if a.hasFollowedLeader(identity.Generation) && a.topology != nil && a.topology.Generation == identity.Generation {
+		report.FollowedTopologyVersion = a.topology.Version
+	}
 	interval := timing.ReportInterval
 	report.Disk = a.host.MakeDiskReport()
 	if report.Admitted {
