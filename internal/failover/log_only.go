@@ -23,10 +23,11 @@ func listLongerLogs(ranked []ReplicaLog) []ReplicaLog {
 	return logs[:slices.IndexFunc(logs, func(log ReplicaLog) bool { return !log.Committed.IsLogOnly })]
 }
 
-// canExtend reports whether the log-only log l has every entry that other lacks.
+// canExtend reports whether the log-only log l has every entry that other lacks. A binary that reports no
+// previousTerm cannot force a log-only replica.
 func (l *ReplicaLog) canExtend(other *ReplicaLog) bool {
 	previous := raft.EntryID{Index: l.FirstIndex - 1, Term: l.previousTerm}
-	return previous.Index <= other.Committed.Index || other.HoldsEntry(previous)
+	return previous.Term != 0 && (previous.Index <= other.Committed.Index || other.HoldsEntry(previous))
 }
 
 // makeRecoveryChoice is makeChoice within a generation, where a log-only replica can be chosen.

@@ -248,7 +248,7 @@ type PromotionState struct {
 	Grants []*ImportGrant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Set once an operator has confirmed that stores may rejoin without an export.
 	ExportWaived bool `protobuf:"varint,3,opt,name=export_waived,json=exportWaived,proto3" json:"export_waived,omitempty"`
-	// The target store and the recovery number of each shard's last import. Both are empty before the first import.
+	// The target store and the recovery number of each shard's last import or forced recovery. Both are empty before the first.
 	ImportStores          []uint32 `protobuf:"varint,4,rep,packed,name=import_stores,json=importStores,proto3" json:"import_stores,omitempty"`
 	ImportRecoveryNumbers []uint32 `protobuf:"varint,5,rep,packed,name=import_recovery_numbers,json=importRecoveryNumbers,proto3" json:"import_recovery_numbers,omitempty"`
 	// The sorted shards that were placed for an import, and are not known to have been imported since.
