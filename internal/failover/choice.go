@@ -25,6 +25,8 @@ type Choice struct {
 	Partner base.ReplicaID
 	// Undo, unless zero, removes the writes that a consistent promotion does not keep.
 	Undo command.Undo
+	// firstRemoved is raft.Recovery.FirstRemoved.
+	firstRemoved base.Version
 	// MinRecoveryNumber and MinEpoch are lower bounds for the forced entry. Both are zero in a promotion, whose generation
 	// has its own recovery numbers and snapshots.
 	MinRecoveryNumber uint32
@@ -91,6 +93,9 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 	}
 	log, _ := DescribeLog(c.Log.Shard, group)
 	config.Recoveries = log.AppendRecovery(kind, term, cluster.ClusterVersion)
+	if count := len(config.Recoveries); count > 0 {
+		config.Recoveries[count-1].FirstRemoved = c.firstRemoved
+	}
 	var commands [][]byte
 	var annotation []byte
 	if c.Undo.Target != 0 {
@@ -134,6 +139,7 @@ func addChoices(message *failoverpb.Choices, choices []Choice) *failoverpb.Choic
 		if choice.Undo.Target != 0 {
 			message.Undos = append(message.Undos, &failoverpb.Undo{
 				Shard: uint32(choice.Log.Shard), Epoch: uint64(choice.Undo.Target), Held: choice.Undo.IsHeld,
+				FirstVersion: uint64(choice.firstRemoved),
 			})
 		}
 	}
@@ -164,6 +170,7 @@ func DecodeChoices(message *failoverpb.Choices, shardCount int) ([]*Choice, erro
 			return nil, fmt.Errorf("invalid undo of shard=%d to epoch=%d", undo.Shard, undo.Epoch)
 		}
 		choices[undo.Shard].Undo = command.Undo{Target: base.Epoch(undo.Epoch), IsHeld: undo.Held}
+		choices[undo.Shard].firstRemoved = base.Version(undo.FirstVersion)
 	}
 	return choices, nil
 }

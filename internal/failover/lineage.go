@@ -59,23 +59,33 @@ func listRecoveredVersions(recovery *raft.Recovery) []*twinkvv1.VersionRange {
 	return ranges
 }
 
-// removeDroppedVersions returns ranges without the versions that recoveries have dropped within a generation. It keeps
-// those that a promotion dropped, because `dr reconcile apply` puts such writes back with their versions.
+// removeDroppedVersions returns ranges without the versions that recoveries have dropped within a generation.
+// removeUnappliedVersions handles those that a promotion dropped.
 func removeDroppedVersions(ranges []*twinkvv1.VersionRange, recoveries []raft.Recovery) []*twinkvv1.VersionRange {
 	for _, recovery := range recoveries {
-		if recovery.GetLastID().Term.GetRecoveryNumber()/recoveriesPerGeneration != recovery.Term.GetRecoveryNumber()/recoveriesPerGeneration {
-			continue
+		if !startsGeneration(&recovery) {
+			ranges = restrictEarlierVersions(ranges, listRecoveredVersions(&recovery), recovery.Term)
 		}
-		later := &twinkvv1.VersionRange{First: uint64(base.ComputeVersion(recovery.Term, 0)), Last: ^uint64(0)}
-		var intersection []*twinkvv1.VersionRange
-		for _, kept := range append(listRecoveredVersions(&recovery), later) {
-			for _, retained := range ranges {
-				if first, last := max(kept.First, retained.First), min(kept.Last, retained.Last); first <= last {
-					intersection = append(intersection, &twinkvv1.VersionRange{First: first, Last: last})
-				}
-			}
-		}
-		ranges = intersection
 	}
 	return ranges
+}
+
+func computeGeneration(term base.Term) base.Generation {
+	return base.Generation(term.GetRecoveryNumber()/recoveriesPerGeneration + 1)
+}
+
+func startsGeneration(recovery *raft.Recovery) bool {
+	return computeGeneration(recovery.GetLastID().Term) != computeGeneration(recovery.Term)
+}
+
+// restrictEarlierVersions returns ranges without the versions before term that are outside kept. Both lists ascend.
+func restrictEarlierVersions(ranges, kept []*twinkvv1.VersionRange, term base.Term) (intersection []*twinkvv1.VersionRange) {
+	for _, bounds := range append(kept, &twinkvv1.VersionRange{First: uint64(base.ComputeVersion(term, 0)), Last: ^uint64(0)}) {
+		for _, retained := range ranges {
+			if first, last := max(bounds.First, retained.First), min(bounds.Last, retained.Last); first <= last {
+				intersection = append(intersection, &twinkvv1.VersionRange{First: first, Last: last})
+			}
+		}
+	}
+	return intersection
 }

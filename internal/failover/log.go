@@ -28,6 +28,8 @@ type ReplicaLog struct {
 	// MissingUndo is an undo whose entry follows the end of the log, or zero. It may have changed part of the replica's
 	// state, if that is an image from between two of its steps.
 	MissingUndo command.Undo
+	// reappliedPositions is empty until ReadReappliedPositions sets it.
+	reappliedPositions []base.Version
 }
 
 const (
@@ -35,6 +37,8 @@ const (
 	missingUndoBit = 1 << (32 + iota)
 	// heldUndoBit is also set if that undo is held.
 	heldUndoBit
+	// positionsBit is set if the encoding ends with reappliedPositions, which need version.V4.
+	positionsBit
 )
 
 // DescribeLog returns the ReplicaLog of group. It returns false for a replica that holds no state yet.
@@ -102,7 +106,7 @@ func (l *ReplicaLog) listRetainedVersions() []*twinkvv1.VersionRange {
 		}
 		current.Last = version
 	}
-	return removeDroppedVersions(ranges, l.ListRecoveries())
+	return l.removeUnappliedVersions(removeDroppedVersions(ranges, l.ListRecoveries()))
 }
 
 // listMembers returns the members of every configuration from the commit index onward, with repetitions.
@@ -169,6 +173,9 @@ func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
 				flaggedShard |= heldUndoBit
 			}
 		}
+		if len(log.reappliedPositions) > 0 {
+			flaggedShard |= positionsBit
+		}
 		buffer = raft.AppendReplicaID(codec.AppendUvarint(buffer, flaggedShard), log.ID)
 		buffer = raft.AppendEntries(raft.AppendImageMeta(buffer, log.Committed), log.Tail)
 		if log.Committed.IsLogOnly {
@@ -176,6 +183,12 @@ func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
 		}
 		if log.MissingUndo.Target != 0 {
 			buffer = codec.AppendUvarint(buffer, log.MissingUndo.Target)
+		}
+		if len(log.reappliedPositions) > 0 {
+			buffer = codec.AppendUvarint(buffer, len(log.reappliedPositions))
+		}
+		for _, position := range log.reappliedPositions {
+			buffer = codec.AppendUvarint(buffer, position)
 		}
 	}
 	return buffer
@@ -187,7 +200,7 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 	reader := codec.MakeReader(data)
 	for reader.GetRemaining() > 0 {
 		flaggedShard := reader.ReadUvarint()
-		shard := flaggedShard &^ (missingUndoBit | heldUndoBit)
+		shard := flaggedShard &^ (missingUndoBit | heldUndoBit | positionsBit)
 		log := ReplicaLog{
 			Shard: base.ShardID(shard), ID: raft.ReadReplicaID(&reader),
 			Committed: raft.ReadImageMeta(&reader), Tail: raft.ReadEntries(&reader, nil),
@@ -195,9 +208,14 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 		if log.Committed.IsLogOnly {
 			log.FirstIndex = base.LogIndex(reader.ReadUvarint())
 		}
-		if flaggedShard != shard {
+		if flaggedShard&missingUndoBit != 0 {
 			target := base.ReadEpoch(&reader)
 			log.MissingUndo = command.Undo{Target: target, IsHeld: target != 0 && flaggedShard&heldUndoBit != 0}
+		}
+		if flaggedShard&positionsBit != 0 {
+			for range reader.ReadBounded(exportedGenerationCount) {
+				log.reappliedPositions = append(log.reappliedPositions, base.Version(reader.ReadUvarint()))
+			}
 		}
 		if shard >= uint64(shardCount) || log.Committed.Config == nil || len(log.Tail) > 0 && log.Tail[0].Index != log.Committed.Index+1 {
 			reader.Fail()

@@ -51,6 +51,8 @@ type shardRemoval struct {
 	point         *consistentPoint
 	// versions is set by the first page.
 	versions *twinkvv1.VersionRange
+	// firstReapplied is the first positive failoverpb.ChangePage.FirstReappliedVersion, or zero.
+	firstReapplied uint64
 }
 
 // removalReader passes the removed writes on nodes to export, unless that is nil, and counts them in summary.
@@ -188,6 +190,7 @@ func (r *removalReader) addPage(removal *shardRemoval, page *failoverpb.ChangePa
 			return err
 		}
 	}
+	removal.firstReapplied = cmp.Or(removal.firstReapplied, page.FirstReappliedVersion)
 	r.summary.KeyCount += page.GetKeyCount()
 	r.summary.ByteCount += page.ByteCount
 	for _, data := range page.Pieces {
@@ -218,6 +221,8 @@ func recordRemovals(report *twinkvv1.PromotionReport, removals []*shardRemoval, 
 		shards[shard] = cmp.Or(shards[shard], describeShard(int(shard), []ReplicaLog{removal.choice.Log}))
 		shards[shard].PossiblyMissingStateIds = uniteSets(shards[shard].PossiblyMissingStateIds, stateIDs)
 		removeVersions(shards[shard], removal.versions)
+		shards[shard].RetainedVersions = removal.choice.Log.removeReappliedVersions(shards[shard].RetainedVersions, removal.firstReapplied)
+		removal.choice.firstRemoved = base.Version(removal.versions.First)
 	}
 	report.Shards = slices.DeleteFunc(shards, func(affected *twinkvv1.AffectedShard) bool { return affected == nil })
 	report.PossiblyMissingStateIds = uniteSets(report.PossiblyMissingStateIds, stateIDs)

@@ -73,7 +73,7 @@ func (l *largeRemoval) checkResult() {
 	// stopReplicasExcept may also stop every replica of another shard.
 	isInLostShard := func(transaction reconcile.Transaction) bool {
 		return l.hasStoppedReplicas && transaction.Shard != l.currentShard && !slices.ContainsFunc(l.GetNodes(), func(p *Process) bool {
-			return !p.isHeldDown && p.getShardState(transaction.Shard).Applied.Index > 0
+			return !p.isHeldDown && p.getShardState(transaction.Shard).Applied.Index > 0 && !p.getShardState(transaction.Shard).Applied.IsLogOnly
 		})
 	}
 	summary, err := l.applyTransactions(slices.DeleteFunc(slices.Clone(l.removals[report.Removal.ExportPath]), isInLostShard), false)

@@ -43,7 +43,7 @@ type writeLoss func(s *reconciledShard, commitWrites func()) []byte
 func runForEachExportKind(t *testing.T, script func(*reconciledShard, writeLoss), omittedKinds ...string) {
 	t.Parallel()
 	dropWrites := func(s *reconciledShard, commitWrites func()) []byte {
-		s.cutLinkUntilAsync()
+		defer s.cutLinkUntilAsync()()
 		commitWrites()
 		s.promoteAfterLoss(east, failover.PromoteOptions{})
 		file, _ := s.exportDisks(s.GetSiteNodes(east)...)

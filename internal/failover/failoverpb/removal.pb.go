@@ -240,9 +240,11 @@ type ChangePage struct {
 	// The replica is damaged or lacks the history, which no retry changes. Only shard is also set.
 	Unreadable bool `protobuf:"varint,9,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// The replica has known damage, which a later page may meet.
-	Damaged       bool `protobuf:"varint,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Damaged bool `protobuf:"varint,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The lowest version of a request ID in the page that `dr reconcile apply` had put back, or zero.
+	FirstReappliedVersion uint64 `protobuf:"varint,11,opt,name=first_reapplied_version,json=firstReappliedVersion,proto3" json:"first_reapplied_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ChangePage) Reset() {
@@ -338,12 +340,21 @@ func (x *ChangePage) GetDamaged() bool {
 	return false
 }
 
+func (x *ChangePage) GetFirstReappliedVersion() uint64 {
+	if x != nil {
+		return x.FirstReappliedVersion
+	}
+	return 0
+}
+
 // Undo is a failover.Choice.Undo whose target is not zero.
 type Undo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Held          bool                   `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Held  bool                   `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	// The version of the first removed command, or zero.
+	FirstVersion  uint64 `protobuf:"varint,4,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +408,13 @@ func (x *Undo) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *Undo) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
 }
 
 type AdvanceUndo struct {
@@ -469,7 +487,7 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x05 \x01(\rR\tpageIndex\x12!\n" +
-	"\flast_version\x18\x06 \x01(\x04R\vlastVersionJ\x04\b\x04\x10\x05\"\xaa\x02\n" +
+	"\flast_version\x18\x06 \x01(\x04R\vlastVersionJ\x04\b\x04\x10\x05\"\xe2\x02\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -485,13 +503,15 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"unreadable\x18\t \x01(\bR\n" +
 	"unreadable\x12\x18\n" +
 	"\adamaged\x18\n" +
-	" \x01(\bR\adamagedB\f\n" +
+	" \x01(\bR\adamaged\x126\n" +
+	"\x17first_reapplied_version\x18\v \x01(\x04R\x15firstReappliedVersionB\f\n" +
 	"\n" +
-	"_key_countJ\x04\b\x02\x10\x03\"F\n" +
+	"_key_countJ\x04\b\x02\x10\x03\"k\n" +
 	"\x04Undo\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04held\x18\x03 \x01(\bR\x04held\"=\n" +
+	"\x04held\x18\x03 \x01(\bR\x04held\x12#\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"=\n" +
 	"\vAdvanceUndo\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease*i\n" +

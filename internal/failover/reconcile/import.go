@@ -39,6 +39,9 @@ func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) 
 			log, _ := failover.DescribeLog(shard, group)
 			state, _ := store.State.GetShardState(shard)
 			log.MissingUndo = state.FindMissingUndo(offline.ListUnappliedEntries(group))
+			log.ReadReappliedPositions(func(generation base.Generation) (base.Version, error) {
+				return store.State.ReadReappliedPosition(shard, generation, offline.ListUnappliedEntries(group))
+			})
 			logs = append(logs, log)
 		}
 	}

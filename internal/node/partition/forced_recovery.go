@@ -41,7 +41,13 @@ func (p *Partition) ListLogs() []failover.ReplicaLog {
 				log.FirstIndex = r.getFirstKeptIndex()
 			}
 			state, _ := p.store.GetShardState(r.shard)
-			log.MissingUndo = state.FindMissingUndo(r.listUnappliedEntries(&state))
+			unapplied := r.listUnappliedEntries(&state)
+			log.MissingUndo = state.FindMissingUndo(unapplied)
+			if !p.isServing || r.leadership == nil && !r.hasReachableLeader() { // No other log is forced, and this reads the disk.
+				log.ReadReappliedPositions(func(generation base.Generation) (base.Version, error) {
+					return p.store.ReadReappliedPosition(r.shard, generation, unapplied)
+				})
+			}
 			logs = append(logs, log)
 		}
 	}

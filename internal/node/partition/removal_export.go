@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -154,6 +155,11 @@ func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadCha
 			if !write.IsCondition {
 				*encoded.KeyCount++
 				encoded.ByteCount += uint64(len(write.Key) + len(write.Value))
+			}
+		}
+		for _, removed := range page.Pieces[index].Requests {
+			if version := uint64(removed.Result.Version); version < cmp.Or(encoded.FirstReappliedVersion, encoded.FirstVersion) {
+				encoded.FirstReappliedVersion = version
 			}
 		}
 		if !request.CountOnly {

@@ -31,6 +31,8 @@ type Recovery struct {
 	Committed EntryID
 	// TermEnds has the last entry of each term after Committed, in log order.
 	TermEnds []EntryID
+	// FirstRemoved, unless it is zero, is the version from which a consistent promotion removed the commands of the log.
+	FirstRemoved base.Version
 	// Voters are the stores of the voters in the configuration that the forced one replaced.
 	Voters []base.StoreID
 }
@@ -67,7 +69,7 @@ func appendRecoveries(buffer []byte, recoveries []Recovery) []byte {
 	buffer = codec.AppendUvarint(buffer, len(recoveries))
 	for _, recovery := range recoveries {
 		buffer = AppendEntryID(codec.AppendUvarint(append(buffer, byte(recovery.Kind)), recovery.Term), recovery.Committed)
-		buffer = codec.AppendUvarint(buffer, len(recovery.TermEnds))
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, recovery.FirstRemoved), len(recovery.TermEnds))
 		for _, end := range recovery.TermEnds {
 			buffer = AppendEntryID(buffer, end)
 		}
@@ -82,6 +84,7 @@ func appendRecoveries(buffer []byte, recoveries []Recovery) []byte {
 func readRecoveries(reader *codec.Reader) (recoveries []Recovery) {
 	for range reader.ReadBounded(maxRecoveryCount) {
 		recovery := Recovery{Kind: RecoveryKind(reader.ReadUint8()), Term: base.Term(reader.ReadUvarint()), Committed: ReadEntryID(reader)}
+		recovery.FirstRemoved = base.Version(reader.ReadUvarint())
 		for range reader.ReadBounded(uint64(reader.GetRemaining())) {
 			recovery.TermEnds = append(recovery.TermEnds, ReadEntryID(reader))
 		}

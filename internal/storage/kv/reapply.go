@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // reapplicationPeriod precedes every period of a deduplicationClock, so its kindRequest records never expire. Their
@@ -55,7 +56,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 		return cmp.Or(cmp.Compare(last.result.Version, version), cmp.Compare(remainingPartCount, last.fingerprint)) >= 0
 	}
 	if !hasPassed(r.After, 0) {
-		return command.Result{Status: command.StatusOutOfOrder, Version: last.result.Version - base.Version(min(last.fingerprint, 1))}, nil
+		return command.Result{Status: command.StatusOutOfOrder, Version: computeWholePosition(last.result.Version, last.fingerprint)}, nil
 	}
 	conflicts := make([]requestRecord, len(r.Writes))
 	for index := range r.Writes {
@@ -128,13 +129,49 @@ func appendReapplicationID(prefix []byte, promotionCount uint32, key []byte) []b
 // has written since, or if the position is unreadable.
 func (s *Image) IsWithinReapplication() bool {
 	for count := countPromotions(s.record.Applied.Term); count > countPromotions(s.record.clock.lastTerm); count-- {
-		key := appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), count, nil)
-		if value, found, err := s.view.Get(key, nil); found && err == nil {
-			position, err := decodeRequestRecord(value)
-			return err == nil && position.fingerprint > 0
+		if position, err := s.readPosition(count); err == nil && position.result.Version != 0 {
+			return position.fingerprint > 0
 		}
 	}
 	return false
+}
+
+// readPosition returns the zero value if there is no record.
+func (s *Image) readPosition(promotionCount uint32) (requestRecord, error) {
+	key := appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), promotionCount, nil)
+	value, found, err := s.view.Get(key, nil)
+	if !found || err != nil {
+		return requestRecord{}, err
+	}
+	return decodeRequestRecord(value)
+}
+
+// computeWholePosition returns the version through which whole transactions are processed at a position.
+func computeWholePosition(version base.Version, remainingPartCount uint64) base.Version {
+	return version - base.Version(min(remainingPartCount, 1))
+}
+
+// ReadReappliedPosition returns the version through which shard has processed the exports of generation, once it has
+// applied unapplied.
+func (s *Store) ReadReappliedPosition(shard base.ShardID, generation base.Generation, unapplied []raft.Entry) (base.Version, error) {
+	image, err := s.OpenView(shard)
+	if err != nil {
+		return 0, err
+	}
+	defer image.Close()
+	stored, err := image.readPosition(uint32(generation))
+	position := computeWholePosition(stored.result.Version, stored.fingerprint)
+	var decoded command.Command
+	for _, entry := range unapplied {
+		if entry.Kind != raft.EntryNormal || command.DecodeCommand(entry.Data, &decoded) != nil || decoded.Reapplication == nil {
+			continue
+		}
+		next := decoded.Reapplication
+		if !next.IsDryRun && next.After <= position && cmp.Or(uint32(next.Generation), countPromotions(entry.Term)) == uint32(generation) {
+			position = max(position, computeWholePosition(next.Version, next.RemainingPartCount))
+		}
+	}
+	return position, cmp.Or(err, image.record.checkReadable(base.MaxEpoch))
 }
 
 // loadRecord returns the zero value if there is no record.
