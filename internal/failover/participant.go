@@ -34,6 +34,7 @@ type Host interface {
 	// durable, and no log can change any more.
 	Fence(done func())
 	ListLogs() []ReplicaLog
+	ListRemovedShards() []base.ShardID
 	FindHighestEpoch() base.Epoch
 	// ReadLogStarts describes each log-only replica.
 	ReadLogStarts(done func([]*failoverpb.LogStart))
@@ -279,6 +280,7 @@ func (p *Participant) readNode(read *failoverpb.Read, response *failoverpb.Respo
 func (p *Participant) fillResponse(read *failoverpb.Read, response *failoverpb.Response) {
 	if read.GetLogs() {
 		response.Logs, response.Layouts = appendLogs(nil, p.host.ListLogs()), p.describeLayouts()
+		response.RemovedShards = controlpb.ConvertIDs[uint32](p.host.ListRemovedShards())
 	}
 	if read.GetProposal() {
 		response.Proposal = p.proposal

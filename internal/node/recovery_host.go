@@ -96,6 +96,8 @@ func (h *recoveryHost) Fence(done func()) {
 
 func (h *recoveryHost) FindHighestEpoch() base.Epoch { return h.partition.FindHighestEpoch() }
 
+func (h *recoveryHost) ListRemovedShards() []base.ShardID { return h.partition.ListRemovedShards() }
+
 func (h *recoveryHost) ListLogs() []failover.ReplicaLog { return h.partition.ListLogs() }
 
 func (h *recoveryHost) ReadLogStarts(done func([]*failoverpb.LogStart)) {

@@ -8,6 +8,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
 // runOutdatedReplicaTest replaces both secondary replicas of a shard while their nodes are down, and then stops their
@@ -68,4 +69,25 @@ func TestPromotionOfOutdatedReplicaNeedsConfirmation(t *testing.T) {
 		require.Subset(t, report.Shards[0].MissingMembers, successorNames)
 		require.Len(t, c.CheckPromotion(report), 3)
 	})
+}
+
+// The shard leaves the late node before that reports its import.
+func TestLateNodeImportsDrainedShardOnce(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		voter.release()
+		learner.release()
+		for voter.GetGroup(0) == nil {
+			c.RunResumers(time.Millisecond, nil)
+		}
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: voter.Spec.Name})
+		c.PollUntil("the drain", time.Minute, func() bool { return voter.GetGroup(0) == nil })
+		c.RunFor(time.Second)
+		voter.Kill()
+		voter.Start()
+		c.RunResumers(5*time.Second, func(request *failoverpb.Request) bool {
+			logs, _ := failover.DecodeLogs(request.GetImport().GetLog(), c.Options.ShardCount)
+			require.False(t, len(logs) > 0 && logs[0].Shard == 0, "shard 0 is imported again")
+			return false
+		})
+	}, 0)
 }

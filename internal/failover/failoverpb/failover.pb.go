@@ -768,7 +768,9 @@ type Response struct {
 	PartReceived bool        `protobuf:"varint,70,opt,name=part_received,json=partReceived,proto3" json:"part_received,omitempty"`
 	LogStarts    []*LogStart `protobuf:"bytes,71,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty"`
 	// Set together with logs.
-	Layouts       *KnownLayouts `protobuf:"bytes,72,opt,name=layouts,proto3" json:"layouts,omitempty"`
+	Layouts *KnownLayouts `protobuf:"bytes,72,opt,name=layouts,proto3" json:"layouts,omitempty"`
+	// Set together with logs: the shards of which the store has ever removed a replica.
+	RemovedShards []uint32 `protobuf:"varint,73,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +878,13 @@ func (x *Response) GetLogStarts() []*LogStart {
 func (x *Response) GetLayouts() *KnownLayouts {
 	if x != nil {
 		return x.Layouts
+	}
+	return nil
+}
+
+func (x *Response) GetRemovedShards() []uint32 {
+	if x != nil {
+		return x.RemovedShards
 	}
 	return nil
 }
@@ -2422,7 +2431,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bLogStart\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa7\x04\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xce\x04\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
@@ -2437,7 +2446,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\rpart_received\x18F \x01(\bR\fpartReceived\x128\n" +
 	"\n" +
 	"log_starts\x18G \x03(\v2\x19.twinkv.recovery.LogStartR\tlogStarts\x127\n" +
-	"\alayouts\x18H \x01(\v2\x1d.twinkv.recovery.KnownLayoutsR\alayouts\"s\n" +
+	"\alayouts\x18H \x01(\v2\x1d.twinkv.recovery.KnownLayoutsR\alayouts\x12%\n" +
+	"\x0eremoved_shards\x18I \x03(\rR\rremovedShards\"s\n" +
 	"\fKnownLayouts\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +

@@ -72,7 +72,8 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 	if err != nil {
 		return nil, err
 	}
-	offer := &controlpb.ShardOffer{Store: uint32(store), CorruptShards: r.corruptShards}
+	// An imported shard may have moved to other nodes since the last offer.
+	offer := &controlpb.ShardOffer{Store: uint32(store), CorruptShards: r.corruptShards, ImportedShards: current.RemovedShards}
 	for _, log := range currentLogs {
 		offer.ImportedShards = append(offer.ImportedShards, uint32(log.Shard))
 	}

@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -52,6 +53,11 @@ func (p *Partition) ListLogs() []failover.ReplicaLog {
 		}
 	}
 	return logs
+}
+
+// ListRemovedShards returns the shards of which the store has ever removed a replica.
+func (p *Partition) ListRemovedShards() []base.ShardID {
+	return slices.Sorted(maps.Keys(p.removedSerials))
 }
 
 // FindHighestEpoch returns the highest epoch of the node and its replicas.
