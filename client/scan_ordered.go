@@ -203,6 +203,7 @@ func (c *groupCall) Finish(outcome router.Outcome) {
 		result.Items, result.HasMore = slices.Clone(page.Items), page.HasMore
 		result.Retries = c.scan.planReads(c.read, page.RefusedShards)
 		result.Source.Shards = subtractShards(c.read.Source.Shards, page.RefusedShards)
+		result.HasMore = result.HasMore && len(result.Source.Shards) > 0 // Otherwise the retries cover every shard.
 	}
 	c.results <- result
 }
