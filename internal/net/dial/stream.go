@@ -75,5 +75,8 @@ func RequestConnection(conn net.Conn, preface Preface, source security.ConfigSou
 	if source != nil {
 		conn = source.NewClientConn(conn, address)
 	}
-	return conn, ReadVerdict(conn)
+	if err := ReadVerdict(conn); err != nil {
+		return conn, err
+	}
+	return conn, security.GetConnectionCaller(conn).CheckRole(security.RoleNode)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net"
 
 	"google.golang.org/grpc/credentials"
@@ -19,7 +20,25 @@ func (c *Credentials) GetConfigSource() ConfigSource {
 	if c == nil {
 		return nil
 	}
-	return func() *tls.Config { return c.getMaterial().makeConfig() }
+	return func() *tls.Config {
+		current := c.getMaterial()
+		config := current.makeConfig()
+		config.VerifyConnection = current.verifyServer
+		return config
+	}
+}
+
+// verifyServer refuses the other services and clusters to which a shared authority issues certificates.
+func (m *material) verifyServer(state tls.ConnectionState) error {
+	identity, err := ParseIdentity(state.PeerCertificates[0])
+	if err == nil && (identity.ClusterName != m.identity.ClusterName || identity.Role != RoleNode && identity.Role != RoleArbiter) {
+		err = fmt.Errorf("the server has role=%s in cluster=%q, expected role=%s or %s in cluster=%q",
+			identity.Role, identity.ClusterName, RoleNode, RoleArbiter, m.identity.ClusterName)
+	}
+	if err != nil {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+	}
+	return nil
 }
 
 // MakeConfig returns a configuration that expects the server's certificate to cover the host of address.

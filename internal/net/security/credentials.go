@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -89,7 +91,7 @@ func loadCredentials(c *Credentials) (*Credentials, error) {
 
 func (c *Credentials) reloadFiles() (err error) {
 	c.checkedAt = time.Now()
-	loaded := &material{roots: x509.NewCertPool()}
+	loaded := &material{}
 	for i, path := range []string{c.files.Authority, c.files.Certificate, c.files.Key} {
 		if loaded.contents[i], err = os.ReadFile(path); err != nil {
 			return fmt.Errorf("read TLS file: %w", err)
@@ -98,8 +100,8 @@ func (c *Credentials) reloadFiles() (err error) {
 	if c.current != nil && slices.EqualFunc(c.current.contents[:], loaded.contents[:], bytes.Equal) {
 		return nil
 	}
-	if !loaded.roots.AppendCertsFromPEM(loaded.contents[0]) {
-		return fmt.Errorf("%s holds no PEM certificate", c.files.Authority)
+	if loaded.roots, err = parseAuthorities(loaded.contents[0]); err != nil {
+		return fmt.Errorf("%s %w", c.files.Authority, err)
 	}
 	if loaded.certificate, err = tls.X509KeyPair(loaded.contents[1], loaded.contents[2]); err != nil {
 		return fmt.Errorf("load %s with %s: %w", c.files.Certificate, c.files.Key, err)
@@ -115,6 +117,24 @@ func (c *Credentials) reloadFiles() (err error) {
 	return nil
 }
 
+// parseAuthorities refuses a truncated or malformed certificate, which AppendCertsFromPEM would skip.
+func parseAuthorities(contents []byte) (*x509.CertPool, error) {
+	roots, validCount := x509.NewCertPool(), 0
+	for block, rest := pem.Decode(contents); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && block.Type == "CERTIFICATE" {
+			roots.AddCert(certificate)
+			validCount++
+		}
+	}
+	if count := bytes.Count(contents, []byte("-----BEGIN CERTIFICATE-")); count > validCount {
+		return nil, fmt.Errorf("holds %d PEM certificates, of which %d are truncated or malformed", count, count-validCount)
+	}
+	if validCount == 0 {
+		return nil, errors.New("holds no PEM certificate")
+	}
+	return roots, nil
+}
+
 func (c *Credentials) validateCertificate(loaded *material) error {
 	chain, err := x509.ParseCertificates(bytes.Join(loaded.certificate.Certificate, nil))
 	if err != nil {
@@ -126,7 +146,13 @@ func (c *Credentials) validateCertificate(loaded *material) error {
 	if loaded.identity, err = ParseIdentity(chain[0]); err != nil || c.check == nil {
 		return err
 	}
-	return c.check(loaded)
+	if err := c.check(loaded); err != nil {
+		return err
+	}
+	if err := verifyChain(chain, loaded.roots, x509.ExtKeyUsageServerAuth); err != nil {
+		return fmt.Errorf("a server needs the extended key usage serverAuth: %w", err)
+	}
+	return nil
 }
 
 // verifyChain checks the first certificate of chain for usage, with the others as intermediates.

@@ -18,7 +18,7 @@ import (
 // startUncheckedServer serves TLS with the current certificate of server, and never closes a connection first.
 func startUncheckedServer(t *testing.T, server *security.Credentials) (address string) {
 	tlsConfig := server.GetConfigSource()()
-	tlsConfig.NextProtos = []string{"h2"}
+	tlsConfig.NextProtos, tlsConfig.VerifyConnection = []string{"h2"}, nil
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", tlsConfig)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
