@@ -33,4 +33,5 @@ A revert and an import raise no term. The terms that a reboot skips are far belo
 
 ## Cost
 
-A restore of another cluster's backup into a cluster with keys takes at least nine elections in each shard instead of one, and outside sync it needs `--allow-async`. Earlier binaries refuse the new `restores` file.
+A restore of another cluster's backup into a cluster with keys takes at least nine elections in each shard instead of one, and outside sync it needs `--allow-async`.
+One such restore of 2,000 keys into 20,000 shards on four nodes took 191 s, on a shared machine. Earlier binaries refuse the new `restores` file.

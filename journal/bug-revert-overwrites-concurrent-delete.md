@@ -25,5 +25,8 @@ A restore had the same gap, and has the same check.
 
 ## Cost
 
-Once a shard has deleted a key, each batch that creates one reads the names of all keys that its shard has changed since the start, which is quadratic in the size of a shard. It is not measured. The command fails if the
+Once a shard has deleted a key, each batch that creates one reads the names of all keys that its shard has changed since the start, which is quadratic in the size of a shard. That case is not measured. The command fails if the
 leader has lost that history.
+
+With all of a restore's new checks, 200,000 keys of 500 bytes in 8 shards took 1.9 and 2.2 s instead of 1.8 and 1.9 s. With `--overwrite` they took 5.1 and 5.2 s instead of 4.0 and 4.4 s.
+The machine was shared.
