@@ -11,6 +11,7 @@ And after a second promotion, the export had each part of a reapplied transactio
 A started transaction can be finished after client writes to other keys, and after a promotion that retained its first parts.
 
 **Elsewhere.** A merged export could end between two parts; it now applies the others first. Parts were sent together, so request IDs could follow a part with a conflict; each now waits for the previous one.
+A rerun with other files divided the transaction differently, and could skip parts; the position now identifies the division, and such a rerun is refused.
 Writes can still be resumed within a transaction: with the confirmation, through the admin API, or while `apply` starts it. A conflict then has its own reason, `partly_applied`.
 
 **Test.** `TestResumeWritesRefusesPartOfTransaction`, `TestInterruptedTransactionIsListedUntilCompleted`, `TestSecondPromotionExportsPartsAsOneTransaction`, `TestMergedExportEndsWithLastPart` and `TestDroppedFirstPartsAreUnproven`.

@@ -10,6 +10,7 @@ Once the operator's machine lost power after the export, which left an empty fil
 **Fix.** An unavailable shard gives exit code 1, and its stores do not count as exported. If stdout is a regular file, the command syncs it and its directory before it records anything.
 
 **Elsewhere.** The export of a consistent promotion and its parts were already synced before the removal. The command cannot sync what follows a pipe, and says so on stderr.
+Output to a terminal or to `/dev/null` also released the disks, and no longer does.
 
 **Test.** `TestStoresOfUnavailableShardDoNotCountAsExported` and `TestExportIsSyncedBeforeItIsRecorded`.
 

@@ -48,7 +48,7 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return errors.Join(err, output.Abort())
 		}
-		if err := cmp.Or(output.Flush(), syncExport(command)); err != nil {
+		if err := cmp.Or(output.Flush(), syncExport(command, summary)); err != nil {
 			return fmt.Errorf("store the export; no disk counts as exported: %w", err)
 		}
 		exportError := reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1)
@@ -72,14 +72,21 @@ type outputFile interface {
 }
 
 // syncExport makes stdout and its directory entry durable, if it is a regular file. The disks may be purged afterwards.
-func syncExport(command *cobra.Command) error {
+func syncExport(command *cobra.Command, summary *reconcile.Summary) error {
 	file, isFile := command.OutOrStdout().(outputFile)
 	if !isFile {
 		return nil
 	}
-	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
-		fmt.Fprintln(command.ErrOrStderr(), "Stdout is no regular file, so its receiver must store the export durably.")
+	switch info, err := file.Stat(); {
+	case err != nil:
 		return err
+	case info.Mode()&fs.ModeCharDevice != 0 && summary.WriteCount > 0:
+		fmt.Fprintln(command.ErrOrStderr(), "Warning: stdout is a terminal or a device, so no disk counts as exported. Redirect it to a file.")
+		summary.ExportedStores = nil
+		return nil
+	case !info.Mode().IsRegular():
+		fmt.Fprintln(command.ErrOrStderr(), "Stdout is no regular file, so its receiver must store the export durably.")
+		return nil
 	}
 	path, err := filepath.EvalSymlinks(file.Name())
 	if err != nil {

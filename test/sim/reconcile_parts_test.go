@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,17 +108,36 @@ func TestSecondPromotionExportsPartsAsOneTransaction(t *testing.T) {
 
 // The keys on the disks are from between two parts, and their logs have only the later ones.
 func TestMergedExportEndsWithLastPart(t *testing.T) {
-	runLargeTransactionTest(t, func(s *reconciledShard, file []byte) {
+	runLargeTransactionTest(t, func(s *reconciledShard, _ []byte) {
+		sendPart := func(name string, remainingPartCount uint64) {
+			part := command.Reapplication{Version: 1 << 30, RemainingPartCount: remainingPartCount}
+			part.Writes = []command.ExportedWrite{{Write: s.makePut(name, 0), Version: part.Version}}
+			reapplier, err := s.NewCoordinator(nil).NewReapplier(2, s.waitForLeaders)
+			require.NoError(t, err)
+			require.NoError(t, reapplier.RunQueues([]*failover.ReapplicationQueue{{Commands: []command.Reapplication{part}}}))
+		}
 		s.rejoinAndCutLink()
-		s.applyFirstParts(file)
+		sendPart("credit0", 1)
 		s.discardLogEntries()
-		s.requireLargeTransaction(file)
+		sendPart("debit0", 0)
 		s.promoteAfterLoss(west, failover.PromoteOptions{})
-		file, _ = s.exportDisks(s.GetSiteNodes(west)...)
-		summary, err := s.tryApply(file, true)
+		file, _ := s.exportDisks(s.GetSiteNodes(west)...)
+		summary, err := s.tryApply(file, false)
 		require.NoError(t, err)
 		require.Equal(t, 1, summary.AppliedCount)
+		require.Len(t, s.readContents(), 2)
+	})
+}
+
+// Two unequal copies of the transaction have twice the parts, so the stored number of remaining parts does not apply to them.
+func TestInterruptedTransactionNeedsSameFiles(t *testing.T) {
+	runLargeTransactionTest(t, func(s *reconciledShard, file []byte) {
+		s.applyFirstParts(file)
+		overlapping := slices.Concat(file, bytes.ReplaceAll(file, []byte(`"delete"`), []byte(`"unconditional":true,"delete"`)))
+		_, err := s.tryApply(overlapping, false)
+		require.ErrorContains(t, err, "was started from other files")
 		s.requireLargeTransaction(file)
+		s.requireLargeTransaction(overlapping)
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -12,8 +14,12 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
-// maxRemainingPartCount exceeds the number of parts of any transaction.
-const maxRemainingPartCount = 1 << 62
+const (
+	// maxPartsPerTransaction exceeds the number of parts of any transaction. A partSender.divisionID has only higher bits.
+	maxPartsPerTransaction = 1<<32 - 1
+	// maxRemainingPartCount exceeds the RemainingPartCount of any part.
+	maxRemainingPartCount = 1 << 62
+)
 
 // makeStartQuery returns a dry run that precedes all parts of a transaction. It is replayed once the shard has processed one.
 func makeStartQuery(generation base.Generation, transaction base.Version) command.Reapplication {
@@ -27,6 +33,9 @@ type partSender struct {
 	group       *shardGroup
 	transaction *Transaction
 	partCount   uint64
+	// divisionID identifies how the files divide the transaction. It is added to the RemainingPartCount of every part but
+	// the last, so that a rerun with other files cannot skip parts that the shard lacks.
+	divisionID uint64
 	// isStarted is set once the shard has processed a part. The others then follow even if writes have been resumed.
 	isStarted bool
 }
@@ -65,21 +74,49 @@ func (w *applyWindow) applyParts(group *shardGroup, transaction *Transaction, ou
 	})
 }
 
-// readProgress sets partCount and isStarted. If a later promotion has retained only the first parts, it lets the others
-// follow, unless the export of that promotion has been applied.
-func (s *partSender) readProgress(outcome *transactionOutcome) error {
-	t := s.transaction
-	err := t.visitParts(func(command.Reapplication) error {
+func (s *partSender) countParts() error {
+	digest := xxhash.New()
+	err := s.transaction.visitParts(func(part command.Reapplication) error {
 		s.partCount++
-		return nil
-	})
-	if err == nil {
-		err = s.addCommand(s.group, makeStartQuery(t.Generation, t.Version), func(_ *command.Reapplication, result *command.Result) {
-			s.isStarted = result.Replayed
-		})
-	}
-	if err = cmp.Or(err, s.sendCommands()); err != nil || !s.isStarted || outcome.withheldReason != ReasonLaterPromotion {
+		for _, write := range part.Writes {
+			_, _ = digest.Write(write.Key)
+		}
+		_, err := fmt.Fprintln(digest, len(part.Requests))
 		return err
+	})
+	s.divisionID = digest.Sum64() % maxRemainingPartCount &^ maxPartsPerTransaction
+	return err
+}
+
+// readProgress sets the fields of s that describe the parts. If a later promotion has retained only the first parts, it
+// lets the others follow, unless the export of that promotion has been applied.
+func (s *partSender) readProgress(outcome *transactionOutcome) error {
+	t, hasPassed := s.transaction, map[uint64]bool{}
+	if err := s.countParts(); err != nil {
+		return err
+	}
+	query := makeStartQuery(t.Generation, t.Version)
+	for _, query.RemainingPartCount = range []uint64{maxRemainingPartCount, s.divisionID + maxPartsPerTransaction, s.divisionID, maxPartsPerTransaction, 0} {
+		handle := func(sent *command.Reapplication, result *command.Result) {
+			hasPassed[sent.RemainingPartCount] = result.Replayed
+		}
+		if err := s.addCommand(s.group, query, handle); err != nil {
+			return err
+		}
+	}
+	if err := s.sendCommands(); err != nil {
+		return err
+	}
+	switch s.isStarted = hasPassed[maxRemainingPartCount]; {
+	case !s.isStarted || hasPassed[0]:
+		return nil
+	case hasPassed[maxPartsPerTransaction]: // A release without a divisionID has started it.
+		s.divisionID = 0
+	case !hasPassed[s.divisionID+maxPartsPerTransaction] || hasPassed[s.divisionID]:
+		return fmt.Errorf("transaction=%d of shard=%d was started from other files; finish it with exactly those", t.Version, t.Shard)
+	}
+	if outcome.withheldReason != ReasonLaterPromotion {
+		return nil
 	}
 	position, err := s.reapplier.ReadPosition(t.Shard)
 	if position == 0 {
@@ -92,8 +129,10 @@ func (s *partSender) readProgress(outcome *transactionOutcome) error {
 func (s *partSender) sendParts(outcome *transactionOutcome, isDryRun bool) error {
 	remainingCount := s.partCount
 	err := s.transaction.visitParts(func(part command.Reapplication) error {
-		remainingCount--
-		part.RemainingPartCount, part.IsDryRun = remainingCount, isDryRun
+		if remainingCount--; remainingCount > 0 {
+			part.RemainingPartCount = s.divisionID + remainingCount
+		}
+		part.IsDryRun = isDryRun
 		part.IsRefused = part.IsRefused || hasRewindRequest(&part) || !isDryRun && outcome.blocksKeys()
 		if part.IsPart = !s.isStarted || s.clusterVersion < version.V3; s.isStarted {
 			part.ComparedAt = 0

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/cli"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/internal/ops/retry"
@@ -26,7 +27,13 @@ func (fileWithSyncError) Sync() error { return syscall.EIO }
 
 func TestExportIsSyncedBeforeItIsRecorded(t *testing.T) {
 	f := startFixture(t)
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
+	f.writeKeys("a/", 1, "dropped")
 	f.promoteWithoutEvidence()
+	device, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer device.Close()
 	file, err := os.Create(filepath.Join(t.TempDir(), "dropped.jsonl"))
 	require.NoError(t, err)
 	defer file.Close()
@@ -34,6 +41,8 @@ func TestExportIsSyncedBeforeItIsRecorded(t *testing.T) {
 	arguments := []string{"dr", "reconcile", "--config", f.Cluster.GetClientConfigPath(), f.getDataPath("")}
 	require.Equal(t, 1, cli.RunCommand(f.Context, arguments, nil, fileWithSyncError{file}, &stderr))
 	require.Contains(t, stderr.String(), "no disk counts as exported")
+	require.Zero(t, cli.RunCommand(f.Context, arguments, nil, device, &stderr), &stderr)
+	require.Contains(t, stderr.String(), "stdout is a terminal or a device")
 	require.Empty(t, f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.Promotion != nil }).Promotion.ExportedStores)
 	require.Zero(t, cli.RunCommand(f.Context, arguments, nil, file, &stderr), &stderr)
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.GetExportedStores()) > 0 })
