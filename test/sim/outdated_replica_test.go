@@ -76,7 +76,7 @@ func TestLateNodeImportsDrainedShardOnce(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
 		voter.release()
 		learner.release()
-		for voter.GetGroup(0) == nil {
+		for voter.GetGroup(0) == nil || voter.GetGroup(0).GetTerm().GetRecoveryNumber() == 0 {
 			c.RunResumers(time.Millisecond, nil)
 		}
 		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: voter.Spec.Name})
