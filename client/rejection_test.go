@@ -3,6 +3,7 @@ package client_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,23 +20,33 @@ func TestRevivableRejectionHasUnknownOutcome(t *testing.T) {
 	requireFailure(t, <-submitPut(connected, 0), client.CodeConditionFailed, client.OutcomeNotApplied)
 }
 
-func TestCallWithRequestIDEndsAtPromotion(t *testing.T) {
+// putAfterPromotion sends a put with a request ID, from a client that knows of no promotion.
+func putAfterPromotion(t *testing.T, generationAge time.Duration) (executionCount int32, err error) {
 	cluster, connected := startCluster(t, client.Options{})
 	promoted := *cluster.Nodes[0].GetTopology()
 	promoted.Generation = 2
 	for _, node := range cluster.Nodes {
 		node.Topology.Store(&promoted)
 	}
-	var executionCount atomic.Int32
+	var count atomic.Int32
 	cluster.Nodes[0].Intercept(func(request *command.Request, execute executeFunc) *command.Response {
 		if request.Generation == 1 {
-			return &command.Response{Code: command.CodeNotServing}
+			return &command.Response{Code: command.CodeNotServing, GenerationAge: generationAge}
 		}
-		executionCount.Add(1)
+		count.Add(1)
 		return execute()
 	})
-	requestID := client.WithRequestID([]byte("id"))
-	requireFailure(t, <-submitPut(connected, 0, requestID), client.CodeUnavailable, client.OutcomeNotApplied)
-	require.Zero(t, executionCount.Load())
-	require.NoError(t, <-submitPut(connected, 0, requestID))
+	err = <-submitPut(connected, 0, client.WithRequestID([]byte("id")))
+	return count.Load(), err
+}
+
+func TestCallWithRequestIDEndsAtPromotion(t *testing.T) {
+	executionCount, err := putAfterPromotion(t, time.Nanosecond)
+	requireFailure(t, err, client.CodeUnavailable, client.OutcomeNotApplied)
+	require.Zero(t, executionCount)
+}
+
+func TestCallWithRequestIDFollowsEarlierPromotion(t *testing.T) {
+	_, err := putAfterPromotion(t, time.Minute)
+	require.NoError(t, err)
 }

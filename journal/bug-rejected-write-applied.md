@@ -10,7 +10,8 @@ still forwarding the first call, or the secondary voter had stored a first attem
 **Fix.**
 
 - A call with a caller's request ID carries the generation in which it began. A leader of a later one refuses it, and the router ends the call. That covers
-  the Go client, the commands, the proxy, and forwarding by nodes, which all use one function.
+  the Go client, the commands, the proxy, and forwarding by nodes, which all use one function. An idle client or proxy may not know the current generation, so the
+  refusal says how old that is, and a younger call continues. The first version lacked this, and failed the first write after each promotion.
 - A leader marks a rejection while a member in the other site has not acknowledged the first entry of its term, because only such a member can hold an entry
   that the leader lacks. The client reports `outcome-unknown`.
 - The independent checker accepts no effect of an earlier call after a `not-applied` rejection.
@@ -22,11 +23,11 @@ still forwarding the first call, or the secondary voter had stored a first attem
 | The promoted site waits for `max_write_stall` | It delays every recovery, and stops no revival |
 
 **The same mistake elsewhere.** `dr reconcile apply` already remembers rejected retries. Three cases remain, in which no surviving process knows of the rejection
-and the first call looks new: a network delivers that call only after the promotion; an earlier release's client or proxy sends it; or `dr recover`, which
+and the first call looks new: a network or a paused proxy delivers that call only after the promotion; an earlier release's client or proxy sends it; or `dr recover`, which
 starts no generation, drops the rejection within the call's deadline. A write that requires both sites has a final rejection across any promotion.
 
 **Tests.** sim: `TestRevivableRejectionSaysSo`, `TestPromotedSiteRefusesCallOfEarlierGeneration`, `TestRejectionIsFinalUnderLeaderFromBeforeOutage`.
 client: `TestRevivableRejectionHasUnknownOutcome`, `TestCallWithRequestIDEndsAtPromotion`.
 
-**Cost.** If a shard's leader changes during an outage, its rejections of chosen IDs have an unknown outcome until the link returns. The first call with a
-chosen ID of a client that slept through a promotion fails as `unavailable`. The stream uses spare bits of a request's tag, which earlier servers ignore.
+**Cost.** If a shard's leader changes during an outage, its rejections of chosen IDs have an unknown outcome until the link returns. A call with a
+chosen ID that is waiting during a promotion fails as `unavailable`. The stream uses spare bits of a request's tag, which earlier servers ignore.

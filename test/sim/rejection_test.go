@@ -63,11 +63,15 @@ func TestRevivableRejectionSaysSo(t *testing.T) {
 
 func TestPromotedSiteRefusesCallOfEarlierGeneration(t *testing.T) {
 	runPromotionSchedule(t, func(c *Cluster, _, _, _, _ *Process) {
+		disasterAt := c.now
 		c.Promote(c.DestroySite(east))
 		require.False(t, runRejectedWrite(t, c).MayBeRevived)
 		write := c.NewPut(0, 1)
 		write.request.Generation = 1
-		require.Equal(t, command.CodeNotServing, c.runAttempt(write))
+		refusal := c.runSingleAttempt(write).Response
+		require.Equal(t, command.CodeNotServing, refusal.Code)
+		require.Positive(t, refusal.GenerationAge)
+		require.Less(t, refusal.GenerationAge, c.now-disasterAt)
 		write.request.Generation = 2
 		c.RunOperations(time.Minute, write)
 	})

@@ -105,8 +105,11 @@ type Response struct {
 	// MayBeRevived is set on a rejection if the other site may hold an earlier attempt with its request ID, which the
 	// leader's log lacks. A promotion would keep that attempt, and drop the rejection.
 	MayBeRevived bool
-	Result       Result
-	Page         Page
+	// GenerationAge is positive if a leader refuses a Request of an earlier Generation. It is the time since the node
+	// entered its own, and so a lower bound of the time since the promotion.
+	GenerationAge time.Duration
+	Result        Result
+	Page          Page
 	// Deferral, unless it is nil, replaces BothSites. It is never modified.
 	Deferral *Deferral
 }

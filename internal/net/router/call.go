@@ -61,14 +61,18 @@ type Call struct {
 	// Request has Shard, and Command or Query. Its Timeout covers all attempts; zero means the maximum.
 	Request command.Request
 	Handler Handler
+	// MayRaiseGeneration says that Request.Generation may be outdated, because an idle client learns of no promotion. It is
+	// then raised if a leader proves that its generation began before the Call.
+	MayRaiseGeneration bool
 	// Node, unless zero, gets the only attempt.
 	Node base.NodeID
 
 	// nodeAttempt locates the attempt of a Call with a Node. Any goroutine may use it.
 	nodeAttempt atomic.Pointer[attemptID]
 
-	state    atomic.Uint32
-	deadline time.Duration // On Router.getTime's clock.
+	state       atomic.Uint32
+	deadline    time.Duration // On Router.getTime's clock.
+	submittedAt time.Duration // On the same clock.
 	// hopCount counts the attempts since the Call was submitted or left a retry queue.
 	hopCount int
 	// isProbe makes a success release the shard's retry queue.

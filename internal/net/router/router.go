@@ -97,6 +97,7 @@ func (r *Router) Submit(call *Call) {
 	}
 	now := r.getTime()
 	call.deadline = now + timeout
+	call.submittedAt = now
 	if r.pendingSize.Add(call.getSize()) > r.options.MaxPendingSize {
 		r.finishCall(call, nil, ErrQueueFull)
 		return
@@ -136,7 +137,7 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 			r.expireCall(call)
 			return
 		}
-		if last := call.Request.Generation; last != 0 && last < r.GetGeneration() {
+		if last := call.Request.Generation; last != 0 && last < r.GetGeneration() && !call.MayRaiseGeneration {
 			call.cause = errPromoted
 			r.expireCall(call)
 			return
@@ -173,6 +174,10 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 	isCurrent := r.observeResponse(source, response)
 	if call.bypassedPeer != nil {
 		r.observeBypass(call, source, response.Code)
+	}
+	if response.GenerationAge > 0 {
+		r.handleGenerationRefusal(call, response)
+		return
 	}
 	var cause error
 	switch response.Code {
@@ -216,6 +221,16 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 		return
 	}
 	r.retryCall(call, source, response.Leader, cause)
+}
+
+// handleGenerationRefusal repeats call in the generation of response if that is older than call, and otherwise ends it.
+func (r *Router) handleGenerationRefusal(call *Call, response *command.Response) {
+	now := r.getTime()
+	if call.MayRaiseGeneration = call.MayRaiseGeneration && now-call.submittedAt < response.GenerationAge; call.MayRaiseGeneration {
+		call.Request.Generation = response.Generation
+	}
+	call.endAttempt(false)
+	r.dispatchCall(call, now)
 }
 
 // observeResponse learns from response, and reports whether its generation is acceptable. A refusal that

@@ -50,7 +50,7 @@ const expiryTagBit = 1 << 63
 const (
 	// deferralTagBit is Request.AllowsDeferral. A server that does not know it waits for the floor.
 	deferralTagBit = 1 << 62
-	// generationTagBits hold Request.Generation. A client that sets them can decode revivalFlag.
+	// generationTagBits hold Request.Generation. A client that sets them can decode revivalFlag and generationAgeFlag.
 	generationTagShift = 42
 	generationTagBits  = deferralTagBit - 1<<generationTagShift
 	optionTagBits      = expiryTagBit | deferralTagBit | generationTagBits
@@ -58,6 +58,8 @@ const (
 	deferralFlag = 2
 	// revivalFlag replaces it for Response.MayBeRevived.
 	revivalFlag = 3
+	// generationAgeFlag replaces it too, and precedes Response.GenerationAge.
+	generationAgeFlag = 4
 )
 
 type frameHeader struct {
@@ -181,6 +183,8 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, deferralFlag), deferral.Shard), deferral.Epoch)
 	} else if response.MayBeRevived && tag&generationTagBits != 0 {
 		buffer = append(buffer, revivalFlag)
+	} else if response.GenerationAge > 0 && tag&generationTagBits != 0 {
+		buffer = codec.AppendUvarint(append(buffer, generationAgeFlag), response.GenerationAge)
 	} else {
 		buffer = codec.AppendBool(buffer, response.BothSites)
 	}
@@ -212,8 +216,10 @@ func decodeResponse(payload []byte, response *command.Response) error {
 		TopologyVersion: reader.ReadUvarint(),
 		StateID:         base.StateID(reader.ReadUvarint()),
 	}
-	if flag := reader.ReadBounded(revivalFlag); flag == deferralFlag {
+	if flag := reader.ReadBounded(generationAgeFlag); flag == deferralFlag {
 		response.Deferral = &command.Deferral{Shard: base.ShardID(reader.ReadBounded(math.MaxUint32)), Epoch: base.ReadEpoch(&reader)}
+	} else if flag == generationAgeFlag {
+		response.GenerationAge = time.Duration(reader.ReadBounded(math.MaxInt64))
 	} else {
 		response.BothSites, response.MayBeRevived = flag == 1, flag == revivalFlag
 	}

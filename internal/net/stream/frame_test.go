@@ -63,11 +63,14 @@ func TestResponseRoundTrip(t *testing.T) {
 		}
 		var decoded command.Response
 		expected.MayBeRevived = expected.MayBeRevived && !expected.BothSites && expected.Deferral == nil
+		if expected.GenerationAge < 0 || expected.MayBeRevived || expected.BothSites || expected.Deferral != nil {
+			expected.GenerationAge = 0
+		}
 		require.NoError(t, decodeResponse(appendResponse(nil, optionTagBits, &expected)[headerSize:], &decoded))
 		require.Equal(t, expected, decoded)
 
 		forOldClient := appendResponse(nil, 1, &expected)
-		expected.MayBeRevived = false
+		expected.MayBeRevived, expected.GenerationAge = false, 0
 		for index := range items {
 			items[index].Expiry = command.Expiry{}
 		}

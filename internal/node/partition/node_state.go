@@ -39,6 +39,7 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 	}
 	p.identity = identity
 	if identity.Generation != previous.Generation {
+		p.generationStartedAt = p.now
 		p.resetSnapshots()
 	}
 	if previous.Generation != 0 && identity.Generation != previous.Generation {

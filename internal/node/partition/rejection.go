@@ -3,6 +3,8 @@ package partition
 import (
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -30,4 +32,13 @@ func (r *replica) mayHaveRevivableEntries() bool {
 		l.unconfirmedIndex = 0
 	}
 	return l.unconfirmedIndex != 0
+}
+
+// refuseEarlierGeneration answers a request whose command.Request.Generation has ended.
+func (p *Partition) refuseEarlierGeneration(shard base.ShardID, w waiter) {
+	p.runSerially(shard, func() {
+		response := p.makeResponse(command.CodeNotServing)
+		response.GenerationAge = max(p.now.Sub(p.generationStartedAt), 1)
+		p.respond(&w, response)
+	})
 }

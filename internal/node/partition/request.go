@@ -79,6 +79,10 @@ func (p *Partition) startRequest(request *command.Request) {
 		}
 		return
 	}
+	if request.Generation != 0 && request.Generation < p.identity.Generation && p.checkLeader(r) == command.CodeOK {
+		p.refuseEarlierGeneration(request.Shard, w)
+		return
+	}
 	code := p.checkRequest(r, request)
 	if code == command.CodeOK && request.RequireBothSites {
 		code = r.checkBothSitesRequest(request)
@@ -134,8 +138,6 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	switch code := p.checkLeader(r); {
 	case code != command.CodeOK:
 		return code
-	case request.Generation != 0 && request.Generation < p.identity.Generation:
-		return command.CodeNotServing
 	case p.settings.WritesHeld && command.IsClientCommand(request.Command):
 		return command.CodeWritesHeld
 	case request.Command == nil && p.reads.shouldRefuse(p.now):
