@@ -29,6 +29,9 @@ func (c *Coordinator) forceChoices(view *clusterView, choices []Choice, options 
 	for index := range choices { // The chosen replica has the tail itself.
 		log := &choices[index].Log
 		ends[index] = ReplicaLog{Shard: log.Shard, ID: log.ID, Committed: log.computeLatest()}
+		if PrecedesGeneration(log.GetLastID().Term, view.Generation) { // An export must know which entries are uncommitted.
+			ends[index] = *log
+		}
 	}
 	var minEpoch base.Epoch
 	for _, logs := range splitLogs(ends) {
@@ -36,6 +39,7 @@ func (c *Coordinator) forceChoices(view *clusterView, choices []Choice, options 
 		if err != nil {
 			return errors.Join(failure, fmt.Errorf("record the recovery in the controllers: %w", err))
 		}
+		c.announceResumedLogs(view, ends[:len(ends)-len(choices)+len(logs)])
 		if minEpoch == 0 {
 			if minEpoch, err = c.readForcedEpoch(view); err != nil {
 				return err

@@ -41,15 +41,30 @@ func RecordResumedLogs(record *controlpb.PromotionRecord, logs []ReplicaLog) {
 }
 
 // announceResumedLogs gives the promoted nodes the record that the controllers have just committed, so that an
-// export which follows at once does not list the imported writes as dropped.
+// export which follows at once does not list the imported writes as dropped. It amends the report if one of logs is
+// shorter than the one that the promotion retained.
 func (c *Coordinator) announceResumedLogs(view *clusterView, logs []ReplicaLog) {
 	record := proto.CloneOf(view.mergeRecords())
+	if record == nil || !slices.ContainsFunc(logs, func(log ReplicaLog) bool { return PrecedesGeneration(log.GetLastID().Term, view.Generation) }) {
+		return
+	}
 	RecordResumedLogs(record, logs)
+	plan, _ := c.readPlan(view) // Without it, the export amends the report.
+	choices, err := DecodeChoices(plan.GetChoices(), view.shardCount)
+	isShorter := func(log ReplicaLog) bool {
+		return choices[log.Shard] != nil && log.GetLastID().IsBehind(choices[log.Shard].Log.GetLastID())
+	}
+	evidence := c.Operator + " has continued a shard from a shorter log than the promotion had retained"
+	amendment := NewAmendment(record, base.InitialStateID, getHighestAssumedStateID(record.Report), evidence, c.GetWallTime())
+	if err == nil && amendment != nil && slices.ContainsFunc(logs, isShorter) {
+		record.Amendments = append(record.Amendments, amendment)
+	}
 	// A node that fails here gets the record from the controllers.
 	_, _ = c.runStep(view, view.listPromoted(), &failoverpb.Request{Step: &failoverpb.Request_Amend{Amend: record}})
 }
 
-// addResumedShards gives each unavailable shard of plan the last log from which it has been continued.
+// addResumedShards gives each shard of plan the last log of the fenced generation from which it has been continued. Such
+// a log replaces a choice that did not reach a second replica, and its removal.
 func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 	logs, err := decodeLogs(record.ResumedLogs, plan.GetShardCount())
 	if err != nil || len(logs) == 0 {
@@ -73,12 +88,66 @@ func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) 
 			report.Shards[i].MissingMembers = listOtherMemberNames(promoted, log, report.MissingNodes)
 		}
 	}
+	if err := replaceLostChoices(plan, latest); err != nil {
+		return err
+	}
 	if len(choices) > 0 {
 		addChoices(plan.Choices, choices)
 		report.UnavailableShardCount -= uint32(len(choices))
 		report.Summary = summarizeVerdict(report) + fmt.Sprintf(" %d shards were unavailable, and have been continued.", len(choices))
 	}
 	return nil
+}
+
+// replaceLostChoices takes the resumed log of each shard, or nil.
+func replaceLostChoices(plan *failoverpb.Plan, resumed []*ReplicaLog) error {
+	planned, err := DecodeChoices(plan.Choices, plan.GetShardCount())
+	if err != nil {
+		return err
+	}
+	report := plan.Report
+	for shard, log := range resumed {
+		if log == nil || planned[shard] == nil {
+			continue
+		}
+		addChoices(plan.Choices, []Choice{{Log: *log}})
+		if log.GetLastID() != planned[shard].Log.GetLastID() || planned[shard].Undo.Target != 0 {
+			report.Consistent, report.Snapshot, report.ConsistentBeforeStateId = false, "", 0
+			report.Consistency = "A shard has been continued from another log than the promotion chose."
+		}
+	}
+	for index, affected := range report.Shards {
+		if log := resumed[affected.Shard]; log != nil && planned[affected.Shard] != nil {
+			report.Shards[index] = describeShard(int(affected.Shard), []ReplicaLog{*log})
+			report.Shards[index].PossiblyMissingStateIds, report.Shards[index].MissingMembers = affected.PossiblyMissingStateIds, affected.MissingMembers
+		}
+	}
+	return nil
+}
+
+// Resumption says that a shard continues from another log than the promotion chose. It is zero for any other shard.
+type Resumption struct {
+	// PlannedEnd is the last version that the promotion retained, and End that of the other log.
+	PlannedEnd, End base.Version
+}
+
+// ListResumptions returns an element for each shard of an amended plan.
+func ListResumptions(plan *failoverpb.Plan) ([]Resumption, error) {
+	logs, err := decodeLogs(plan.Choices.GetLogs(), plan.GetShardCount())
+	planned, resumptions := make([]base.Version, plan.GetShardCount()), make([]Resumption, plan.GetShardCount())
+	for _, log := range logs {
+		if end := base.Version(computeEntryVersion(log.GetLastID())); planned[log.Shard] == 0 {
+			planned[log.Shard] = end
+		} else {
+			resumptions[log.Shard] = Resumption{planned[log.Shard], end}
+		}
+	}
+	for _, undo := range plan.Choices.GetUndos() {
+		if resumption := &resumptions[undo.Shard]; resumption.End != 0 && undo.FirstVersion != 0 {
+			resumption.PlannedEnd = base.Version(undo.FirstVersion - 1)
+		}
+	}
+	return resumptions, err
 }
 
 // listOtherMemberNames returns the nodes of the other members of log in the promoted site. Nothing proves that a resumed

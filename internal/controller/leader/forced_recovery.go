@@ -38,6 +38,7 @@ func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*cont
 			moves = l.appendPlacement(moves, log.Shard, node)
 		}
 	}
+	failover.RecordResumedLogs(change.Promotion.Record, logs)
 	if len(moves) > 0 {
 		change.Layouts = encodeMoves(moves)
 	}

@@ -55,6 +55,10 @@ func ApplyTransactions(
 		w.firstVersions, err = failover.ListFirstVersions(plan)
 	}
 	if err == nil {
+		w.resumptions, err = failover.ListResumptions(plan)
+		transactions = w.markOutdated(transactions)
+	}
+	if err == nil {
 		if w.clusterVersion = reapplier.GetClusterVersion(); w.clusterVersion < version.V4 {
 			err = visitWholeTransactions(transactions, w.checkLegacyTransaction)
 		}
@@ -92,6 +96,7 @@ type applyWindow struct {
 	affectedShards []*twinkvv1.AffectedShard
 	removalPath    string
 	firstVersions  []base.Version
+	resumptions    []failover.Resumption
 
 	groups []*shardGroup
 	size   int
@@ -110,8 +115,36 @@ type shardGroup struct {
 
 type resultHandler func(sent *command.Reapplication, result *command.Result)
 
+// markOutdated adapts the transactions of each shard that continues from another log than the promotion chose.
+func (w *applyWindow) markOutdated(transactions TransactionSequence) TransactionSequence {
+	return func(yield func(*Transaction, error) bool) {
+		transactions(func(next *Transaction, err error) bool {
+			if err != nil || w.resumptions[next.Shard].End == 0 || cmp.Or(next.Generation, w.lastGeneration) != w.lastGeneration {
+				return yield(next, err)
+			}
+			marked, resumption := *next, w.resumptions[next.Shard]
+			marked.isOutdated = cmp.Or(marked.ResumedAt, resumption.PlannedEnd) > resumption.End
+			if marked.IsUnproven = marked.IsUnproven || marked.isOutdated; marked.After <= resumption.End {
+				marked.After = 0 // That log has the removed writes.
+			}
+			return yield(&marked, nil)
+		})
+	}
+}
+
 // checkLegacyTransaction fails unless the checks of a cluster version below 4 find every conflict of transaction.
 func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
+	hasExpiry := func(write command.ExportedWrite) bool { return write.Expiry.IsSet() }
+	for piece, err := range transaction.iteratePieces {
+		if err == nil && w.clusterVersion < version.V3 && slices.ContainsFunc(piece.Writes, hasExpiry) {
+			feature := fmt.Sprintf("the ttl in transaction=%d of shard=%d", transaction.Version, transaction.Shard)
+			err = fmt.Errorf("nothing is applied: %w, once the old site has rejoined or is removed",
+				version.MakeFeatureError(feature, w.clusterVersion, version.V3))
+		}
+		if err != nil {
+			return err
+		}
+	}
 	mayBeRejected := len(transaction.Requests) > 0 && !transaction.IsUnconditional
 	needsHeldWrites := mayBeRejected || !transaction.fitsOneCommand()
 	isEarlier := cmp.Or(transaction.Generation, w.lastGeneration) != w.lastGeneration
@@ -177,6 +210,8 @@ func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transac
 	transaction.Generation = cmp.Or(transaction.Generation, w.lastGeneration)
 	affected, firstVersion := w.affectedShards[transaction.Shard], w.firstVersions[transaction.Shard]
 	switch removedVersion := base.Version(affected.GetRemovedVersions().GetLast()); {
+	case transaction.isOutdated:
+		outcome.withheldReason, transaction.After = ReasonExportOutdated, 0
 	case transaction.IsUnproven:
 		outcome.withheldReason, transaction.After = ReasonUnproven, 0
 	case transaction.FollowsRestore || firstVersion != 0 && transaction.Version >= firstVersion:

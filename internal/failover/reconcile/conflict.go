@@ -41,6 +41,8 @@ const (
 	ReasonPartlyApplied Reason = "partly_applied"
 	// ReasonUnproven means Write.IsUnproven.
 	ReasonUnproven Reason = "unproven"
+	// ReasonExportOutdated means that the export builds on entries which a forced recovery has dropped since.
+	ReasonExportOutdated Reason = "export_outdated"
 	// ReasonShardUnavailable means that the shard has not resumed since the promotion.
 	ReasonShardUnavailable Reason = "shard_unavailable"
 	// ReasonLaterPromotion means that a later promotion may have dropped a write or a rejection that conflicts with

@@ -41,7 +41,9 @@ type Write struct {
 	// FollowsRestore is set if the promotion has dropped a restore before the write. The promoted shard then issues
 	// lower versions than Version, so the write is never put back.
 	FollowsRestore bool
-	RequestID      []byte
+	// ResumedAt is failover.Resumption.End.
+	ResumedAt base.Version
+	RequestID []byte
 	// Fingerprint is that of the command with RequestID, and Counters are those of its result.
 	Fingerprint uint64
 	Counters    command.Counters
@@ -117,6 +119,10 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 	if err != nil {
 		return nil, err
 	}
+	resumptions, err := failover.ListResumptions(plan)
+	if err != nil {
+		return nil, err
+	}
 	summary, affectedShards := &Summary{}, indexAffectedShards(plan)
 	var tasks []*shardTask
 	logsByShard, unreadableEnds := readLogs(plan, choices, sources, summary)
@@ -124,6 +130,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		task := &shardTask{
 			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
 			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()), firstVersion: firstVersions[shard],
+			resumedAt: resumptions[shard].End,
 		}
 		if choices[shard] != nil {
 			task.retained = choices[shard].Log

@@ -75,6 +75,8 @@ type shardTask struct {
 	removedVersion base.Version
 	// firstVersion is the element of failover.ListFirstVersions.
 	firstVersion base.Version
+	// resumedAt is Write.ResumedAt.
+	resumedAt base.Version
 	// isCovered is the result of coversEveryMajority.
 	isCovered bool
 
@@ -364,6 +366,7 @@ func (t *shardTask) emitWrite(write Write, id raft.EntryID) error {
 	write.Transaction = t.computePosition(id)
 	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil || t.isUnavailable(), write.Transaction
 	write.FollowsRestore = !t.isUnavailable() && write.Transaction >= t.firstVersion
+	write.ResumedAt = t.resumedAt
 	if write.Transaction > t.removedVersion {
 		write.After = t.removedVersion
 	}

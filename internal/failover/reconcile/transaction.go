@@ -23,8 +23,11 @@ type Transaction struct {
 	command.Reapplication
 	// Pieces, unless it is nil, replaces Writes and Requests, which are too large for memory.
 	Pieces PieceSequence
-	// IsUnproven and FollowsRestore are the fields of Write.
+	// IsUnproven, FollowsRestore and ResumedAt are the fields of Write.
 	IsUnproven, FollowsRestore bool
+	ResumedAt                  base.Version
+	// isOutdated is set, with IsUnproven, if the export builds on entries that the shard has since lost.
+	isOutdated bool
 }
 
 // PieceSequence yields the Writes and Requests of one transaction, and stops after an error. It can be iterated

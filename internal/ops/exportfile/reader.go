@@ -142,7 +142,9 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged,
 		},
 	}
-	return &reconcile.Transaction{Shard: l.Shard, Reapplication: header, IsUnproven: l.Unproven || lacksDeletes, FollowsRestore: l.FollowsRestore}
+	return &reconcile.Transaction{
+		Shard: l.Shard, Reapplication: header, IsUnproven: l.Unproven || lacksDeletes, FollowsRestore: l.FollowsRestore, ResumedAt: l.ResumedAt,
+	}
 }
 
 func (l *line) addContents(transaction *command.Reapplication, shardCount int) error {

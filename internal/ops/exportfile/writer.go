@@ -68,6 +68,7 @@ type transactionRules struct {
 	FollowsRestore bool         `json:"follows_restore,omitzero"`
 	Unconditional  bool         `json:"unconditional,omitzero"`
 	After          base.Version `json:"after,omitzero"`
+	ResumedAt      base.Version `json:"resumed_at,omitzero"`
 	ComparedAt     base.Version `json:"compared_at,omitzero"`
 	FirstDiverged  base.Version `json:"first_diverged,omitzero"`
 	LastDiverged   base.Version `json:"last_diverged,omitzero"`
@@ -136,7 +137,7 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	next.Time, next.Committed, next.Update = write.Time, write.Committed, write.IsUpdate && write.Rules.LastDiverged != 0
 	next.transactionRules = transactionRules{
 		Unproven: write.IsUnproven, Merged: write.Rules.IsMerged, FollowsRestore: write.FollowsRestore,
-		Unconditional: write.Rules.IsUnconditional, After: write.After,
+		Unconditional: write.Rules.IsUnconditional, After: write.After, ResumedAt: write.ResumedAt,
 		ComparedAt: write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
 	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
