@@ -15,7 +15,7 @@ import (
 // An undo returns the keys and request IDs of a shard to the state that the entries below a target epoch produced. It
 // runs in steps of bounded size (journal/removal-in-steps.md).
 //
-// Its writes depend only on the history and on the epochs of request IDs, not on the current values. So it stores no
+// Its result depends only on the history and on the epochs of request IDs, not on the current values. So it stores no
 // progress: after a crash, or on an image that was taken between two steps, it starts again and has the same result.
 // The applied index stays before the undo's entry until the end, which keeps every reader from the partial state.
 // The receiver of such an image may never get that entry, so HistoryBounds.PendingUndo identifies the undo.
@@ -32,10 +32,13 @@ const (
 type undoPhase uint8
 
 const (
-	// undoDeleteKeys deletes each key that has a change without a replaced value.
-	undoDeleteKeys undoPhase = iota
-	// undoRestoreValues writes each replaced value that is older than the target, also to a key that was just deleted.
-	undoRestoreValues
+	// undoRestoreValues writes each replaced value that is older than the target.
+	undoRestoreValues undoPhase = iota
+	// undoDeleteKeys deletes each other key that has a change without a replaced value. In this order, a key has its latest
+	// state or that of the snapshot after every step, and so also if damage ends the undo and a salvage skips the rest.
+	undoDeleteKeys
+	// undoRestoreAgain repeats undoRestoreValues if undoDeleteKeys has deleted a key that it could not read.
+	undoRestoreAgain
 	undoDeleteRequests
 	undoPhaseCount
 )
@@ -51,9 +54,10 @@ type undoPosition struct {
 // only reads, so that damage which exists at the start leaves the shard unchanged.
 type undoProgress struct {
 	undoPosition
-	isVerified bool
-	phase      undoPhase
-	changes    changeScanner
+	isVerified              bool
+	hasDeletedUnreadableKey bool
+	phase                   undoPhase
+	changes                 changeScanner
 	// nextRequest is the engine key at which undoDeleteRequests continues.
 	nextRequest []byte
 	// err has ended the undo.
@@ -84,7 +88,7 @@ func (b *Batch) RunUndoStep(shard base.ShardID, target base.Epoch, maxSize int) 
 	isFirstStep := handle.undo == nil || handle.undo.undoPosition != position
 	if isFirstStep {
 		handle.undo = &undoProgress{undoPosition: position}
-		b.startUndoPhase(handle, undoDeleteKeys)
+		b.startUndoPhase(handle, undoRestoreValues)
 	}
 	progress, step := handle.undo, undoStep{remainingSize: maxSize}
 	for progress.err == nil && progress.phase < undoPhaseCount && step.remainingSize > 0 {
@@ -99,7 +103,7 @@ func (b *Batch) RunUndoStep(shard base.ShardID, target base.Epoch, maxSize int) 
 	}
 	if hasPassEnded {
 		progress.isVerified = true
-		b.startUndoPhase(handle, undoDeleteKeys)
+		b.startUndoPhase(handle, undoRestoreValues)
 	}
 	return false, nil
 }
@@ -112,7 +116,10 @@ func (b *Batch) commitUndoStep(handle *shardHandle, step *undoStep) error {
 	for _, write := range step.writes {
 		if write.Value == nil {
 			b.writes.Delete(write.Key)
-		} else {
+		}
+	}
+	for _, write := range step.writes { // isKeyRestored has not seen the values of this step.
+		if write.Value != nil {
 			b.writes.SetRecord(write.Key, write.Value)
 			b.indexValue(handle, write.Key, engine.Record(write.Value).GetHead())
 		}
@@ -122,6 +129,9 @@ func (b *Batch) commitUndoStep(handle *shardHandle, step *undoStep) error {
 
 func (b *Batch) startUndoPhase(handle *shardHandle, phase undoPhase) {
 	progress := handle.undo
+	if phase == undoRestoreAgain && !progress.hasDeletedUnreadableKey {
+		phase++
+	}
 	progress.phase, progress.changes = phase, makeChangeScanner(b.store.engine, &handle.shardRecord, progress.target)
 	progress.nextRequest = appendKeyspacePrefix(nil, kindRequest, handle.Shard, handle.keyspace)
 }
@@ -138,7 +148,7 @@ func (b *Batch) extendUndoStep(handle *shardHandle, step *undoStep) error {
 		return err
 	}
 	step.remainingSize -= undoRecordSize + len(next.key)
-	if len(next.key) == 0 || next.hasUndo != (progress.phase == undoRestoreValues) {
+	if len(next.key) == 0 || next.hasUndo == (progress.phase == undoDeleteKeys) {
 		return nil
 	}
 	write := storedItem{Key: append(appendKeyspacePrefix(nil, kindData, handle.Shard, handle.keyspace), next.key...)}
@@ -158,9 +168,25 @@ func (b *Batch) extendUndoStep(handle *shardHandle, step *undoStep) error {
 			return err
 		}
 		write.Value = record
+	} else if progress.isVerified {
+		if step.remainingSize -= undoLookupSize; b.isKeyRestored(progress, write.Key) {
+			return nil
+		}
 	}
 	step.writes = append(step.writes, write)
 	return nil
+}
+
+// isKeyRestored reports whether the value of the engine's key is older than the target of progress.
+func (b *Batch) isKeyRestored(progress *undoProgress, key []byte) bool {
+	var readErr error
+	b.record, readErr = b.store.engine.GetRecord(key, b.record)
+	current, err := decodeHeader(key, b.record)
+	if readErr != nil || err != nil {
+		progress.hasDeletedUnreadableKey = true
+		return false
+	}
+	return b.record.Exists() && current.epoch < progress.target
 }
 
 // addRequestDeletions deletes the request IDs that were first applied in the target epoch or later.
