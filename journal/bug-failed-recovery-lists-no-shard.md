@@ -13,6 +13,6 @@ the log that it continues, from which a rerun lists the shards of the earlier ru
 **Elsewhere.** `dr import` lost its report in the same way, and has the same fix. A promotion stores its plan before it acts.
 
 **Test.** `TestRecoveryForcesLeaderThatHasAppendedSinceTheSurvey`, `TestInterruptedRecoveryAndItsRerunListForcedShards` and `TestRandomForcedRecoveries`.
-Two tests that expected an empty report from a rerun now require the same shards, and that no node gets a step that changes one.
+Three tests that expected an empty report from a rerun now require the same number of shards, and that the rerun changes none.
 
 **Cost.** From cluster version 4 on, about 25 bytes for each of a shard's last 32 recoveries in each configuration. A rerun says `possible-data-loss`.

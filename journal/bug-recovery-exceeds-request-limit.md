@@ -8,7 +8,8 @@
 
 **Fix.** A choice names only the end of its log, and choices travel in batches of 256 KiB. Any other step above the limit travels in parts.
 
-**Elsewhere.** A promotion's plan and its record can grow in the same way, and use the parts. An import sent 1,024 logs of any size to the controller, and now
+**Elsewhere.** A promotion's compressed plan fitted under the same load, but it and its record grow in the same way, and use the parts.
+An import sent 1,024 logs of any size to the controller, and now
 uses the same batches. The offer of a late node may have 12 MiB instead of 640 KiB. Described logs omit the times of commands.
 
 **Test.** `TestRecoveryOfEveryShardStaysBelowMessageLimits` and `TestPlanAboveMessageLimitIsAccepted`.

@@ -220,7 +220,7 @@ func chooseImportTarget(log *ReplicaLog, candidates []nodeResponse) nodeResponse
 }
 
 func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options ImportOptions) error {
-	if err := c.retireDeadNodes(options.RecoverOptions, plan.report); err != nil {
+	if err := c.retireDeadNodes(options.RecoverOptions, plan.report.DeadNodes, c.describeReason(plan.report)); err != nil {
 		return err
 	}
 	recoveryNumbers := map[base.ShardID]uint32{}

@@ -50,7 +50,7 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	}
 	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
 	if !options.DryRun && len(report.Shards) > 0 {
-		if err := c.retireDeadNodes(options, report); err != nil {
+		if err := c.retireDeadNodes(options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
 			return nil, err
 		}
 		if err = c.forceChoices(view, choices, options, c.describeReason(report)); err != nil {
@@ -89,13 +89,11 @@ func (c *Coordinator) surveyShards(
 	return view, deadNodes, logsByShard, err
 }
 
-func (c *Coordinator) retireDeadNodes(options RecoverOptions, report *twinkvv1.ShardRecoveryReport) error {
-	if len(report.DeadNodes) == 0 {
+func (c *Coordinator) retireDeadNodes(options RecoverOptions, names []string, reason string) error {
+	if len(names) == 0 {
 		return nil
 	}
-	err := options.RetireNodes(&twinkvv1.RetireNodesRequest{
-		Names: report.DeadNodes, ConfirmDataLoss: options.ClusterName, Reason: c.describeReason(report),
-	})
+	err := options.RetireNodes(&twinkvv1.RetireNodesRequest{Names: names, ConfirmDataLoss: options.ClusterName, Reason: reason})
 	if err != nil {
 		return fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
 	}

@@ -221,9 +221,10 @@ func TestMajorityLoss(t *testing.T) {
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, shard.Leader, shard.PrimaryVoter))
 	require.Contains(t, f.runSection("1. List the shards", "DEAD_NODES="+shard.Leader+","+shard.PrimaryVoter), "dry run")
 	require.Contains(t, f.runSection("2. Force them"), "forced a recovery")
-	require.NotEmpty(t, f.readReport("recovery-report.json").Shards)
+	forcedShards := f.readReport("recovery-report.json").Shards
+	require.NotEmpty(t, forcedShards)
 	require.Equal(t, 1, strings.Count(f.runSection("2. Force them"), "forced a recovery"))
-	require.Empty(t, f.readReport("recovery-report.json").Shards)
+	require.Len(t, f.readReport("recovery-report.json").Shards, len(forcedShards))
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		return status.Mode == "sync" && status.ServingShardCount == status.ShardCount && status.LaggingShardCount+status.UnsettledShardCount == 0
 	})
