@@ -15,7 +15,7 @@ So a promoted shard also keeps a tombstone for each key of a condition that held
 Evaluating the conditions again was rejected: a key that expired in one site only would refuse valid writes.
 
 **Elsewhere.** All four sources of an export: log entries, merged keys, the removal of a consistent promotion, and an `apply` that a second promotion dropped. A merge without history already counts any client command as a conflict.
-After a salvage or 100,000 condition keys in a shard, those tombstones are gone, and the case with the expired hold goes undetected.
+After a salvage or 100,000 condition keys in a shard, those tombstones are gone, and the expired hold is a `possibly_deleted` conflict instead.
 
 **Test.** `TestChangedConditionKeyIsConflict`, `TestWriteIsNotAppliedWithoutItsCause`, `TestWriteOfKeyInLaterConditionIsConflict`, `TestDivergedConditionKeyIsConflictWithHeldWrites`, and the model of `TestRandomRecoveries`.
 

@@ -17,7 +17,7 @@ Below cluster version 4 there is no record. The forced entry or a stored version
 The voters come from the later of the best stored log and the promoted log.
 
 **Elsewhere.** The commit index, the known terms and the start of each task all took input from superseded logs; they now get the filtered list. A store with entries that the recovery dropped no longer counts as exported.
-One case has no witness: the secondary site never heard of a recovery, and only a disk that it retired is exported.
+One case has no witness: the secondary site never heard of a recovery, and only a disk that it retired is exported. So the command also names each shard with an unread replica.
 
 **Test.** `TestExportIgnoresStoresFromBeforeForcedRecovery`, `TestExportHasWritesWithIndexesOfRetainedEntries`, `TestMergedExportKeepsKeysThatOnlyPromotedSiteRetained` and `TestExportFromReplacedVoterNamesShard`.
 

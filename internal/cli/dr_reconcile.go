@@ -102,6 +102,10 @@ func reportExport(writer io.Writer, summary *reconcile.Summary, generation uint3
 		fmt.Fprintf(writer, "Warning: the disks of a majority of the voters are missing for these shards, so their last writes may be missing: %s.\n",
 			formatList(summary.UncoveredShards))
 	}
+	if len(summary.PartlyReadShards) > 0 {
+		fmt.Fprintf(writer, "A replica's disk is missing for these shards, so writes are missing if 'dr recover' or 'dr import' "+
+			"continued from it after the sites lost contact: %s.\n", formatList(summary.PartlyReadShards))
+	}
 	for _, diverged := range summary.Divergences {
 		fmt.Fprintf(writer, "Warning: the promoted log of shard %d has versions %d to %d, which the old site may have discarded. "+
 			"A client may have seen such a transaction rejected; check them.\n", diverged.Shard, diverged.First, diverged.Last)

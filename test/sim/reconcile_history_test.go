@@ -161,6 +161,20 @@ func TestExportFromReplacedVoterNamesShard(t *testing.T) {
 	})
 }
 
+// Neither the retired disk nor the promoted site knows of the recovery.
+func TestExportFromRetiredVoterNamesShard(t *testing.T) {
+	runReconcileTest(t, Options{NodeCount: 2}, func(s *reconciledShard) {
+		retired := s.GetLayout(0)[0]
+		s.recoverFromLaggingReplica()
+		s.commitTransaction(s.makePut("payment0", 0))
+		s.promoteAfterLoss(east, heldPromotion)
+		_, summary := s.exportDisks(retired)
+		require.Equal(t, []base.ShardID{0}, summary.PartlyReadShards)
+		_, summary = s.exportDisks(s.GetSiteNodes(east)...)
+		require.Empty(t, summary.PartlyReadShards)
+	})
+}
+
 func TestExportFromOneOfThreeDisksRestoresAcknowledgedWrites(t *testing.T) {
 	for slot := range 2 {
 		t.Run(fmt.Sprint("slot=", slot), func(t *testing.T) {

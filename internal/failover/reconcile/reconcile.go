@@ -65,6 +65,9 @@ type Summary struct {
 	WriteCount, ShardCount int
 	// UncoveredShards are those in the report for which a majority of the voters is in no store.
 	UncoveredShards []base.ShardID
+	// PartlyReadShards are the other ones in the report with a replica in no store. A forced recovery of which the promoted
+	// site never heard may have continued from that replica alone.
+	PartlyReadShards []base.ShardID
 	// UnavailableShards have not resumed since the promotion. All their writes are exported as unproven.
 	UnavailableShards []base.ShardID
 	// MergedShards no longer had all dropped entries. For that part, the export has one transaction with the last
@@ -139,6 +142,8 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		task.isCovered = coversEveryMajority(task.logs, &task.retained, plan.Stores)
 		if !task.isCovered && affectedShards[shard] != nil {
 			summary.UncoveredShards = append(summary.UncoveredShards, task.shard)
+		} else if affectedShards[shard] != nil && hasUnreadReplica(task.logs, &task.retained, plan.Stores) {
+			summary.PartlyReadShards = append(summary.PartlyReadShards, task.shard)
 		}
 		if stores := task.dropSupersededLogs(); len(stores) > 0 {
 			summary.SupersededShards = append(summary.SupersededShards, task.shard)

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -139,12 +140,25 @@ func coversEveryMajority(logs []*storedLog, retained *failover.ReplicaLog, promo
 	return !slices.ContainsFunc(configs, func(config *raft.Config) bool {
 		var missingMembers uint16
 		for index, member := range config.Members {
-			isRead := slices.ContainsFunc(logs, func(log *storedLog) bool { return log.ID == member.ID })
-			if !isRead && !slices.Contains(promotedStores, uint32(member.ID.GetStore())) {
+			if !isReplicaRead(member.ID, logs, promotedStores) {
 				missingMembers |= 1 << index
 			}
 		}
 		return config.IsQuorum(missingMembers)
+	})
+}
+
+func isReplicaRead(id base.ReplicaID, logs []*storedLog, promotedStores []uint32) bool {
+	return slices.Contains(promotedStores, uint32(id.GetStore())) || slices.ContainsFunc(logs, func(log *storedLog) bool { return log.ID == id })
+}
+
+// hasUnreadReplica takes the arguments with which coversEveryMajority was true. It ignores members without data.
+func hasUnreadReplica(logs []*storedLog, retained *failover.ReplicaLog, promotedStores []uint32) bool {
+	latest := slices.MaxFunc(listLatestLogs(retained, logs[:1]), func(a, b *failover.ReplicaLog) int {
+		return cmp.Compare(a.Committed.Index, b.Committed.Index)
+	})
+	return slices.ContainsFunc(latest.Committed.Config.Members, func(member raft.Member) bool {
+		return !member.LogOnly && !isReplicaRead(member.ID, logs, promotedStores)
 	})
 }
 

@@ -170,6 +170,10 @@ func (b *Batch) recordCommandTombstones(handle *shardHandle, conditions []comman
 	for index := 0; isReserved && index < len(keys); index++ {
 		b.storeTombstone(handle, set, keys[index])
 	}
+	// Without this set, the expiry of a key that a Reapplication required must be a conflict, like a delete.
+	if hasOverflowed := err == nil && len(keys) > 0 && !isReserved; hasOverflowed && handle.clock.expiry.isStarted() {
+		deletePrefix(b.writes, handle.getCurrentTombstones(deletedKey).appendHeaderKey(nil, handle))
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -100,4 +101,23 @@ func TestReplayedRejectionHasTombstone(t *testing.T) {
 	recordCount := shard.countRequestRecords()
 	require.Equal(t, command.StatusConditionFailed, shard.applyCommand(rejected))
 	require.Equal(t, recordCount+2, shard.countRequestRecords(), "one tombstone for the request ID, and one for the key")
+}
+
+func TestExpiredKeyIsUnknownBeyondConditionLimit(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.applyCommand(command.AppendVersion4PromotionMarker(nil))
+	requireAbsence := func(firstIndex, keyCount int) {
+		put := command.Command{Writes: []command.Write{{Key: []byte("a"), Expiry: command.Expiry{TTL: 1}}}}
+		for index := range keyCount {
+			put.Conditions = append(put.Conditions, command.Condition{Key: fmt.Append(nil, firstIndex+index)})
+		}
+		require.Equal(t, command.StatusApplied, shard.applyCommand(command.AddStamp(command.AppendCommand(nil, &put), command.Stamp{Monotonic: 1})))
+	}
+	for index := 0; index < maxTombstoneCount; index += command.MaxOperationCount {
+		requireAbsence(index, command.MaxOperationCount)
+	}
+	requireAbsence(0, 1)
+	require.Equal(t, command.StatusApplicable, shard.previewReapplication("hold"))
+	requireAbsence(maxTombstoneCount, 1)
+	require.Equal(t, command.StatusDeletesUnknown, shard.previewReapplication("hold"))
 }
