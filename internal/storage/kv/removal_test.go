@@ -215,14 +215,16 @@ func TestRemovalCopiesNoStoredValueIntoMemory(t *testing.T) {
 }
 
 func TestUndoWithoutReplacedValueChangesNothing(t *testing.T) {
-	log := []raft.Entry{makeEpochPut(1, 1, "old"), makeEpochPut(2, 2, "new"), makeEpochPut(3, 2, "old")}
+	log := []raft.Entry{
+		makeEpochPut(1, 1, "old"), makeEpochPut(2, 1, "intact"), makeEpochPut(3, 2, "intact"), makeEpochPut(4, 2, "new"), makeEpochPut(5, 2, "old"),
+	}
 	store := buildStore(t, newTestEngine(), Options{}, 0, log)
 	batch, expected := store.NewBatch(), listReplicatedRecords(t, store)
 	batch.writes.Delete(appendUndoKey(nil, 0, 0, []byte("old"), 2))
 	for isDone := false; !isDone; {
 		isDone, _ = batch.RunUndoStep(0, 2, 1)
 	}
-	require.ErrorIs(t, batch.Apply(0, []raft.Entry{makeUndo(log[2], 2)}, nil), ErrCorrupt)
+	require.ErrorIs(t, batch.Apply(0, []raft.Entry{makeUndo(log[4], 2)}, nil), ErrCorrupt)
 	require.NoError(t, batch.Commit())
 	reopened, err := Open(store.engine, Options{})
 	require.NoError(t, err)
