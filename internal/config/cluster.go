@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/tomltable"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -93,16 +94,25 @@ func readSettings(t *tomltable.Table) topology.Settings {
 	if settings.HistoryRetention < topology.MinHistoryRetention || settings.HistoryRetention > topology.MaxHistoryRetention {
 		t.ReportError("history_retention", "must be from %s to %s", topology.MinHistoryRetention, topology.MaxHistoryRetention)
 	}
+	requireAtMost(t, "max_write_stall", settings.MaxWriteStall, controlpb.MaxSettingsDuration)
+	requireAtMost(t, "recover_after", settings.RecoverAfter, controlpb.MaxSettingsDelay)
+	requireAtMost(t, "repair_after", settings.RepairAfter, controlpb.MaxSettingsDelay)
 	requireShorter(t, "async_after", settings.AsyncAfter, "max_write_stall", settings.MaxWriteStall)
 	requireShorter(t, "clock_margin", settings.ClockMargin, "async_after", settings.AsyncAfter)
 	t.ReportUnknownKeys()
 	return settings
 }
 
-// requireShorter reports the key that the file sets if shorter is not less than longer.
+func requireAtMost(t *tomltable.Table, key string, value, maximum time.Duration) {
+	if value > maximum {
+		t.ReportError(key, "must be at most %s", maximum)
+	}
+}
+
+// requireShorter reports the key that the file sets if shorter is not less than longer, in the controller's milliseconds.
 func requireShorter(t *tomltable.Table, shorterKey string, shorter time.Duration, longerKey string, longer time.Duration) {
 	switch {
-	case shorter < longer || t.HasError(shorterKey) || t.HasError(longerKey):
+	case shorter.Milliseconds() < longer.Milliseconds() || t.HasError(shorterKey) || t.HasError(longerKey):
 	case t.HasKey(shorterKey):
 		t.ReportError(shorterKey, "must be less than %s (%s)", longerKey, longer)
 	default:

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/tomltable"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // The ports of a process that has a host key and no address of its own.
@@ -51,6 +52,10 @@ func readNodes(root *tomltable.Table, cluster *Cluster) {
 	storage.ReportUnknownKeys()
 	for _, t := range root.ReadTables("controller") {
 		cluster.Nodes = append(cluster.Nodes, reader.readNode(t, topology.RoleController))
+	}
+	if len(cluster.Nodes) > raft.MaxMemberCount {
+		root.MakeEmptyTable("sites").ReportError("controller",
+			"the file has %d [[controller]] tables, and a cluster can have at most %d", len(cluster.Nodes), raft.MaxMemberCount)
 	}
 	for _, t := range root.ReadTables("node") {
 		cluster.Nodes = append(cluster.Nodes, reader.readNode(t, topology.RoleStorage))

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// MaxSettingsDuration bounds every duration in the settings.
+	// MaxSettingsDuration bounds max_write_stall, and so the durations that must be shorter.
 	MaxSettingsDuration = 30 * 24 * time.Hour
-	maxLinkBits         = 10_000_000_000_000
+	// MaxSettingsDelay bounds recover_after and repair_after, which a large value turns off.
+	MaxSettingsDelay = 100 * 365 * 24 * time.Hour
+	maxLinkBits      = 10_000_000_000_000
 )
 
 // ValidateSettings returns an error that names the first setting outside its range.
@@ -23,8 +25,8 @@ func ValidateSettings(settings *twinkvv1.Settings) error {
 		{"max_write_stall_ms", settings.MaxWriteStallMs, 1, MaxSettingsDuration.Milliseconds()},
 		{"async_after_ms", settings.AsyncAfterMs, topology.MinAsyncAfter.Milliseconds(), settings.MaxWriteStallMs - 1},
 		{"clock_margin_ms", settings.ClockMarginMs, 0, settings.AsyncAfterMs - 1},
-		{"recover_after_ms", settings.RecoverAfterMs, 0, MaxSettingsDuration.Milliseconds()},
-		{"repair_after_ms", settings.RepairAfterMs, 0, MaxSettingsDuration.Milliseconds()},
+		{"recover_after_ms", settings.RecoverAfterMs, 0, MaxSettingsDelay.Milliseconds()},
+		{"repair_after_ms", settings.RepairAfterMs, 0, MaxSettingsDelay.Milliseconds()},
 		{"link_bits_per_second", settings.LinkBitsPerSecond, 1_000_000, maxLinkBits},
 		{"link_budget_percent", int64(settings.LinkBudgetPercent), 1, 100},
 	} {
