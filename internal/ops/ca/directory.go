@@ -1,6 +1,7 @@
 package ca
 
 import (
+	"cmp"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/storage/atomicfile"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 // Summary describes one certificate of a certificate directory.
@@ -104,14 +107,8 @@ func CreateMissingCertificates(cluster *config.Cluster, expiresAt time.Time) err
 	if cluster.FindNode(config.DefaultIdentity) != nil {
 		return fmt.Errorf("node name=%q is reserved for the operator's certificate", config.DefaultIdentity)
 	}
-	if !HasCertificate(directory, security.AuthorityName) {
-		authority, err := CreateAuthority(directory, cluster.Name)
-		if err != nil {
-			return err
-		}
-		if err := authority.IssueCertificate(config.DefaultIdentity, security.RoleOperator, nil, expiresAt); err != nil {
-			return err
-		}
+	if err := createFirstAuthority(cluster, expiresAt); err != nil {
+		return err
 	}
 	authority, err := OpenClusterAuthority(cluster)
 	if err != nil {
@@ -125,6 +122,36 @@ func CreateMissingCertificates(cluster *config.Cluster, expiresAt time.Time) err
 		}
 	}
 	return nil
+}
+
+// incompleteMarkerName is the file that exists from before the first authority until after the first operator certificate.
+const incompleteMarkerName = ".incomplete"
+
+// createFirstAuthority creates the authority and the operator identity, unless a run has completed that.
+func createFirstAuthority(cluster *config.Cluster, expiresAt time.Time) error {
+	directory := cluster.Security.CertificateDirectory
+	markerPath := filepath.Join(directory, incompleteMarkerName)
+	if !HasCertificate(directory, security.AuthorityName) {
+		if err := cmp.Or(os.MkdirAll(directory, 0o755), atomicfile.Write(markerPath, nil, 0o644)); err != nil {
+			return err
+		}
+	} else if _, err := os.Lstat(markerPath); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	authority, err := OpenClusterAuthority(cluster)
+	if errors.Is(err, os.ErrNotExist) { // An authority whose key was never written has signed nothing.
+		if err := os.RemoveAll(security.LocateFiles(directory, security.AuthorityName).Authority); err != nil {
+			return err
+		}
+		authority, err = CreateAuthority(directory, cluster.Name)
+	}
+	if err != nil {
+		return err
+	}
+	if err := authority.IssueCertificate(config.DefaultIdentity, security.RoleOperator, nil, expiresAt); err != nil {
+		return err
+	}
+	return cmp.Or(os.Remove(markerPath), disk.SyncPath(directory))
 }
 
 func getRole(cluster *config.Cluster, server *config.Node) security.Role {

@@ -1,0 +1,36 @@
+package ca
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/net/security"
+)
+
+func TestInterruptedCreationIsCompleted(t *testing.T) {
+	for _, hasKey := range []bool{true, false} {
+		directory, expiresAt := t.TempDir(), time.Now().Add(DefaultLifetime)
+		cluster := &config.Cluster{Name: "payments", Security: config.Security{CertificateDirectory: directory}}
+		keyPath := security.LocateFiles(directory, security.AuthorityName).Key
+		require.ErrorContains(t, CreateMissingCertificates(cluster, expiresAt.Add(authorityLifetime)), "after its authority")
+		if !hasKey {
+			require.NoError(t, os.Remove(keyPath))
+		}
+		require.NoError(t, CreateMissingCertificates(cluster, expiresAt))
+		require.True(t, HasCertificate(directory, config.DefaultIdentity))
+		created, err := ListCertificates(directory)
+		require.NoError(t, err)
+		require.Len(t, created, 2)
+
+		// A complete authority whose key is kept elsewhere is never replaced.
+		require.NoError(t, os.Remove(keyPath))
+		require.ErrorIs(t, CreateMissingCertificates(cluster, expiresAt), os.ErrNotExist)
+		remaining, err := ListCertificates(directory)
+		require.NoError(t, err)
+		require.Equal(t, created, remaining)
+	}
+}
