@@ -10,6 +10,7 @@ package table
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"github.com/klauspost/compress/s2"
@@ -18,8 +19,11 @@ import (
 )
 
 const (
-	// blockSize is the size at which a block accepts no further record.
+	// A block accepts no further record at blockSize, or at boundaryRatio times the size of its boundary if that is more.
+	// The index of long keys with a common prefix then stays small. maxBlockSize keeps restart offsets within 16 bits.
 	blockSize       = 4000
+	boundaryRatio   = 32
+	maxBlockSize    = math.MaxUint16
 	restartInterval = 16
 	restartSize     = 2
 	// maxCompressedBlockSize bounds the memory that decoding a block allocates.
@@ -66,7 +70,7 @@ func (b *Builder) AddRecord(key, value []byte) {
 	records := codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(b.records, sharedSize), len(key)-sharedSize), len(value))
 	b.records = append(append(records, key[sharedSize:]...), value...)
 	b.recordCount++
-	if len(b.records) >= blockSize {
+	if len(b.records) >= blockSize && len(b.records) >= min(boundaryRatio*len(b.index.GetBoundary(len(b.index.blocks))), maxBlockSize) {
 		b.finishBlock()
 	}
 }
