@@ -22,11 +22,12 @@ func (c *Client) submitCall(call *router.Call, timeout time.Duration) {
 // of them has finished.
 func (c *Client) runCalls(ctx context.Context, done <-chan struct{}, calls ...*router.Call) {
 	if ctx.Err() == nil {
-		var timeout time.Duration
-		if deadline, found := ctx.Deadline(); found {
-			timeout = cmp.Or(time.Until(deadline), -1)
-		}
+		deadline, hasDeadline := ctx.Deadline()
 		for _, call := range calls {
+			var timeout time.Duration
+			if hasDeadline { // The process can be paused between two calls.
+				timeout = cmp.Or(time.Until(deadline), -1)
+			}
 			c.submitCall(call, timeout)
 		}
 	}

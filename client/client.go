@@ -58,8 +58,8 @@ type Options struct {
 	GetTLSConfig func() *tls.Config
 	// AllowPlaintext permits Endpoints other than loopback without TLS.
 	AllowPlaintext bool
-	// Timeout applies to requests without a deadline of their own. Zero means the cluster's
-	// max_write_stall, which also caps every deadline.
+	// Timeout applies to requests without a deadline of their own. Zero means
+	// [Client.GetMaxTimeout], which also caps every deadline.
 	Timeout time.Duration
 	// ConnectionsPerNode is the number of connections over which requests to one node are spread. The
 	// default, 1, batches best.
@@ -93,7 +93,7 @@ func NewEmbedded(requestRouter *router.Router) *Client {
 	}
 }
 
-// Connect fetches the shard map from any endpoint. It retries until ctx ends, for at most 10 seconds.
+// Connect fetches the shard map from any endpoint. It retries until ctx ends, or for 10 seconds if ctx has no deadline.
 func Connect(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, newError(CodeInvalid, "Options.Endpoints is empty")
@@ -111,12 +111,16 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		Environment: streamdriver.New(func(ctx context.Context, target topology.Node) (net.Conn, error) {
 			return dial.OpenStream(ctx, nil, target, endpoints.TLS)
 		}),
-		RequestRefresh:     refresher.requestRefresh,
-		ConnectionsPerNode: cmp.Or(options.ConnectionsPerNode, 1),
-		MaxPendingSize:     int64(cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)),
+		RequestRefresh:      refresher.requestRefresh,
+		ConnectionsPerNode:  cmp.Or(options.ConnectionsPerNode, 1),
+		MaxPendingSize:      int64(cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)),
+		AdoptsMaxWriteStall: true,
 	})
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+	}
 	if err := refresher.start(ctx); err != nil {
 		return nil, &Error{Code: CodeUnavailable, Outcome: OutcomeNotApplied, Message: err.Error(), cause: err}
 	}
@@ -148,6 +152,9 @@ func (c *Client) Close() {
 
 // GetShardCount returns the cluster's fixed number of shards.
 func (c *Client) GetShardCount() int { return len(c.router.GetTopology().Layouts) }
+
+// GetMaxTimeout returns the longest timeout of a request: nine tenths of the cluster's max_write_stall.
+func (c *Client) GetMaxTimeout() time.Duration { return c.router.GetMaxTimeout() }
 
 // ComputeShard returns the shard of key. Keys with the same {tag} have the same shard.
 func (c *Client) ComputeShard(key []byte) uint32 {

@@ -15,7 +15,8 @@ type Code string
 const (
 	// CodeNotFound means that the key of a get is absent.
 	CodeNotFound Code = "not_found"
-	// CodeConditionFailed means that a condition did not hold and nothing was written.
+	// CodeConditionFailed means that a condition did not hold, and this attempt wrote nothing. As for every code,
+	// only the [Outcome] says whether an earlier attempt can still take effect.
 	CodeConditionFailed Code = "condition_failed"
 	// CodeOutOfBounds means that the sum of an [Addition] is outside its bounds, and nothing was written.
 	CodeOutOfBounds Code = "out_of_bounds"
@@ -87,6 +88,8 @@ type Error struct {
 	CurrentValue int64
 	// StateID is that of the node's final answer, or zero if there was none.
 	StateID uint64
+	// Replayed is set if an earlier attempt with the same request ID produced this rejection.
+	Replayed bool
 
 	cause error
 }

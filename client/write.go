@@ -236,6 +236,6 @@ func convertRejection(response *command.Response) *Error {
 		failure = newError(CodePartlyReverted, "the write may have been sent before, and a restore, a revert or a salvage may have removed its result or a part of it")
 		failure.Outcome = OutcomeUnknown
 	}
-	failure.StateID = uint64(response.StateID)
+	failure.StateID, failure.Replayed = uint64(response.StateID), response.Result.Replayed
 	return failure
 }

@@ -69,7 +69,7 @@ func newBenchCommand(globals *globalFlags) *cobra.Command {
 	flags.IntVar(&bench.Rate, "rate", 2000, "operations per second; 0 finds the peak")
 	flags.DurationVar(&bench.Duration, "duration", 10*time.Second, "duration of the load; 0 runs until an interrupt")
 	flags.DurationVar(&bench.Warmup, "warmup", 0, "initial part of the duration that throughput, latency and stalls exclude")
-	flags.DurationVar(&bench.Timeout, "timeout", 0, "deadline of each operation (default: the cluster's max_write_stall)")
+	flags.DurationVar(&bench.Timeout, "timeout", 0, "deadline of each operation (default: 90% of the cluster's max_write_stall)")
 	flags.IntVar(&bench.Concurrency, "concurrency", workload.DefaultConcurrency, "operations in flight with --rate 0")
 	flags.Uint64Var(&bench.PreloadCount, "preload", 0, "number of old records that are created before the run, for the keys 'records'")
 	flags.Uint64Var(&bench.retainedCount, "retained-records", 0, "number of 'records' that deletes leave in the store (default: the workload's)")

@@ -32,7 +32,7 @@ const clientGCPercent = 800
 // newClientSession adds --timeout to command.
 func newClientSession(globals *globalFlags, command *cobra.Command) *clientSession {
 	session := &clientSession{globalFlags: globals, command: command}
-	command.Flags().DurationVar(&session.timeout, "timeout", 0, "deadline of each request (default and maximum: the cluster's max_write_stall)")
+	command.Flags().DurationVar(&session.timeout, "timeout", 0, "deadline of each request (default and maximum: 90% of the cluster's max_write_stall)")
 	command.PreRun = func(*cobra.Command, []string) { debug.SetGCPercent(clientGCPercent) }
 	return session
 }

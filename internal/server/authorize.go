@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -99,6 +100,10 @@ func (l *refusalLog) recordRefusal(method, remoteAddress string, refusal *client
 	if l.limiter.Allow() {
 		l.logger.Warn("refused a request", "method", fmt.Sprintf("%.128s", method), "remote_address", remoteAddress, "reason", refusal.Message)
 	}
+}
+
+func (l *refusalLog) recordStreamRefusal(remoteAddress net.Addr, reason error) {
+	l.recordRefusal("stream write", remoteAddress.String(), newRefusal(client.CodeForbidden, "%v", reason))
 }
 
 func authorizeRequests(refusals *refusalLog, next http.Handler) http.Handler {

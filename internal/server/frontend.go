@@ -39,13 +39,16 @@ type frontend struct {
 	// credentials are nil if the listeners use plaintext.
 	credentials *security.Credentials
 	logger      *slog.Logger
+	refusals    *refusalLog
 
 	grpcServer *grpc.Server
 	httpServer *http.Server
 	goroutines sync.WaitGroup
 }
 
-func (f *frontend) newKVService() *kvService { return &kvService{clients: f.clients, memory: f.memory} }
+func (f *frontend) newKVService() *kvService {
+	return &kvService{clients: f.clients, memory: f.memory, refusals: f.refusals}
+}
 
 // startServers listens on addresses.GRPC and addresses.HTTP, and returns the addresses that it is bound to.
 func (f *frontend) startServers(
@@ -84,4 +87,12 @@ func selectSites(embedded *client.Client, requireBothSites bool) *client.Client 
 		return embedded.WithBothSites()
 	}
 	return embedded
+}
+
+// limitAsOfRead gives the search for the snapshot of asOf, and the read that follows it, one deadline.
+func limitAsOfRead(ctx context.Context, embedded *client.Client, asOf string) (context.Context, context.CancelFunc) {
+	if asOf == "" {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, embedded.GetMaxTimeout())
 }

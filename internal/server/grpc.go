@@ -30,7 +30,7 @@ const (
 )
 
 func (f *frontend) newGRPCServer() *grpc.Server {
-	meter := &callMeter{refusals: newRefusalLog(f.logger)}
+	meter := &callMeter{refusals: f.refusals}
 	server := grpc.NewServer(
 		grpc.Creds(meteredCredentials{cmp.Or(f.credentials.GetGRPCCredentials(), insecure.NewCredentials()), f.memory}),
 		grpc.ReadBufferSize(0), // See meteredConnection.reader.

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"log/slog"
-	"net"
 	"testing"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/net/connlimit"
 )
 
 const lateKey = "late"
@@ -34,7 +34,7 @@ func (s *largeValueService) Get(ctx context.Context, request *twinkvv1.GetReques
 
 func startKVService(t *testing.T, service twinkvv1.KVServer) (*grpc.ClientConn, *semaphore.Weighted) {
 	node := &frontend{memory: semaphore.NewWeighted(maxBufferMemory), logger: slog.New(slog.DiscardHandler), maxStreamCount: maxCallCountPerConnection}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := listenTCP("grpc_address", "127.0.0.1:0", connlimit.New(100))
 	require.NoError(t, err)
 	server := node.newGRPCServer()
 	twinkvv1.RegisterKVServer(server, service)

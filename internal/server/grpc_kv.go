@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/peer"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
@@ -23,8 +24,9 @@ import (
 // kvService implements the KV service. convertCallError turns its errors into statuses.
 type kvService struct {
 	twinkvv1.UnimplementedKVServer
-	clients clientSource
-	memory  *semaphore.Weighted
+	clients  clientSource
+	memory   *semaphore.Weighted
+	refusals *refusalLog
 }
 
 // readFields is what GetRequest, BatchRequest and ScanRequest share.
@@ -34,12 +36,15 @@ type readFields interface {
 	GetAsOf() string
 }
 
-func (s *kvService) selectView(ctx context.Context, fields readFields) (*client.Client, error) {
+// selectView returns the context and the client of a read. The caller must cancel that context, also after an error.
+func (s *kvService) selectView(ctx context.Context, fields readFields) (context.Context, context.CancelFunc, *client.Client, error) {
 	embedded, err := s.clients.getClient(fields.GetRequireBothSites())
 	if err != nil {
-		return nil, err
+		return ctx, func() {}, nil, err
 	}
-	return embedded.SelectSnapshot(ctx, fields.GetSnapshot(), fields.GetAsOf())
+	ctx, cancel := limitAsOfRead(ctx, embedded, fields.GetAsOf())
+	view, err := embedded.SelectSnapshot(ctx, fields.GetSnapshot(), fields.GetAsOf())
+	return ctx, cancel, view, err
 }
 
 func (s *kvService) CreateSnapshot(ctx context.Context, _ *twinkvv1.CreateSnapshotRequest) (*twinkvv1.CreateSnapshotResponse, error) {
@@ -53,7 +58,8 @@ func (s *kvService) CreateSnapshot(ctx context.Context, _ *twinkvv1.CreateSnapsh
 }
 
 func (s *kvService) Get(ctx context.Context, request *twinkvv1.GetRequest) (*twinkvv1.GetResponse, error) {
-	embedded, err := s.selectView(ctx, request)
+	ctx, cancel, embedded, err := s.selectView(ctx, request)
+	defer cancel()
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +96,8 @@ func (s *kvService) commitTransaction(ctx context.Context, transaction *client.T
 }
 
 func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (*twinkvv1.BatchResponse, error) {
-	embedded, err := s.selectView(ctx, request)
+	ctx, cancel, embedded, err := s.selectView(ctx, request)
+	defer cancel()
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +126,8 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 		}
 	}
 	if refusal := checkRole(security.GetGRPCCaller(ctx), getBatchRole(operations)); refusal != nil {
+		caller, _ := peer.FromContext(ctx)
+		s.refusals.recordRefusal(twinkvv1.KV_Batch_FullMethodName, caller.Addr.String(), refusal)
 		return nil, refusal
 	}
 	// From the return on, meterUnaryCall charges the response.
@@ -133,7 +142,8 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 }
 
 func (s *kvService) Scan(ctx context.Context, request *twinkvv1.ScanRequest) (*twinkvv1.ScanResponse, error) {
-	embedded, err := s.selectView(ctx, request)
+	ctx, cancel, embedded, err := s.selectView(ctx, request)
+	defer cancel()
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +209,10 @@ func applyWriteFields(transaction *client.Transaction, ifVersion *uint64, fields
 }
 
 func decodeTransaction(request *twinkvv1.Transaction) (*client.Transaction, error) {
-	transaction := &client.Transaction{RequestID: request.RequestId, RequireBothSites: request.RequireBothSites}
+	transaction := &client.Transaction{
+		RequestID: request.RequestId, RequireBothSites: request.RequireBothSites,
+		Conditions: make([]client.Condition, 0, len(request.Conditions)), Writes: make([]client.Write, 0, len(request.Writes)),
+	}
 	for _, condition := range request.Conditions {
 		transaction.Conditions = append(transaction.Conditions, client.Condition{Key: condition.Key, Version: condition.Version})
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,12 +12,14 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -27,8 +30,12 @@ import (
 const (
 	maxCallCount              = 16384
 	maxCallCountPerConnection = 1024
+	// maxWatchCount is the share of maxCallCount for the calls that isWatchMethod selects.
+	maxWatchCount = maxCallCount / 2
 	// maxUnsentSize bounds the responses that one connection has not read.
 	maxUnsentSize = 64 << 20
+	// batchResultSize is reserved for each result of a batch before it runs. It covers an acknowledgment or a usual error.
+	batchResultSize = 128
 	// slowCallDelay is the longest time from the headers of a call to the start of its supervision by superviseCall.
 	slowCallDelay = 20 * time.Millisecond
 	// messagePrefixSize is the compression flag and the length that precede each gRPC message.
@@ -187,8 +194,8 @@ func (c *meteredConnection) superviseSlowCalls() {
 
 // callMeter bounds the number of calls.
 type callMeter struct {
-	callCount atomic.Int64
-	refusals  *refusalLog
+	callCount, watchCount atomic.Int64
+	refusals              *refusalLog
 }
 
 // meteredCall is the context of a call, and that context's value for meteredCallKey.
@@ -198,6 +205,8 @@ type meteredCall struct {
 	meter      *callMeter
 	connection *meteredConnection
 	streamID   uint32
+	// isWatch is set if the call counts in meter.watchCount.
+	isWatch bool
 	// received is set once the call no longer counts in connection.receivingCount, and released once it no longer
 	// counts in meter.callCount.
 	received, released atomic.Bool
@@ -215,21 +224,42 @@ func (c *meteredCall) Value(key any) any {
 	return c.Context.Value(key)
 }
 
+// isWatchMethod reports whether a caller with the read role can keep a call of the method open indefinitely.
+func isWatchMethod(fullMethodName string) bool {
+	return fullMethodName == grpc_health_v1.Health_Watch_FullMethodName || strings.HasPrefix(fullMethodName, "/grpc.reflection.")
+}
+
 // admitCall runs when the headers of a call arrive, before its request is buffered.
 func (m *callMeter) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	caller, _ := peer.FromContext(ctx)
 	if refusal := checkRole(security.GetGRPCCaller(ctx), getMethodRole(info.FullMethodName)); refusal != nil {
 		m.refusals.recordRefusal(info.FullMethodName, caller.Addr.String(), refusal)
-		return nil, convertToStatus(refusal)
+		return refuseCall(ctx, info, refusal)
 	}
 	if m.callCount.Add(1) > maxCallCount {
 		m.callCount.Add(-1)
-		return nil, convertToStatus(newRefusal(client.CodeOverloaded, "the node is running maxCallCount=%d calls", maxCallCount))
+		return refuseCall(ctx, info, newRefusal(client.CodeOverloaded, "the node is running maxCallCount=%d calls", maxCallCount))
 	}
 	call := &meteredCall{meter: m, connection: caller.Addr.(meteredAddress).connection}
+	if call.isWatch = isWatchMethod(info.FullMethodName); call.isWatch && m.watchCount.Add(1) > maxWatchCount {
+		m.watchCount.Add(-1)
+		m.callCount.Add(-1)
+		return refuseCall(ctx, info, newRefusal(client.CodeOverloaded, "the node is running maxWatchCount=%d streams", maxWatchCount))
+	}
 	call.Context, call.cancel = context.WithCancel(ctx)
 	call.connection.addRecentCall(call)
 	return call, nil
+}
+
+// refusalKey is the context key of the *client.Error with which admitCall has refused a call of the KV service.
+type refusalKey struct{}
+
+// refuseCall leaves a call of the KV service to wrapKVHandler, because the library sends no trailers with an error of admitCall.
+func refuseCall(ctx context.Context, info *tap.Info, refusal *client.Error) (context.Context, error) {
+	if strings.HasPrefix(info.FullMethodName, "/"+twinkvv1.KV_ServiceDesc.ServiceName+"/") {
+		return context.WithValue(ctx, refusalKey{}, refusal), nil
+	}
+	return nil, convertToStatus(refusal)
 }
 
 // superviseCall covers a call that may never reach meterUnaryCall. It cancels the call if its request does not arrive,
@@ -251,6 +281,9 @@ func (c *meteredCall) releaseCall() {
 	if c.released.CompareAndSwap(false, true) {
 		c.finishReceiving(0)
 		c.meter.callCount.Add(-1)
+		if c.isWatch {
+			c.meter.watchCount.Add(-1)
+		}
 	}
 }
 
@@ -264,18 +297,30 @@ func computeWireSize(request any) int64 {
 	return int64(messagePrefixSize + proto.Size(request.(proto.Message)))
 }
 
-// meterUnaryCall refuses a read whose response does not fit in memory. A batch may have written, so its
-// results are sent regardless, and only its values are dropped.
-func meterUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+// meterUnaryCall refuses a read whose response does not fit in memory. A batch may write, so it runs only
+// if its results fit without their values, and afterwards only its values are dropped.
+func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	call := ctx.Value(meteredCallKey{}).(*meteredCall)
 	defer call.releaseCall()
 	call.finishReceiving(computeWireSize(request))
+	var reservedSize int64
+	if batch, isBatch := request.(*twinkvv1.BatchRequest); isBatch {
+		reservedSize = int64(len(batch.Operations)) * batchResultSize
+		if !call.connection.reserveResponse(call.streamID, reservedSize) {
+			return nil, convertCallError(ctx, newMemoryRefusal(reservedSize))
+		}
+	}
+	if _, isForwarded := info.Server.(twinkvv1.KVServer); isForwarded {
+		var cancel context.CancelFunc
+		ctx, cancel = inputage.LimitContext(ctx, call.connection.LocalAddr())
+		defer cancel()
+	}
 	response, err := handler(ctx, request)
 	if err != nil {
 		return nil, convertCallError(ctx, err)
 	}
 	size := int64(proto.Size(response.(proto.Message)))
-	if call.connection.reserveResponse(call.streamID, size) {
+	if call.connection.reserveResponse(call.streamID, size-reservedSize) {
 		return response, nil
 	}
 	switch typed := response.(type) {

@@ -65,7 +65,7 @@ func checkCallRelease(t *testing.T) {
 	}
 	runHandler := func(call context.Context) {
 		echoRequest := func(_ context.Context, request any) (any, error) { return request, nil }
-		_, err := meterUnaryCall(call, &twinkvv1.PutRequest{}, nil, echoRequest)
+		_, err := meterUnaryCall(call, &twinkvv1.PutRequest{}, &grpc.UnaryServerInfo{}, echoRequest)
 		require.NoError(t, err)
 	}
 	runHandler(admitCall())

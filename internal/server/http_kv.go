@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
@@ -37,7 +39,8 @@ type exchange struct {
 	client  *client.Client
 	ctx     context.Context
 	// memory holds the request and the response until the handler returns.
-	memory *reservation
+	memory   *reservation
+	refusals *refusalLog
 }
 
 // forwardTo adapts a handler that needs the embedded client.
@@ -57,15 +60,18 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		}
 		// The request's own context would end when a client half-closes its connection.
 		ctx := context.WithoutCancel(request.Context())
+		ctx, cancel := inputage.LimitContext(ctx, ctx.Value(http.LocalAddrContextKey).(net.Addr))
+		defer cancel()
 		if text := request.Header.Get(headerTimeout); text != "" {
 			timeout, err := time.ParseDuration(text)
 			if err != nil || timeout <= 0 {
 				return fmt.Errorf("header %s=%.64q, expected a positive duration such as 500ms", headerTimeout, text)
 			}
-			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
+		ctx, cancel = limitAsOfRead(ctx, embedded, request.Header.Get(headerAsOf))
+		defer cancel()
 		embedded, err = embedded.SelectSnapshot(ctx, request.Header.Get(headerSnapshot), request.Header.Get(headerAsOf))
 		if err != nil {
 			return err
@@ -75,7 +81,7 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		}
 		memory := &reservation{memory: f.memory}
 		defer memory.releaseAll()
-		return handle(&exchange{writer: writer, request: request, client: embedded, ctx: ctx, memory: memory})
+		return handle(&exchange{writer: writer, request: request, client: embedded, ctx: ctx, memory: memory, refusals: f.refusals})
 	}
 }
 
@@ -193,13 +199,13 @@ func (e *exchange) commitTransaction(transaction *client.Transaction) error {
 		transaction.RequestID = []byte(text)
 	}
 	result, err := e.client.Commit(e.ctx, transaction)
+	if result.Replayed || err != nil && classifyError(err).Replayed {
+		e.writer.Header().Set(headerReplayed, "true")
+	}
 	if err != nil {
 		return err
 	}
 	e.writer.Header().Set("ETag", formatETag(result.Version))
-	if result.Replayed {
-		e.writer.Header().Set(headerReplayed, "true")
-	}
 	writeJSON(e.writer, http.StatusOK, jsonapi.WriteResult(result))
 	return nil
 }
@@ -217,6 +223,7 @@ func serveBatch(e *exchange) error {
 		return err
 	}
 	if refusal := checkRole(security.GetHTTPCaller(e.request.TLS), getBatchRole(operations)); refusal != nil {
+		e.refusals.recordRefusal(e.request.Method, e.request.RemoteAddr, refusal)
 		return refusal
 	}
 	// The batch may have written, so without memory only its values are dropped.

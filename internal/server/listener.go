@@ -4,9 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/dial"
+	"github.com/puvela/twinkv/internal/net/inputage"
 )
 
 func listenTCP(name, address string, limiter *connlimit.Limiter) (net.Listener, error) {
@@ -14,11 +18,15 @@ func listenTCP(name, address string, limiter *connlimit.Limiter) (net.Listener, 
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", name, err)
 	}
-	return limiter.WrapListener(socketListener{listener.(*net.TCPListener)}), nil
+	return limiter.WrapListener(socketListener{listener.(*net.TCPListener), inputage.MaxAge}), nil
 }
 
-// socketListener returns each connection as a dial.Socket, whose reads and writes do not involve the Go scheduler.
-type socketListener struct{ *net.TCPListener }
+// socketListener returns each connection as a dial.Socket, whose reads and writes do not involve the Go scheduler,
+// within an inputage.Conn.
+type socketListener struct {
+	*net.TCPListener
+	maxInputAge time.Duration
+}
 
 func (l socketListener) Accept() (net.Conn, error) {
 	conn, err := l.AcceptTCP()
@@ -29,5 +37,25 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return socket, nil
+	establishedAt, err := getEstablishmentTime(conn)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return inputage.WrapConnection(socket, establishedAt, l.maxInputAge), nil
+}
+
+// getEstablishmentTime returns when conn entered the accept queue. Linux measures tcpi_last_data_sent from then until
+// the first write.
+func getEstablishmentTime(conn *net.TCPConn) (time.Time, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return time.Time{}, err
+	}
+	var info *unix.TCPInfo
+	now := time.Now()
+	controlError := raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	if err := errors.Join(controlError, err); err != nil {
+		return time.Time{}, err
+	}
+	return now.Add(-time.Duration(info.Last_data_sent) * time.Millisecond), nil
 }

@@ -62,10 +62,13 @@ func ValidateProxyAddress(name, address string) error {
 // StartProxy listens on options.Addresses, which must have passed ValidateProxyAddress.
 func StartProxy(options ProxyOptions) (*Proxy, error) {
 	p := &Proxy{options: options}
-	p.frontend = &frontend{clients: p, status: p, memory: semaphore.NewWeighted(maxBufferMemory), logger: options.Logger}
+	p.frontend = &frontend{
+		clients: p, status: p, memory: semaphore.NewWeighted(maxBufferMemory), logger: options.Logger,
+		refusals: newRefusalLog(options.Logger),
+	}
 	// An application usually has one connection. Beyond maxCallCount its calls are refused, so none waits.
 	p.frontend.maxStreamCount = math.MaxUint32
-	registerServices := func(grpcServer *grpc.Server) { twinkvv1.RegisterKVServer(grpcServer, p.frontend.newKVService()) }
+	registerServices := func(grpcServer *grpc.Server) { p.frontend.registerKVService(grpcServer, p.frontend.newKVService()) }
 	handler := p.restrictRequests(p.frontend.newHTTPHandler(options.Gatherer, nil))
 	limiter := connlimit.New(fdlimit.GetQuotas().ClientConnectionCount)
 	var err error

@@ -93,10 +93,12 @@ func Start(options Options) (*Server, error) {
 	s := &Server{options: options, memory: semaphore.NewWeighted(maxBufferMemory), limiter: limiter, streamListener: streamListener}
 	s.streams = stream.NewServer(options.Backend, s.memory)
 	s.streams.GetShardMap = (&shardMapCache{backend: options.Backend}).getEncodedMap
+	s.streams.GetMaxWriteStall = func() time.Duration { return options.Backend.GetSettings().MaxWriteStall }
+	s.streams.RecordRefusal = newRefusalLog(options.Logger).recordStreamRefusal
 	s.forwarder = newForwarder(options.Self, options.Credentials.GetConfigSource(), options.Backend, s.streams)
 	s.frontend = &frontend{
 		clients: s.forwarder, status: nodeStatus{options.Backend, s.forwarder}, memory: s.memory, credentials: options.Credentials, logger: options.Logger,
-		maxStreamCount: maxCallCountPerConnection,
+		maxStreamCount: maxCallCountPerConnection, refusals: newRefusalLog(options.Logger),
 	}
 	handler := s.frontend.newHTTPHandler(s.newGatherer(), options.Dashboard)
 	if s.addresses, err = s.frontend.startServers(options.Self.Addresses, limiter, s.registerServices, handler); err != nil {
@@ -108,7 +110,7 @@ func Start(options Options) (*Server, error) {
 }
 
 func (s *Server) registerServices(grpcServer *grpc.Server) {
-	twinkvv1.RegisterKVServer(grpcServer, &nodeKVService{kvService: s.frontend.newKVService(), backend: s.options.Backend})
+	s.frontend.registerKVService(grpcServer, &nodeKVService{kvService: s.frontend.newKVService(), backend: s.options.Backend})
 	if s.options.RegisterServices != nil {
 		s.options.RegisterServices(grpcServer)
 	}

@@ -48,8 +48,8 @@ const (
 	CodeNotLeader
 	// CodeNoMajority refuses a request because a majority of the shard's voters is unreachable.
 	CodeNoMajority
-	// CodeNotServing refuses a request because the node is not admitted or is fenced, the shard waits for an undo, or
-	// Request.Generation has ended.
+	// CodeNotServing refuses a request because the node is not admitted or is fenced, the shard waits for an undo,
+	// Request.Generation has ended, or the leader cannot tell yet whether it can satisfy RequireBothSites.
 	CodeNotServing
 	// CodeOverloaded refuses a request because a queue is full.
 	CodeOverloaded
@@ -58,7 +58,8 @@ const (
 	CodeSecondaryUnavailable
 	// CodeTimeout means that the request reached its timeout. A Command was appended to the log.
 	CodeTimeout
-	// CodeLeadershipLost means that a Command was appended to the log and the node then stopped leading.
+	// CodeLeadershipLost means that a Command was appended to the log and the node then stopped leading, or
+	// waiting for the floor.
 	CodeLeadershipLost
 	// CodeForbidden refuses a Command from a client whose certificate lacks the write role.
 	CodeForbidden
@@ -99,6 +100,8 @@ type Response struct {
 	Generation      base.Generation
 	TopologyVersion uint64
 	StateID         base.StateID
+	// MaxWriteStall is the node's setting, or zero if it is unknown. Only the client's end of a stream sets it.
+	MaxWriteStall time.Duration
 	// BothSites is set when a voter in each site holds the Command, or all that a Query with
 	// RequireBothSites observed.
 	BothSites bool
@@ -108,6 +111,8 @@ type Response struct {
 	// GenerationAge is positive if a leader refuses a Request of an earlier Generation. It is the time since the node
 	// entered its own, and so a lower bound of the time since the promotion.
 	GenerationAge time.Duration
+	// IsEarlyExpiry is set with CodeSnapshotExpired if the cause is confined to this replica, such as a full disk.
+	IsEarlyExpiry bool
 	Result        Result
 	Page          Page
 	// Deferral, unless it is nil, replaces BothSites. It is never modified.

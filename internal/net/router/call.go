@@ -80,9 +80,10 @@ type Call struct {
 	cause   error
 	// bypassedPeer is the presumed leader if the latest attempt went to its successor instead, or else nil.
 	bypassedPeer *peer
-	// triedNodes have been asked in the current pass of a replica read. hasTriedAllReplicas is set after its first pass.
-	triedNodes          []base.NodeID
-	hasTriedAllReplicas bool
+	// triedNodes have been asked in the current pass of a replica read.
+	triedNodes []base.NodeID
+	// expiry is nil until a replica has refused the snapshot.
+	expiry *expiryEvidence
 }
 
 // Cancel ends the Call with err unless it has ended. No attempt starts afterwards.

@@ -85,8 +85,12 @@ func (c *connection) HandleHandshake(err error) {
 	c.silentSweepCount, c.isEvacuated = 0, false
 	now := c.peer.router.getTime()
 	for _, tag := range slices.Sorted(maps.Keys(c.calls)) {
+		if now >= c.calls[tag].deadline { // The next sweep ends it.
+			c.unansweredCount--
+			continue
+		}
 		request := c.calls[tag].Request
-		request.Tag, request.Timeout = tag, max(c.calls[tag].deadline-now, time.Millisecond)
+		request.Tag, request.Timeout = tag, c.calls[tag].deadline-now
 		c.stream.SendRequest(request)
 	}
 }

@@ -37,9 +37,7 @@ func (r *Router) selectTarget(call *Call) *peer {
 		return r.table.Load().selectLeader(call)
 	}
 	target := r.findUntriedReplica(call)
-	if target == nil {
-		call.triedNodes, call.hasTriedAllReplicas = nil, true
-	} else {
+	if target != nil {
 		call.triedNodes = append(call.triedNodes, target.node.ID)
 	}
 	return target
@@ -70,21 +68,55 @@ func (r *Router) findUntriedReplica(call *Call) *peer {
 	return nil
 }
 
-// classifySnapshotRefusal returns the reason to retry call, or nil if code is final.
-func (r *Router) classifySnapshotRefusal(call *Call, code command.Code) error {
-	switch {
-	case !call.isReplicaRead():
+// expiryEvidence has the refusals of a replica read. Replicas expire their history independently.
+type expiryEvidence struct {
+	// response is the latest one with CodeSnapshotExpired, and expiredNodes have sent one.
+	response     *command.Response
+	expiredNodes []base.NodeID
+	// isClusterWide is set once an expiry was not Response.IsEarlyExpiry. No replica then needs to have the snapshot.
+	isClusterWide bool
+	// isRetained is set if a replica has refused for another reason in the current pass, and so may serve a later attempt.
+	isRetained bool
+}
+
+// recordSnapshotRefusal returns the reason to retry the Call.
+func (c *Call) recordSnapshotRefusal(source base.NodeID, response *command.Response) error {
+	if !c.isReplicaRead() {
 		return errSnapshotDelayed
-	case code == command.CodeSnapshotUnavailable && call.Request.Query.Kind == command.QueryFindSnapshot:
-		return errNoLaterSnapshot
-	case code == command.CodeSnapshotUnavailable && call.Request.RequireBothSites:
-		return errSnapshotInOneSite
-	case code == command.CodeSnapshotUnavailable:
+	}
+	if c.expiry == nil {
+		c.expiry = &expiryEvidence{}
+	}
+	e := c.expiry
+	if response.Code == command.CodeSnapshotExpired {
+		e.response, e.isClusterWide = new(*response), e.isClusterWide || !response.IsEarlyExpiry
+		e.response.Page = command.Page{} // The connection reuses its items.
+		if !slices.Contains(e.expiredNodes, source) {
+			e.expiredNodes = append(e.expiredNodes, source)
+		}
 		return errSnapshotIncomplete
-	// Replicas expire their history independently, so a refusal is final only after all of them have been asked.
-	case call.hasTriedAllReplicas || r.findUntriedReplica(call) == nil:
-		return nil
+	}
+	e.isRetained = true
+	switch {
+	case c.Request.Query.Kind == command.QueryFindSnapshot:
+		return errNoLaterSnapshot
+	case c.Request.RequireBothSites:
+		return errSnapshotInOneSite
 	default:
 		return errSnapshotIncomplete
 	}
+}
+
+// finishReplicaPass follows the attempts at all available replicas, and reports whether the snapshot has expired.
+func (r *Router) finishReplicaPass(call *Call) (isExpired bool) {
+	call.triedNodes = nil
+	e := call.expiry
+	if e == nil {
+		return false
+	}
+	layout := &r.GetTopology().Layouts[call.Request.Shard]
+	mayHoldSnapshot := func(id base.NodeID) bool { return id != 0 && !slices.Contains(e.expiredNodes, id) }
+	isExpired = e.response != nil && !e.isRetained && (e.isClusterWide || !slices.ContainsFunc(layout[:], mayHoldSnapshot))
+	e.isRetained = false
+	return isExpired
 }

@@ -210,6 +210,10 @@ func (r *retryQueues) releaseAll() {
 
 // expireCall ends a Call that has no attempt in flight.
 func (r *Router) expireCall(call *Call) {
+	if call.expiry != nil && call.expiry.isClusterWide {
+		r.finishCall(call, call.expiry.response, nil)
+		return
+	}
 	if mismatch := r.mismatch.Load(); mismatch != nil && *mismatch != nil {
 		call.cause = *mismatch
 	}

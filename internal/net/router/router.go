@@ -35,6 +35,8 @@ type Options struct {
 	MaxPendingSize int64
 	// LocalSite is the site whose replicas are asked first for a snapshot. Nil means the secondary site.
 	LocalSite *base.SiteID
+	// AdoptsMaxWriteStall lets each Response.MaxWriteStall replace the value of SetTopology.
+	AdoptsMaxWriteStall bool
 }
 
 // Router is safe for concurrent use. SetTopology must precede the first Submit.
@@ -147,6 +149,10 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 			r.finishCall(call, nil, ErrNodeRefused)
 			return
 		}
+		if target == nil && call.isReplicaRead() && r.finishReplicaPass(call) {
+			r.finishCall(call, call.expiry.response, nil)
+			return
+		}
 		if target == nil {
 			call.setCause(errUnreachable)
 			r.retries.addCall(call)
@@ -172,6 +178,12 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 // handleResponse ends or retries call after source answered its attempt.
 func (r *Router) handleResponse(call *Call, source base.NodeID, response *command.Response) {
 	isCurrent := r.observeResponse(source, response)
+	if isCurrent && r.options.AdoptsMaxWriteStall && response.MaxWriteStall > 0 {
+		if reported := int64(response.MaxWriteStall); reported != r.maxWriteStall.Load() {
+			r.maxWriteStall.Store(reported)
+		}
+		call.deadline = min(call.deadline, call.submittedAt+r.GetMaxTimeout())
+	}
 	if call.bypassedPeer != nil {
 		r.observeBypass(call, source, response.Code)
 	}
@@ -202,7 +214,9 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 	case command.CodeNotServing:
 		cause = errNotServing
 	case command.CodeSnapshotExpired, command.CodeSnapshotUnavailable:
-		cause = r.classifySnapshotRefusal(call, response.Code)
+		if isCurrent {
+			cause = call.recordSnapshotRefusal(source, response)
+		}
 	default: // CodeTimeout, or a code of a later version, which proves nothing.
 		r.finishCall(call, nil, ErrTimeout)
 		return

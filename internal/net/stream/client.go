@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -26,7 +27,7 @@ func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 // SendRequest queues a copy of request and never blocks. It ignores request.Responder, and its Tag must have none of optionTagBits.
 func (c *Client) SendRequest(request *command.Request) {
 	tagged := *request
-	tagged.Tag |= expiryTagBit | uint64(request.Generation)<<generationTagShift&generationTagBits
+	tagged.Tag |= expiryTagBit | stallTagBit | uint64(request.Generation)<<generationTagShift&generationTagBits
 	if request.AllowsDeferral {
 		tagged.Tag |= deferralTagBit
 	}
@@ -79,6 +80,7 @@ const maxPlainResponseSize = 64
 func (c *Client) readResponses(connection net.Conn, responder command.Responder) error {
 	reader := newFrameReader(connection, defaultTransferTimeout, func() { c.received.Store(true) })
 	var response command.Response
+	var maxWriteStall time.Duration
 	for {
 		header, err := reader.readHeader()
 		if err != nil {
@@ -87,12 +89,17 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 		if header == (frameHeader{kind: kindPong}) {
 			continue
 		}
+		if header.kind == kindMaxWriteStall && header.payloadSize == 0 {
+			maxWriteStall = time.Duration(header.tag)
+			continue
+		}
 		if header.kind != kindResponse {
 			return fmt.Errorf("%w: frame kind=%d, expected a response", codec.ErrMalformed, header.kind)
 		}
 		if err := readResponse(reader, header.payloadSize, &response); err != nil {
 			return err
 		}
+		response.MaxWriteStall = maxWriteStall
 		c.isDelivering.Store(true)
 		responder.Respond(header.tag&^optionTagBits, &response)
 		c.isDelivering.Store(false)

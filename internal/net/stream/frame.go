@@ -38,6 +38,8 @@ const (
 	kindResponse
 	// kindStateReport has a generation and a state ID from a client. The server confirms it without a payload.
 	kindStateReport
+	// kindMaxWriteStall has, as its tag, the Response.MaxWriteStall of all later responses in nanoseconds.
+	kindMaxWriteStall
 )
 
 // scopedScanKind replaces command.QueryScan in a query that has a scope.
@@ -53,7 +55,9 @@ const (
 	// generationTagBits hold Request.Generation. A client that sets them can decode revivalFlag and generationAgeFlag.
 	generationTagShift = 42
 	generationTagBits  = deferralTagBit - 1<<generationTagShift
-	optionTagBits      = expiryTagBit | deferralTagBit | generationTagBits
+	// stallTagBit is set by a client that can decode kindMaxWriteStall.
+	stallTagBit   = 1 << 41
+	optionTagBits = expiryTagBit | deferralTagBit | generationTagBits | stallTagBit
 	// deferralFlag replaces the encoded Response.BothSites, and precedes the Deferral.
 	deferralFlag = 2
 	// revivalFlag replaces it for Response.MayBeRevived.
@@ -191,7 +195,8 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 	buffer = codec.AppendBool(append(buffer, byte(response.Result.Status)), response.Result.Replayed)
 	buffer = codec.AppendUvarint(buffer, response.Result.FailedCondition)
 	buffer = codec.AppendUvarint(buffer, response.Result.Version)
-	buffer = codec.AppendUvarint(codec.AppendBool(buffer, response.Page.HasMore), len(response.Page.Items))
+	// A refusal has no page, so IsEarlyExpiry uses the byte of HasMore.
+	buffer = codec.AppendUvarint(codec.AppendBool(buffer, response.Page.HasMore || response.IsEarlyExpiry), len(response.Page.Items))
 	for _, item := range response.Page.Items {
 		buffer = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(buffer, item.Key), item.Value), item.Version)
 	}
@@ -230,6 +235,9 @@ func decodeResponse(payload []byte, response *command.Response) error {
 		Version:         base.Version(reader.ReadUvarint()),
 	}
 	response.Page = command.Page{HasMore: reader.ReadBool(), Items: items}
+	if response.Code == command.CodeSnapshotExpired {
+		response.IsEarlyExpiry, response.Page.HasMore = response.Page.HasMore, false
+	}
 	for range reader.ReadBounded(command.MaxNodePageItemCount) {
 		response.Page.Items = append(response.Page.Items,
 			command.Item{Key: reader.ReadBytes(), Value: reader.ReadBytes(), Version: base.Version(reader.ReadUvarint())})

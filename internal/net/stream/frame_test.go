@@ -43,6 +43,9 @@ func TestResponseRoundTrip(t *testing.T) {
 		if expected.Deferral != nil {
 			expected.BothSites, expected.Deferral.Epoch = false, expected.Deferral.Epoch%base.MaxEpoch
 		}
+		isExpired := expected.Code == command.CodeSnapshotExpired
+		expected.IsEarlyExpiry, expected.Page.HasMore = expected.IsEarlyExpiry && isExpired, expected.Page.HasMore && !isExpired
+		expected.MaxWriteStall = 0 // It has a frame of its own.
 		expected.Result.FailedCondition = rapid.IntRange(0, command.MaxOperationCount).Draw(t, "failedCondition")
 		expected.Result.Counters = command.MakeCounters(rapid.SliceOfN(rapid.Int64(), 0, 5).Draw(t, "counters")...)
 		if len(expected.Page.Items) == 0 {

@@ -27,6 +27,10 @@ type Backend interface {
 type Server struct {
 	// GetShardMap, if set before the first connection, answers command.QueryShardMap.
 	GetShardMap func() []byte
+	// GetMaxWriteStall, if set before the first connection, returns the setting that the Server announces to clients.
+	GetMaxWriteStall func() time.Duration
+	// RecordRefusal, if set before the first connection, learns of each write by a client without that role.
+	RecordRefusal func(remoteAddress net.Addr, reason error)
 
 	backend Backend
 	// memory bounds the partly received frames and the unsent pages that exceed unreservedSize.

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -34,7 +35,8 @@ const (
 type session struct {
 	server    *Server
 	clusterID base.ClusterID
-	canWrite  bool
+	// writeRefusal is nil if the client has the write role.
+	writeRefusal error
 	// socket is nil unless the connection is a PolledConnection.
 	socket PolledSocket
 	reader *frameReader
@@ -48,11 +50,14 @@ type session struct {
 	silentSince     time.Time
 	lastWrittenSize int64
 	readScore       int
+	// announcedStall is the value of the latest kindMaxWriteStall frame.
+	announcedStall time.Duration
 }
 
 // serveSession returns when connection fails, is closed, or violates the protocol.
 func serveSession(server *Server, connection net.Conn) {
 	defer connection.Close()
+	establishedAt := time.Now() // A client sends no request before the answer to its hello.
 	clusterID, err := answerHello(connection, server.transferTimeout)
 	if err != nil {
 		return
@@ -66,10 +71,12 @@ func serveSession(server *Server, connection net.Conn) {
 		connection, s.socket = polled.Conn, polled.Socket
 		s.writer.enableInlineWrites(polled)
 	}
-	s.canWrite = security.GetConnectionCaller(connection).CheckRole(security.RoleWrite) == nil
-	s.reader = newFrameReader(connection, server.transferTimeout, s.noteReceived)
+	s.writeRefusal = security.GetConnectionCaller(connection).CheckRole(security.RoleWrite)
+	input := inputage.WrapConnection(connection, establishedAt, inputage.MaxAge)
+	s.reader = newFrameReader(input, server.transferTimeout, s.noteReceived)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	server.goroutines.Go(func() { input.CloseBeforeExpiry(ctx) })
 	s.startNodeScan = func(request command.Request) { server.startNodeScan(ctx, request) }
 	var writers sync.WaitGroup
 	writers.Go(func() { s.writer.writeFrames(connection, server.transferTimeout) })
@@ -131,7 +138,11 @@ func (s *session) readFrame() error {
 		return s.readStateReport(header)
 	case header.kind != kindCommand && header.kind != kindQuery:
 		return fmt.Errorf("%w: frame kind=%d, expected a request", codec.ErrMalformed, header.kind)
-	case header.kind == kindCommand && !s.canWrite:
+	case header.kind == kindCommand && s.writeRefusal != nil:
+		if s.server.RecordRefusal != nil {
+			s.detachReader() // The log may block.
+			s.server.RecordRefusal(s.reader.connection.RemoteAddr(), s.writeRefusal)
+		}
 		s.refuseRequest(header.tag, command.CodeForbidden)
 		return s.reader.discardPayload(header.payloadSize)
 	case header.payloadSize > unreservedSize:
@@ -155,6 +166,9 @@ func (s *session) addRequest(header frameHeader, payload []byte) {
 		s.refuseRequest(header.tag, command.CodeNotServing)
 		return
 	}
+	if header.tag&stallTagBit != 0 {
+		s.announceMaxWriteStall()
+	}
 	request, err := decodeRequest(header, payload)
 	if err == nil && s.answerStreamQuery(&request) {
 		return
@@ -175,6 +189,16 @@ func (s *session) addRequest(header frameHeader, payload []byte) {
 		return
 	}
 	s.batch = append(s.batch, request)
+}
+
+func (s *session) announceMaxWriteStall() {
+	if s.server.GetMaxWriteStall == nil {
+		return
+	}
+	if current := s.server.GetMaxWriteStall(); current != s.announcedStall {
+		s.announcedStall = current
+		s.writer.sendEmptyFrame(kindMaxWriteStall, uint64(current))
+	}
 }
 
 func (s *session) submitBatch() {

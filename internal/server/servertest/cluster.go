@@ -3,6 +3,7 @@
 package servertest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -48,6 +49,8 @@ type Cluster struct {
 	Leader atomic.Uint32
 	// Status is what every node reports.
 	Status atomic.Pointer[twinkvv1.Status]
+	// MaxWriteStall, unless zero, is the time.Duration that replaces the default setting.
+	MaxWriteStall atomic.Int64
 
 	scope Scope
 	mutex sync.Mutex
@@ -163,7 +166,11 @@ func (c *Cluster) executeRequest(request *command.Request) *command.Response {
 func (n *Node) GetTopology() *topology.Topology { return n.Topology.Load() }
 
 // GetSettings implements server.Backend.
-func (n *Node) GetSettings() topology.Settings { return topology.MakeDefaultSettings() }
+func (n *Node) GetSettings() topology.Settings {
+	settings := topology.MakeDefaultSettings()
+	settings.MaxWriteStall = cmp.Or(time.Duration(n.cluster.MaxWriteStall.Load()), settings.MaxWriteStall)
+	return settings
+}
 
 // GetStatus implements server.Backend.
 func (n *Node) GetStatus(context.Context) (*twinkvv1.Status, error) {

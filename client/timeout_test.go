@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/server/servertest"
+)
+
+func TestRunningClientFollowsMaxWriteStall(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t)
+	connected := cluster.Connect(client.Options{})
+	cluster.MaxWriteStall.Store(int64(100 * time.Second))
+	require.NoError(t, <-submitPut(connected, 0))
+	require.Equal(t, 90*time.Second, connected.GetMaxTimeout())
+
+	// The first refusal shortens the running call.
+	cluster.MaxWriteStall.Store(int64(time.Second))
+	for _, node := range cluster.Nodes {
+		node.RefuseAll(command.CodeNotLeader)
+	}
+	start := time.Now()
+	require.Error(t, <-submitPut(connected, 0))
+	require.Less(t, time.Since(start), 30*time.Second)
+}
+
+func TestConnectRetriesUntilDeadlineOfContext(t *testing.T) {
+	t.Parallel()
+	node := servertest.Start(t).Nodes[0]
+	admitted := node.Topology.Swap(nil)
+	defer time.AfterFunc(10500*time.Millisecond, func() { node.Topology.Store(admitted) }).Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	connected, err := client.Connect(ctx, client.Options{Endpoints: []string{node.Addresses.GRPC}})
+	require.NoError(t, err)
+	connected.Close()
+}

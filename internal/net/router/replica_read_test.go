@@ -1,0 +1,59 @@
+package router_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/router"
+)
+
+func TestSnapshotExpiresOnlyIfNoReplicaMayServeIt(t *testing.T) {
+	expired, dropped := command.Response{Code: command.CodeSnapshotExpired}, command.Response{Code: command.CodeSnapshotExpired, IsEarlyExpiry: true}
+	busy, down := command.Response{Code: command.CodeSnapshotUnavailable}, command.Response{Code: command.CodeNotServing}
+	for name, test := range map[string]struct {
+		// The replicas give refusals, in the order in which they are asked, for duration. Then they serve the read.
+		refusals [4]command.Response
+		duration time.Duration
+		expected command.Code
+		err      error
+	}{
+		"one full disk and busy replicas":       {[4]command.Response{busy, busy, busy, dropped}, time.Second, command.CodeOK, nil},
+		"busy replicas hold the history":        {[4]command.Response{busy, busy, busy, expired}, time.Second, command.CodeOK, nil},
+		"one full disk and no other replica":    {[4]command.Response{down, down, down, dropped}, time.Hour, 0, router.ErrUnavailable},
+		"all disks full":                        {[4]command.Response{dropped, dropped, dropped, dropped}, time.Millisecond, expired.Code, nil},
+		"beyond the retention with a node down": {[4]command.Response{expired, expired, expired, down}, time.Millisecond, expired.Code, nil},
+		"forced recovery with a new replica":    {[4]command.Response{expired, expired, expired, busy}, time.Hour, expired.Code, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster, start := &testCluster{}, time.Now()
+				cluster.answer = func(*command.Request) *command.Response {
+					if time.Since(start) >= test.duration {
+						return &command.Response{}
+					}
+					return new(test.refusals[(cluster.attemptCount-1)%len(test.refusals)])
+				}
+				requestRouter, stop := cluster.startRouter(10 * time.Second)
+				defer stop()
+				var code command.Code
+				failures := make(chan error, 1)
+				requestRouter.Submit(&router.Call{
+					Request: command.Request{Query: command.Query{Kind: command.QueryGet, Key: []byte("key"), Snapshot: &base.Snapshot{Generation: 1, Epoch: 1}}},
+					Handler: handlerFunc(func(outcome router.Outcome) {
+						if outcome.Err == nil {
+							code = outcome.Response.Code
+						}
+						failures <- outcome.Err
+					}),
+				})
+				require.ErrorIs(t, <-failures, test.err)
+				require.Equal(t, test.expected, code)
+			})
+		})
+	}
+}
