@@ -136,8 +136,8 @@ func TestStaleFloorRefusesBeforeAppendAndFailuresPreventNoPromotion(t *testing.T
 		u.runOperation(u.NewPut(u.cutShard, 0))
 		u.runOperation(u.NewPut(u.currentShard, 0))
 		expired := u.SubmitAttempt(u.FindLeader(u.currentShard), u.NewScan(u.currentShard).RequireBothSites())
-		require.Equal(t, command.CodeTimeout, u.runSingleAttempt(u.NewPut(u.currentShard, 0).RequireBothSites()).Response.Code)
-		require.Equal(t, command.CodeTimeout, expired.Response.Code)
+		require.Equal(t, command.CodeLeadershipLost, u.runSingleAttempt(u.NewPut(u.currentShard, 0).RequireBothSites()).Response.Code)
+		require.Equal(t, command.CodeSecondaryUnavailable, expired.Response.Code)
 		for _, operation := range []*Operation{u.NewPut(u.currentShard, 0), u.NewScan(u.currentShard)} {
 			refused := u.runSingleAttempt(operation.RequireBothSites())
 			require.Equal(t, command.CodeSecondaryUnavailable, refused.Response.Code)
@@ -199,7 +199,7 @@ func TestFloorWaitsForLearnerThatIsUp(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {
 		voter, learner := u.enterConnectedAsync()
 		u.dropReplicationTo(learner)
-		require.Equal(t, command.CodeTimeout, u.runSingleAttempt(u.NewPut(u.currentShard, 0).RequireBothSites()).Response.Code)
+		require.Equal(t, command.CodeLeadershipLost, u.runSingleAttempt(u.NewPut(u.currentShard, 0).RequireBothSites()).Response.Code)
 		report, err := u.promoteWithoutVoter(voter, failover.PromoteOptions{})
 		require.NoError(t, err)
 		require.True(t, report.Consistent)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -24,6 +25,9 @@ const (
 	maxFloorWaitSize = 128 << 20
 	// floorWaiterSize estimates the memory of a floorWaiter without its page.
 	floorWaiterSize = 512
+	// floorRefusalMargin is how long before its deadline a response stops waiting for an overdue floor, so that its
+	// client learns the cause.
+	floorRefusalMargin = 500 * time.Millisecond
 )
 
 // floorState has the confirmed floor, and the responses that wait for a higher one.
@@ -82,6 +86,9 @@ func (p *Partition) StoreFloor(proposed base.Snapshot, done func()) {
 func (p *Partition) ConfirmFloor(epoch base.Epoch) {
 	if f := &p.snapshots.floor; epoch > f.confirmedEpoch {
 		f.confirmedEpoch = epoch
+		if p.isInSecondarySite() {
+			p.snapshots.machine.StoreConfirmedEpoch(epoch)
+		}
 		p.finishFloorWaiters()
 	}
 }
@@ -104,6 +111,21 @@ func (p *Partition) isFloorStale() bool {
 	return len(samples) == 0 || !p.isBelowFloor(samples[0].epoch)
 }
 
+// isFloorOverdue is isFloorStale for a node whose samples cover timing.MaxFloorLag, which those of a restarted one do not.
+func (p *Partition) isFloorOverdue() bool {
+	samples := p.snapshots.floor.recentEpochs
+	return len(samples) > 0 && p.now.Sub(samples[0].startedAt) >= timing.MaxFloorLag && p.isFloorStale()
+}
+
+// chooseBothSitesRefusal returns a code that the client retries, unless the floor is overdue. A change of the leader or
+// of the secondary voter ends before that.
+func (p *Partition) chooseBothSitesRefusal() command.Code {
+	if p.isFloorOverdue() {
+		return command.CodeSecondaryUnavailable
+	}
+	return command.CodeNotServing
+}
+
 // checkBothSitesRequest returns the reason to refuse a request that requires both sites, or CodeOK. A refusal here,
 // before the append, lets a write fail as not applied instead of with an unknown outcome.
 func (r *replica) checkBothSitesRequest(request *command.Request) command.Code {
@@ -111,11 +133,11 @@ func (r *replica) checkBothSitesRequest(request *command.Request) command.Code {
 	case p.isInSync():
 		return command.CodeOK
 	case !r.group.IsTwoSiteRuleActive() && !r.hasCurrentRemoteVoter():
-		return command.CodeSecondaryUnavailable
+		return p.chooseBothSitesRefusal()
 	case request.Command == nil && p.isBelowFloor(r.group.GetAppliedEpoch()):
 		return command.CodeOK
 	case p.isFloorStale():
-		return command.CodeSecondaryUnavailable
+		return p.chooseBothSitesRefusal()
 	case p.snapshots.floor.waitingSize >= maxFloorWaitSize:
 		return command.CodeOverloaded
 	default:
@@ -146,6 +168,12 @@ func (p *Partition) finishFloorWaiters() {
 			p.respondWithState(&w.waiter, &w.response, w.epoch)
 		case w.deadline <= p.now:
 			p.respond(&w.waiter, p.makeResponse(command.CodeTimeout))
+		case p.isFloorOverdue() && w.deadline.Sub(p.now) <= floorRefusalMargin:
+			code := command.CodeSecondaryUnavailable
+			if w.isWrite { // That code would deny the append. The retry gets it, and the call keeps its unknown outcome.
+				code = command.CodeLeadershipLost
+			}
+			p.respond(&w.waiter, p.makeResponse(code))
 		default:
 			f.waiters[keptCount] = *w
 			keptCount++

@@ -15,6 +15,8 @@ import (
 const (
 	// maxSnapshotRequestCount bounds the unfinished reads of snapshots, and separately the requests for a new one.
 	maxSnapshotRequestCount = 4096
+	// maxRunningGetCount bounds the gets of snapshots whose values can be in memory before their response.
+	maxRunningGetCount = 64
 	// maxFutureTime is how far a requested time may be ahead of both the node's clock and its newest snapshot.
 	// The client waits for a nearer one.
 	maxFutureTime = 5 * time.Second
@@ -25,6 +27,21 @@ type snapshotRead struct {
 	waiter
 	// page is set by the worker.
 	page command.Page
+}
+
+// getQueue starts the gets of snapshots.
+type getQueue struct {
+	// waiting has the function that starts each get. The get decrements runningCount when it finishes.
+	waiting      []func()
+	runningCount int
+}
+
+func (q *getQueue) startGets() {
+	for len(q.waiting) > 0 && q.runningCount < maxRunningGetCount {
+		start := q.waiting[0]
+		q.waiting, q.runningCount = dropFront(q.waiting, 1), q.runningCount+1
+		start()
+	}
 }
 
 func isSnapshotRequest(request *command.Request) bool {
@@ -84,7 +101,7 @@ func (p *Partition) respondWithSnapshot(w *waiter, snapshot base.Snapshot) {
 // isSnapshotInBothSites reports whether every promotion keeps the entries of r below epoch. A secondary node is in sync
 // only until a frame of the next state arrives, and so knows no closed epoch of that state.
 func (p *Partition) isSnapshotInBothSites(r *replica, epoch base.Epoch) bool {
-	return epoch <= p.snapshots.floor.confirmedEpoch ||
+	return epoch <= p.snapshots.floor.confirmedEpoch || p.isInSecondarySite() && epoch <= p.snapshots.machine.GetConfirmedEpoch() ||
 		p.isInSync() && r != nil && p.isServing && p.isInSecondarySite() && r.group.CanCampaign() && r.epochs.IsDurable(epoch)
 }
 
@@ -96,22 +113,22 @@ func (r *replica) mayLackPrimaryCopy() bool {
 
 func (p *Partition) startSnapshotRead(w waiter, request *command.Request) command.Code {
 	r, query, requireBothSites := p.findReplica(request.Shard), request.Query, request.RequireBothSites
-	if requireBothSites && !p.isSnapshotInBothSites(r, query.Snapshot.Epoch) {
-		return command.CodeSnapshotUnavailable
-	}
 	if code := p.checkSnapshotRead(r, *query.Snapshot); code != command.CodeOK {
-		return code // The client need not wait for the queue before it tries another replica.
+		// The client need not wait for the queue before it tries another replica.
+		p.respond(&w, p.makeSnapshotResponse(code, request.Shard, *query.Snapshot))
+		return command.CodeOK
 	}
-	if requireBothSites && r.mayLackPrimaryCopy() {
-		return command.CodeSnapshotUnavailable // A replica in the primary site can serve it.
+	if requireBothSites && (!p.isSnapshotInBothSites(r, query.Snapshot.Epoch) || r.mayLackPrimaryCopy()) {
+		return command.CodeSnapshotUnavailable // Another replica may serve it.
 	}
 	read := &snapshotRead{waiter: w}
 	p.snapshots.reads = append(p.snapshots.reads, read)
 	shard := request.Shard
+	start := func() { p.runSnapshotRead(read, shard, &query, requireBothSites) }
 	if query.Kind == command.QueryGet {
-		p.runSnapshotRead(read, shard, &query, requireBothSites)
+		p.snapshots.gets.waiting = append(p.snapshots.gets.waiting, start)
+		p.snapshots.gets.startGets()
 	} else {
-		start := func() { p.runSnapshotRead(read, shard, &query, requireBothSites) }
 		p.snapshots.scans.waiting = append(p.snapshots.scans.waiting, start)
 	}
 	return command.CodeOK
@@ -123,7 +140,9 @@ func (p *Partition) runSnapshotRead(read *snapshotRead, shard base.ShardID, quer
 		return errors.Join(err, view.Close())
 	}
 	finish := func(code command.Code) {
-		if query.Kind != command.QueryGet {
+		if query.Kind == command.QueryGet {
+			p.snapshots.gets.runningCount--
+		} else {
 			pageSize := 0
 			for _, item := range read.page.Items {
 				pageSize += len(item.Key) + len(item.Value)
@@ -132,7 +151,7 @@ func (p *Partition) runSnapshotRead(read *snapshotRead, shard base.ShardID, quer
 		}
 		index := slices.Index(p.snapshots.reads, read)
 		p.snapshots.reads = slices.Delete(p.snapshots.reads, index, index+1)
-		response := p.makeResponse(code)
+		response := p.makeSnapshotResponse(code, shard, *query.Snapshot)
 		if code == command.CodeOK {
 			p.statistics.readCount++
 			response.Page, response.BothSites = read.page, requireBothSites
@@ -142,7 +161,7 @@ func (p *Partition) runSnapshotRead(read *snapshotRead, shard base.ShardID, quer
 		}
 		p.respond(&read.waiter, response)
 	}
-	if read.deadline <= p.now {
+	if read.responder == nil || read.deadline <= p.now {
 		finish(command.CodeTimeout)
 		return
 	}
@@ -178,20 +197,36 @@ func (p *Partition) ReadAtSnapshot(shard base.ShardID, snapshot base.Snapshot, u
 	}
 }
 
-func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) command.Code {
+// makeSnapshotResponse marks an expiry whose cause does not apply to the shard's other replicas.
+func (p *Partition) makeSnapshotResponse(code command.Code, shard base.ShardID, snapshot base.Snapshot) *command.Response {
+	response := p.makeResponse(code)
+	if code == command.CodeSnapshotExpired {
+		state, _ := p.store.GetShardState(shard)
+		response.IsEarlyExpiry = !p.isForeignSnapshot(snapshot) && snapshot.Epoch > state.RecoveredEpoch &&
+			p.environment.GetWallTime().Sub(snapshot.GetTime()) < p.settings.HistoryRetention
+	}
+	return response
+}
+
+// isForeignSnapshot reports whether snapshot is of another cluster or an earlier generation, or whether its epoch was used
+// again after the loss of every node that knew it.
+func (p *Partition) isForeignSnapshot(snapshot base.Snapshot) bool {
 	known := p.GetSnapshotCatalog().FindByEpoch(snapshot.Epoch)
+	return snapshot.Cluster != p.identity.ClusterID || snapshot.Generation < p.identity.Generation ||
+		snapshot.Generation == p.identity.Generation && known.Epoch == snapshot.Epoch && known != snapshot
+}
+
+func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) command.Code {
 	switch {
 	case !p.servesSnapshots():
 		return command.CodeNotServing
-	case snapshot.Cluster != p.identity.ClusterID || snapshot.Generation < p.identity.Generation:
+	case p.isForeignSnapshot(snapshot):
 		return command.CodeSnapshotExpired
 	case snapshot.Generation > p.identity.Generation:
 		return command.CodeSnapshotUnavailable
 	case snapshot.Epoch < p.history.GetOldestRetained():
 		return command.CodeSnapshotExpired
-	case known.Epoch == snapshot.Epoch && known != snapshot: // Every node that knew the epoch was lost, and it was used again.
-		return command.CodeSnapshotExpired
-	case r == nil || r.hasConflict || r.isInstalling || !r.applyThroughSnapshot(snapshot.Epoch):
+	case r == nil || r.hasConflict || r.isInstalling || p.IsDiskStalled() || !r.applyThroughSnapshot(snapshot.Epoch):
 		return command.CodeSnapshotUnavailable
 	default:
 		return command.CodeOK
@@ -240,10 +275,12 @@ func classifySnapshotError(err error) (command.Code, error) {
 }
 
 func (p *Partition) expireSnapshotRequests() {
-	s := &p.snapshots
+	s, isDiskStalled := &p.snapshots, p.IsDiskStalled()
 	for _, read := range s.reads {
 		if read.deadline <= p.now {
 			p.respond(&read.waiter, p.makeResponse(command.CodeTimeout))
+		} else if isDiskStalled { // The client tries another replica.
+			p.respond(&read.waiter, p.makeResponse(command.CodeSnapshotUnavailable))
 		}
 	}
 	s.creations = slices.DeleteFunc(s.creations, func(creation snapshotCreation) bool {

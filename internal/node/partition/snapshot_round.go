@@ -26,6 +26,7 @@ type snapshotState struct {
 	creations []snapshotCreation
 	// reads are the queries of snapshots that have not finished.
 	reads []*snapshotRead
+	gets  getQueue
 	scans scanPacer
 	floor floorState
 	// isSnapshotOnly is the last argument of SetSnapshotOnly.
@@ -89,6 +90,7 @@ func (p *Partition) AdvanceSnapshots() env.Instant {
 	if p.isSnapshotCoordinator() && !p.isBarrierHeld() {
 		shardCount = len(p.topology.Layouts)
 	}
+	p.snapshots.gets.startGets()
 	scanDeadline := p.snapshots.scans.startScans(p.now, p.scheduler.IsLoaded())
 	return min(barrierDeadline, scanDeadline, p.snapshots.machine.Advance(p.now, shardCount))
 }

@@ -1,6 +1,8 @@
 package epoch
 
 import (
+	"errors"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 )
@@ -12,9 +14,14 @@ import (
 // floorKey names the record that holds the floor.
 const floorKey = "floor"
 
+// confirmedKey names the record that holds the generation and the epoch of the confirmed floor.
+const confirmedKey = "confirmed-floor"
+
 type floorState struct {
 	// saved has been passed to Records. durable is an earlier or the same value.
 	saved, durable base.Snapshot
+	// confirmed has only a generation and an epoch.
+	confirmed base.Snapshot
 }
 
 func (m *Machine) loadFloor() error {
@@ -23,7 +30,27 @@ func (m *Machine) loadFloor() error {
 		stored := base.ReadSnapshot(&reader)
 		m.progress.floor = floorState{saved: stored, durable: stored}
 	}
-	return reader.Finish()
+	confirmation := codec.MakeReader(m.records.LoadRecord(confirmedKey))
+	if confirmation.GetRemaining() > 0 {
+		m.progress.floor.confirmed = base.ReadSnapshot(&confirmation)
+	}
+	return errors.Join(reader.Finish(), confirmation.Finish())
+}
+
+// StoreConfirmedEpoch persists the epoch of a confirmed floor, for a restart after which no controller answers.
+func (m *Machine) StoreConfirmedEpoch(epoch base.Epoch) {
+	if epoch > m.GetConfirmedEpoch() {
+		m.progress.floor.confirmed = base.Snapshot{Generation: m.catalog.generation, Epoch: epoch}
+		m.records.SaveRecord(confirmedKey, base.AppendSnapshot(nil, m.progress.floor.confirmed), nil)
+	}
+}
+
+// GetConfirmedEpoch returns the highest argument of StoreConfirmedEpoch in the current generation, or zero.
+func (m *Machine) GetConfirmedEpoch() base.Epoch {
+	if confirmed := m.progress.floor.confirmed; confirmed.Generation == m.catalog.generation {
+		return confirmed.Epoch
+	}
+	return 0
 }
 
 // StoreFloor persists proposed if it is above the stored floor of the current generation, and then calls done.
