@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/link"
 )
 
 func TestArchiveOfVersion2ServesCatchUp(t *testing.T) {
-	c := startMixedCluster(t, 4)
+	c := startMixedCluster(t, version.Negotiated, 4)
 	c.restartProcesses(c.newRelease, "west-1", "west-2")
 	require.NoError(t, c.Cluster.CutLink(c.Context, link.Cut{}))
 	c.WaitForMode("async")

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/test/e2e"
 )
@@ -61,7 +62,7 @@ func (c *mixedCluster) finishConversion() {
 }
 
 func TestConversionSurvivesKillsAndOldBinary(t *testing.T) {
-	c := startMixedCluster(t, 4)
+	c := startMixedCluster(t, version.Negotiated, 4)
 	require.NoError(t, c.Cluster.KillProcesses(c.Context, convertedName))
 	c.interruptConversions(func() {}, func() {})
 	c.requireStartRefusal(c.oldRelease, "wal.manifest has format version 2")
@@ -73,7 +74,7 @@ func TestConversionSurvivesFullDiskAndPowerLoss(t *testing.T) {
 	if !*mountsVolumes {
 		t.Skip("-power-loss is not set")
 	}
-	c := startMixedCluster(t, 4)
+	c := startMixedCluster(t, version.Negotiated, 4)
 	volume, err := c.Cluster.MoveToVolume(c.Context, convertedName)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, volume.Remove()) })
@@ -90,7 +91,7 @@ func TestConversionOfDamagedFileKeepsStore(t *testing.T) {
 	t.Parallel()
 	for _, pattern := range []string{"*.blob", "*.sst"} {
 		t.Run(pattern, func(t *testing.T) {
-			c := startMixedCluster(t, 4)
+			c := startMixedCluster(t, version.Negotiated, 4)
 			require.NoError(t, c.Cluster.TerminateProcesses(c.Context, convertedName))
 			var largestPath string
 			var largest []byte
@@ -112,7 +113,7 @@ func TestConversionOfDamagedFileKeepsStore(t *testing.T) {
 // A named pipe in the place of a file that Pebble reads makes the conversion wait.
 func TestConvertingNodeIsHealthyButNotReady(t *testing.T) {
 	t.Parallel()
-	f := extractCluster(t, version2Path, version2Options)
+	f := extractCluster(t, getFailedBackPath(version.Negotiated), version2Options)
 	c := &mixedCluster{Fixture: f, t: t}
 	pipePath := slices.Max(c.listStateFiles(convertedName, "OPTIONS-*"))
 	require.NoError(t, errors.Join(os.Remove(pipePath), syscall.Mkfifo(pipePath, 0o600)))
@@ -133,7 +134,7 @@ func TestConvertingNodeIsHealthyButNotReady(t *testing.T) {
 
 func TestProcessOnWrongVolumeConvertsNothing(t *testing.T) {
 	t.Parallel()
-	f := extractCluster(t, version2Path, version2Options)
+	f := extractCluster(t, getFailedBackPath(version.Negotiated), version2Options)
 	c := &mixedCluster{Fixture: f, t: t}
 	require.NoError(t, f.Cluster.ExchangeDisks(f.Context, convertedName, "east-2"))
 	expectedPaths := c.listStateFiles(convertedName, "../*/*")

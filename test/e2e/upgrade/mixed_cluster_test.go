@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,32 +23,46 @@ import (
 	"github.com/puvela/twinkv/test/e2e"
 )
 
-var version2BinaryPath = flag.String("version2-binary", "", "absolute path of a twinkv executable of cluster version 2")
+var (
+	version2BinaryPath = flag.String("version2-binary", "", "absolute path of a twinkv executable of cluster version 2")
+	version3BinaryPath = flag.String("version3-binary", "", "absolute path of a twinkv executable of cluster version 3")
+)
 
-// mixedCluster was created by the binary of cluster version 2. The commands and clients of its Fixture are this release's.
+// runForEachRelease runs test for each cluster version that this binary upgrades node by node.
+func runForEachRelease(t *testing.T, test func(*testing.T, version.Version)) {
+	t.Parallel()
+	for _, oldVersion := range []version.Version{version.Negotiated, version.V3} {
+		t.Run(fmt.Sprint("version ", oldVersion), func(t *testing.T) { test(t, oldVersion) })
+	}
+}
+
+// mixedCluster was created by the binary of an earlier release. The commands and clients of its Fixture are this release's.
 type mixedCluster struct {
 	*e2e.Fixture
-	t *testing.T
+	t             *testing.T
+	oldBinaryPath string
 	// oldRelease and newRelease differ only in the binary with which they start a process.
 	oldRelease, newRelease *devcluster.Cluster
 }
 
-// startMixedCluster returns a cluster with round 0 of the writes, and with enough others that each node has flushed tables.
-func startMixedCluster(t *testing.T, nodeCount int) *mixedCluster {
-	if *version2BinaryPath == "" {
-		t.Skip("-version2-binary is not set")
+// startMixedCluster returns a cluster with round 0 of the writes. At version 2 it has enough others that each node has
+// flushed tables to convert.
+func startMixedCluster(t *testing.T, oldVersion version.Version, nodeCount int) *mixedCluster {
+	binaryPath := map[version.Version]string{version.Negotiated: *version2BinaryPath, version.V3: *version3BinaryPath}[oldVersion]
+	if binaryPath == "" {
+		t.Skipf("-version%d-binary is not set", oldVersion)
 	}
 	t.Parallel()
 	f := e2e.Start(t, devcluster.Options{
-		BinaryPath: *version2BinaryPath, Directory: t.TempDir(), NodeCount: nodeCount, ShardCount: 16, CacheSize: 32 << 20,
+		BinaryPath: binaryPath, Directory: t.TempDir(), NodeCount: nodeCount, ShardCount: 16, CacheSize: 32 << 20,
 		Settings: topology.Settings{RecoverAfter: time.Second},
 	})
 	newRelease, err := devcluster.Open(f.Cluster.GetDirectory(), devtest.GetBinaryPath(t))
 	require.NoError(t, err)
-	c := &mixedCluster{Fixture: f, t: t, oldRelease: f.Cluster, newRelease: newRelease}
+	c := &mixedCluster{Fixture: f, t: t, oldBinaryPath: binaryPath, oldRelease: f.Cluster, newRelease: newRelease}
 	writeRound(t, f, 0)
 	for _, name := range c.listNames(devcluster.RoleStorage) {
-		for len(c.listStateFiles(name, "*.blob")) == 0 {
+		for oldVersion == version.Negotiated && len(c.listStateFiles(name, "*.blob")) == 0 {
 			c.runOldCommand("bench", "--workload=unique-records", "--rate=2000", "--value-size=4000", "--duration=1s", "--verify=values")
 		}
 	}
@@ -77,7 +92,7 @@ func (c *mixedCluster) listStateFiles(name, pattern string) []string {
 }
 
 func (c *mixedCluster) runOldCommand(arguments ...string) string {
-	return string(runBinary(c.t, *version2BinaryPath, c.Cluster.GetDirectory(), arguments...))
+	return string(runBinary(c.t, c.oldBinaryPath, c.Cluster.GetDirectory(), arguments...))
 }
 
 // restartProcesses restarts one process at a time, with the binary of release.
@@ -97,7 +112,7 @@ func (c *mixedCluster) startAndSettle(release *devcluster.Cluster, name string) 
 // startBothLoads runs the mixed workload with the Go client of each release. The result stops them, and requires that
 // no operation has failed, no answer was wrong, and no write is missing.
 func (c *mixedCluster) startBothLoads() (verifyLoads func()) {
-	oldLoad := exec.CommandContext(c.Context, *version2BinaryPath, "bench", "--config", c.Cluster.GetClientConfigPath(),
+	oldLoad := exec.CommandContext(c.Context, c.oldBinaryPath, "bench", "--config", c.Cluster.GetClientConfigPath(),
 		"--workload=mixed", "--rate=200", "--duration=0", "--quiet", "-o", "json")
 	var stdout, stderr bytes.Buffer
 	oldLoad.Stdout, oldLoad.Stderr = &stdout, &stderr
@@ -123,7 +138,8 @@ func waitForNotice(f *e2e.Fixture, text string) {
 }
 
 func finalizeUpgrade(f *e2e.Fixture) {
-	waitForNotice(f, "every process supports cluster version 3")
-	require.Contains(f.T, f.RunCommand("upgrade", "finalize"), "raised the cluster version from 2 to 3")
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ClusterVersion == uint32(version.V3) })
+	waitForNotice(f, "every process supports cluster version 4")
+	oldVersion := f.WaitForStatus(func(*twinkvv1.Status) bool { return true }).ClusterVersion
+	require.Contains(f.T, f.RunCommand("upgrade", "finalize"), fmt.Sprintf("raised the cluster version from %d to 4", oldVersion))
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ClusterVersion == uint32(version.V4) })
 }

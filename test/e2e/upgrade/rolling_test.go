@@ -11,12 +11,17 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
 )
 
 func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
-	c := startMixedCluster(t, 6)
+	runForEachRelease(t, checkLoadedClusterUpgradesNodeByNode)
+}
+
+func checkLoadedClusterUpgradesNodeByNode(t *testing.T, oldVersion version.Version) {
+	c := startMixedCluster(t, oldVersion, 6)
 	backupPath := t.TempDir()
 	c.runOldCommand("backup", backupPath)
 	oldSnapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
@@ -36,7 +41,9 @@ func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
 
 	waitForNotice(c.Fixture, "is unfinished: upgrade west-3; then run `twinkv upgrade finalize`")
 	c.RequireRefusal(1, "upgrade west-3;", "upgrade", "finalize")
-	c.RequireRefusal(1, "twinkv upgrade finalize", "restore", backupPath, "--overwrite")
+	if oldVersion < version.V3 {
+		c.RequireRefusal(1, "twinkv upgrade finalize", "restore", backupPath, "--overwrite")
+	}
 	c.restartProcesses(c.newRelease, "west-3")
 	finalizeUpgrade(c.Fixture)
 	writeRound(t, c.Fixture, lastRound)
@@ -58,7 +65,11 @@ func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
 
 // Each shard has a replica of each release in each site, so every kind of transfer runs in both directions.
 func TestMixedVersionsCatchUpAndRepair(t *testing.T) {
-	c := startMixedCluster(t, 4)
+	runForEachRelease(t, checkMixedVersionsCatchUpAndRepair)
+}
+
+func checkMixedVersionsCatchUpAndRepair(t *testing.T, oldVersion version.Version) {
+	c := startMixedCluster(t, oldVersion, 4)
 	verifyLoads := c.startBothLoads()
 	c.restartProcesses(c.newRelease, "east-1", "west-2", "east-controller-1", "west-controller-1")
 	snapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
@@ -89,6 +100,10 @@ func TestMixedVersionsCatchUpAndRepair(t *testing.T) {
 }
 
 func TestMixedVersionsPromoteAndRejoin(t *testing.T) {
+	runForEachRelease(t, checkMixedVersionsPromoteAndRejoin)
+}
+
+func checkMixedVersionsPromoteAndRejoin(t *testing.T, oldVersion version.Version) {
 	t.Parallel()
 	westControllers := []string{"west-controller-1", "west-controller-2", "west-controller-3"}
 	for name, test := range map[string]struct {
@@ -100,7 +115,7 @@ func TestMixedVersionsPromoteAndRejoin(t *testing.T) {
 		"consistent":      {upgradedNames: []string{"east-1", "west-1", "west-2"}, isConsistent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startMixedCluster(t, 4)
+			c := startMixedCluster(t, oldVersion, 4)
 			c.restartProcesses(c.newRelease, test.upgradedNames...)
 			c.WaitUntilSettled()
 			c.promoteAndRejoin(test.isConsistent)
@@ -156,11 +171,15 @@ func (c *mixedCluster) promoteAndRejoin(isConsistent bool) {
 }
 
 func TestEveryProcessReturnsToOldBinary(t *testing.T) {
-	c := startMixedCluster(t, 4)
+	runForEachRelease(t, checkEveryProcessReturnsToOldBinary)
+}
+
+func checkEveryProcessReturnsToOldBinary(t *testing.T, oldVersion version.Version) {
+	c := startMixedCluster(t, oldVersion, 4)
 	verifyLoads := c.startBothLoads()
 	nodeNames, controllerNames := c.listNames(devcluster.RoleStorage), c.listNames(devcluster.RoleController)
 	c.restartProcesses(c.newRelease, slices.Concat(nodeNames, controllerNames)...)
-	waitForNotice(c.Fixture, "every process supports cluster version 3")
+	waitForNotice(c.Fixture, "every process supports cluster version 4")
 	snapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
 	require.NoError(t, err)
 	writeRound(t, c.Fixture, 1)

@@ -29,10 +29,9 @@ import (
 	"github.com/puvela/twinkv/test/e2e"
 )
 
-// The fixture of cluster version 2 is a cluster with an arbiter, after a promotion and a failback.
+// The fixture of each cluster version from 2 on is a cluster with an arbiter, after a promotion and a failback.
 // These files are beside its data directories.
 const (
-	version2Path          = "testdata/failed-back-v2.zip"
 	metadataName          = "metadata.json"
 	fullBackupName        = "backup-full"
 	incrementalBackupName = "backup-incremental"
@@ -179,11 +178,15 @@ func TestWriteLatestFixture(t *testing.T) {
 	encoded, err := json.Marshal(metadata)
 	require.NoError(t, err)
 	writeFile(metadataName, string(encoded))
-	archiveDataDirectories(t, f, fmt.Sprintf("testdata/failed-back-v%d.zip", version.Latest))
+	archiveDataDirectories(t, f, getFailedBackPath(version.Latest))
 }
 
-func extractVersion2Files(t *testing.T) (dataPath string, metadata fixtureMetadata) {
-	archive, err := zip.OpenReader(version2Path)
+func getFailedBackPath(clusterVersion version.Version) string {
+	return fmt.Sprintf("testdata/failed-back-v%d.zip", clusterVersion)
+}
+
+func extractFixtureFiles(t *testing.T, oldVersion version.Version) (dataPath string, metadata fixtureMetadata) {
+	archive, err := zip.OpenReader(getFailedBackPath(oldVersion))
 	require.NoError(t, err)
 	dataPath = t.TempDir()
 	require.NoError(t, errors.Join(os.CopyFS(dataPath, archive), archive.Close()))
@@ -195,7 +198,7 @@ func extractVersion2Files(t *testing.T) (dataPath string, metadata fixtureMetada
 
 // The test reads the files, because a running node expires the history by its clock. It applies no log entry.
 func TestVersion2AppliedStateHoldsKeysAndHistory(t *testing.T) {
-	dataPath, metadata := extractVersion2Files(t)
+	dataPath, metadata := extractFixtureFiles(t, version.Negotiated)
 	snapshot, err := base.ParseSnapshot(metadata.Snapshot)
 	require.NoError(t, err)
 	visitPrimaryStore(t, dataPath, func(store *offline.Store) {
@@ -217,8 +220,12 @@ func TestVersion2AppliedStateHoldsKeysAndHistory(t *testing.T) {
 	})
 }
 
-func TestVersion2ArbiterHoldsState(t *testing.T) {
-	dataPath, metadata := extractVersion2Files(t)
+func TestReleasedArbiterHoldsState(t *testing.T) {
+	runForEachRelease(t, checkReleasedArbiterHoldsState)
+}
+
+func checkReleasedArbiterHoldsState(t *testing.T, oldVersion version.Version) {
+	dataPath, metadata := extractFixtureFiles(t, oldVersion)
 	directory, err := disk.OpenDirectory(filepath.Join(dataPath, "arbiter"))
 	require.NoError(t, err)
 	defer directory.Close()
@@ -229,9 +236,13 @@ func TestVersion2ArbiterHoldsState(t *testing.T) {
 	require.EqualValues(t, 2, state.Generation)
 }
 
-func TestVersion2ClusterOpensWhole(t *testing.T) {
+func TestReleasedClusterOpensWhole(t *testing.T) {
+	runForEachRelease(t, checkReleasedClusterOpensWhole)
+}
+
+func checkReleasedClusterOpensWhole(t *testing.T, oldVersion version.Version) {
 	t.Parallel()
-	f := extractCluster(t, version2Path, version2Options)
+	f := extractCluster(t, getFailedBackPath(oldVersion), version2Options)
 	require.NoError(t, f.Cluster.StartProcesses(t.Context(), devcluster.TargetAll))
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		return !status.Stale && status.Generation == 2 && status.ServingShardCount == shardCount
@@ -260,18 +271,24 @@ func TestVersion2ClusterOpensWhole(t *testing.T) {
 	f.RunCommand("verify")
 }
 
-func TestVersion2BackupChainRestores(t *testing.T) {
+func TestReleasedBackupChainRestores(t *testing.T) {
+	runForEachRelease(t, checkReleasedBackupChainRestores)
+}
+
+func checkReleasedBackupChainRestores(t *testing.T, oldVersion version.Version) {
 	t.Parallel()
-	dataPath, _ := extractVersion2Files(t)
+	dataPath, _ := extractFixtureFiles(t, oldVersion)
 	f := e2e.Start(t, devcluster.Options{ShardCount: shardCount})
 	f.RunCommand("restore", filepath.Join(dataPath, fullBackupName), filepath.Join(dataPath, incrementalBackupName))
 	requireCounterReplay(t, f.ConnectClient())
 	require.Equal(t, computeContents(lastRound), scanValues(t, f))
 }
 
-func TestVersion2ExportImports(t *testing.T) {
+func TestReleasedExportImports(t *testing.T) { runForEachRelease(t, checkReleasedExportImports) }
+
+func checkReleasedExportImports(t *testing.T, oldVersion version.Version) {
 	t.Parallel()
-	dataPath, _ := extractVersion2Files(t)
+	dataPath, _ := extractFixtureFiles(t, oldVersion)
 	f := e2e.Start(t, devcluster.Options{ShardCount: shardCount})
 	f.RunCommand("import", filepath.Join(dataPath, keyExportName))
 	require.Equal(t, computeContents(lastRound), scanValues(t, f))
