@@ -223,6 +223,13 @@ func (r *refresher) adoptShardMap(message *twinkvv1.ShardMap) (err error) {
 		if known, err = shardmap.DecodeTopology(message); err != nil {
 			return err
 		}
+		for _, node := range known.Nodes {
+			advertised := r.endpoints
+			advertised.Addresses = []string{node.Addresses.Stream, node.Addresses.GRPC}
+			if err := advertised.Validate(); err != nil {
+				return fmt.Errorf("shard map node=%s: %w", node.Name, err)
+			}
+		}
 	}
 	r.router.SetTopology(known, time.Duration(message.MaxWriteStallMs)*time.Millisecond)
 	return nil

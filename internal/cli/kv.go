@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/ops/bulk"
 )
 
 func init() {
@@ -80,7 +81,9 @@ func (s *clientSession) readInput(path string, limit int) ([]byte, error) {
 	}
 	// The buffer never grows, and its unused pages are never touched.
 	buffer := bytes.NewBuffer(make([]byte, 0, limit+1+bytes.MinRead))
-	_, err := buffer.ReadFrom(io.LimitReader(source, int64(limit)+1))
+	input := bulk.NewCancelableReader(s.command.Context(), io.LimitReader(source, int64(limit)+1))
+	defer input.Close()
+	_, err := buffer.ReadFrom(input)
 	if err == nil && buffer.Len() > limit {
 		err = &client.Error{Code: client.CodeLimitExceeded, Outcome: client.OutcomeNotApplied, Message: fmt.Sprintf("size exceeds %d", limit)}
 	}

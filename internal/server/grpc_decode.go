@@ -13,10 +13,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
-
-// decodedElementSize estimates the memory of a decoded operation, condition or write, whose encoding can have two bytes.
-const decodedElementSize = 300
 
 func (f *frontend) registerKVService(grpcServer *grpc.Server, service twinkvv1.KVServer) {
 	description := twinkvv1.KV_ServiceDesc
@@ -57,10 +55,10 @@ func decodeRequest(encoded []byte, request proto.Message, memory *reservation) e
 	if err := command.CheckLimit("count of operations, conditions and writes", ownCount, 2*client.MaxOperationCount); err != nil {
 		return err
 	}
-	if err := command.CheckLimit("total count of operations, conditions and writes", totalCount, maxBufferMemory/decodedElementSize); err != nil {
+	if err := command.CheckLimit("total count of operations, conditions and writes", totalCount, jsonapi.MaxBatchElementCount); err != nil {
 		return err
 	}
-	if err := memory.addBytes(int64(totalCount) * decodedElementSize); err != nil {
+	if err := memory.addBytes(int64(totalCount) * jsonapi.DecodedElementSize); err != nil {
 		return err
 	}
 	return proto.Unmarshal(encoded, request)

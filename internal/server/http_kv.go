@@ -218,7 +218,7 @@ func serveBatch(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	operations, err := jsonapi.DecodeBatch(body)
+	operations, err := jsonapi.DecodeMeteredBatch(body, e.memory.addBytes)
 	if err != nil {
 		return err
 	}

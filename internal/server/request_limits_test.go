@@ -96,3 +96,13 @@ func TestReplayedRejectionHasHeader(t *testing.T) {
 	}
 	require.Equal(t, "true", replayed)
 }
+
+func TestJSONBatchMayHaveManyWritesInEachTransaction(t *testing.T) {
+	t.Parallel()
+	joinCopies := func(element string, count int) string { return strings.Repeat(element+",", count-1) + element }
+	transaction := `{"transaction":{"writes":[` + joinCopies(`{"key":"a","value":""}`, 500) + `]}}`
+	document := `{"operations":[` + joinCopies(transaction, 100) + `]}`
+	status, body := readResponse(t, sendRaw(t, servertest.Start(t).Nodes[0], fmt.Sprint("POST /v1/batch\nContent-Length: ", len(document)), document))
+	require.Equal(t, http.StatusOK, status, body)
+	require.Equal(t, 100, strings.Count(body, `"write":`))
+}

@@ -70,7 +70,12 @@ type importer struct {
 func Import(ctx context.Context, target *client.Client, input io.Reader, options Options) (Summary, error) {
 	i := &importer{Options: options, target: target, requestIDPrefix: rand.Text(), keys: map[string]bool{}}
 	generation := target.GetGeneration()
-	err := VisitLines(input, func(line Line) error { return i.addLine(ctx, line) })
+	cancelableInput := NewCancelableReader(ctx, input)
+	defer cancelableInput.Close()
+	err := VisitLines(cancelableInput, func(line Line) error { return i.addLine(ctx, line) })
+	if ctx.Err() != nil && errors.Is(err, ErrInvalidInput) { // The cancellation has truncated the input.
+		err = ctx.Err()
+	}
 	if err == nil || errors.Is(err, ErrInvalidInput) {
 		err = errors.Join(err, i.commitBatch(ctx))
 	}

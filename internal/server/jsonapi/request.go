@@ -83,7 +83,7 @@ type operation struct {
 // DecodeTransaction parses a transaction document.
 func DecodeTransaction(data []byte) (*client.Transaction, error) {
 	var document transaction
-	if err := decodeDocument(data, &document); err != nil {
+	if err := decodeDocument(data, &document, maxTransactionElementCount, ignoreSize); err != nil {
 		return nil, err
 	}
 	return document.convert()
@@ -91,10 +91,17 @@ func DecodeTransaction(data []byte) (*client.Transaction, error) {
 
 // DecodeBatch parses a batch document.
 func DecodeBatch(data []byte) ([]client.Operation, error) {
+	return DecodeMeteredBatch(data, ignoreSize)
+}
+
+func ignoreSize(int64) error { return nil }
+
+// DecodeMeteredBatch is DecodeBatch that calls reserveMemory before it decodes each element of a list.
+func DecodeMeteredBatch(data []byte, reserveMemory func(size int64) error) ([]client.Operation, error) {
 	var document struct {
 		Operations []operation `json:"operations"`
 	}
-	if err := decodeDocument(data, &document); err != nil {
+	if err := decodeDocument(data, &document, MaxBatchElementCount, reserveMemory); err != nil {
 		return nil, err
 	}
 	operations := make([]client.Operation, len(document.Operations))
@@ -107,20 +114,25 @@ func DecodeBatch(data []byte) ([]client.Operation, error) {
 	return operations, nil
 }
 
-// maxElementCount bounds the conditions, writes and operations of a document, because each is far larger
-// in memory than its shortest text.
-const maxElementCount = 4 * client.MaxOperationCount
+// An element is an operation, a condition or a write. It is far larger in memory than its shortest encoding.
+const (
+	// DecodedElementSize estimates that memory.
+	DecodedElementSize = 300
+	// MaxBatchElementCount elements fit in the buffer memory of a server.
+	MaxBatchElementCount       = 850_000
+	maxTransactionElementCount = 4 * client.MaxOperationCount
+)
 
 // nullRejection is shared, because it caches its lookups by type.
 var nullRejection = json.UnmarshalFromFunc(rejectNull)
 
 // decodeDocument is decodeStrictly for a document with lists.
-func decodeDocument(data []byte, document any) error {
+func decodeDocument(data []byte, document any, maxElementCount int, reserveMemory func(size int64) error) error {
 	elementCount := 0
 	countElement := json.UnmarshalFromFunc(func(*jsontext.Decoder, listElement) error {
 		elementCount++
 		// ErrUnsupported continues with the default decoding.
-		return cmp.Or(command.CheckLimit("element count", elementCount, maxElementCount), errors.ErrUnsupported)
+		return cmp.Or(command.CheckLimit("element count", elementCount, maxElementCount), reserveMemory(DecodedElementSize), errors.ErrUnsupported)
 	})
 	return decodeStrictly(data, document, json.JoinUnmarshalers(nullRejection, countElement))
 }
