@@ -35,6 +35,9 @@ func (e *historyExpirer) advanceExpiry() {
 		return
 	}
 	e.stepAt = p.now.Add(expiryStepInterval)
+	if p.isServing { // Otherwise the settings may be outdated.
+		p.snapshots.machine.ExpireSnapshots(p.environment.GetWallTime(), p.settings.HistoryRetention)
+	}
 	epoch := e.UpdateBound(retention.Conditions{
 		Now: p.now, Retention: p.settings.HistoryRetention, Disk: p.space.GetUsage(), IsInSecondarySite: p.isInSecondarySite(),
 		SiteEpoch: p.GetSnapshotProgress().Snapshot.Epoch, CurrentEpoch: p.snapshots.machine.GetEpoch(),

@@ -40,12 +40,15 @@ type Catalog struct {
 	firstChunk int
 	// previous is the last Catalog with snapshots that this one has replaced, or nil.
 	previous *Catalog
+	overflow overflowSlots
 }
 
 func (c *Catalog) replaceWith(next Catalog) {
 	if next.previous = c.previous; len(c.records) > 0 {
 		next.previous = &Catalog{cluster: c.cluster, generation: c.generation, records: c.records}
 	}
+	c.overflow.releaseSlots(len(c.overflow.used))
+	next.overflow = c.overflow
 	*c = next
 }
 
@@ -107,7 +110,7 @@ func (c *Catalog) FindByTime(unixMilli int64) base.Snapshot {
 // Time counts up to the older of now and the newest snapshot, so one clock that is ahead expires nothing on other nodes.
 func (c *Catalog) FindOldestRetained(now time.Time, retention time.Duration) base.Epoch {
 	oldest := c.FindByTime(min(now.UnixMilli(), c.GetNewest().UnixMilli) - retention.Milliseconds())
-	if oldest.IsZero() && len(c.records) > (chunkCount-1)*chunkLength {
+	if oldest.IsZero() && len(c.records) > (maxOverflowCount+chunkCount-1)*chunkLength {
 		return c.records[0].epoch // A full catalog never reaches back further.
 	}
 	return oldest.Epoch
@@ -132,7 +135,13 @@ func readRecords(reader *codec.Reader) (records []record) {
 	return records
 }
 
-func makeChunkKey(number int) string { return "snapshots/" + strconv.Itoa(number%chunkCount) }
+func makeChunkKey(slot int) string { return "snapshots/" + strconv.Itoa(slot) }
+
+// encodeChunk encodes the chunk with the number c.firstChunk+index.
+func (c *Catalog) encodeChunk(index int) []byte {
+	header := codec.AppendUvarint(codec.AppendUint64(codec.AppendUvarint(nil, c.firstChunk+index), c.cluster), c.generation)
+	return appendRecords(header, c.records[index*chunkLength:min((index+1)*chunkLength, len(c.records))])
+}
 
 // getNextChunk returns the lowest number that no chunk has had.
 func (c *Catalog) getNextChunk() int {
@@ -147,31 +156,35 @@ func (c *Catalog) addRecords(storage Records, added []record) {
 			c.records = append(c.records, r)
 		}
 	}
+	c.saveOverflow(storage)
 	for start := previousCount; start < len(c.records); start += chunkLength {
 		start -= start % chunkLength
-		number := c.firstChunk + start/chunkLength
-		header := codec.AppendUvarint(codec.AppendUint64(codec.AppendUvarint(nil, number), c.cluster), c.generation)
-		storage.SaveRecord(makeChunkKey(number), appendRecords(header, c.records[start:min(start+chunkLength, len(c.records))]), nil)
-	}
-	for len(c.records) > chunkCount*chunkLength {
-		c.records, c.firstChunk = c.records[chunkLength:], c.firstChunk+1
+		index := start / chunkLength
+		storage.SaveRecord(makeChunkKey((c.firstChunk+index)%chunkCount), c.encodeChunk(index), nil)
 	}
 }
 
-func (c *Catalog) loadChunks(storage Records) error {
-	var chunks []Catalog
-	for index := range chunkCount {
-		reader := codec.MakeReader(storage.LoadRecord(makeChunkKey(index)))
+// readChunks returns the chunks of consecutive slots, from zero to the first that was never saved.
+func readChunks(storage Records, makeKey func(slot int) string) (chunks []Catalog, err error) {
+	for {
+		reader := codec.MakeReader(storage.LoadRecord(makeKey(len(chunks))))
 		if reader.GetRemaining() == 0 {
-			break
+			return chunks, nil
 		}
 		chunks = append(chunks, Catalog{
 			firstChunk: int(reader.ReadUvarint()), cluster: base.ClusterID(reader.ReadUint64()),
 			generation: base.Generation(reader.ReadUvarint()), records: readRecords(&reader),
 		})
 		if err := reader.Finish(); err != nil {
-			return err
+			return nil, err
 		}
+	}
+}
+
+func (c *Catalog) loadChunks(storage Records) error {
+	chunks, err := readChunks(storage, makeChunkKey)
+	if err != nil {
+		return err
 	}
 	slices.SortFunc(chunks, func(a, b Catalog) int { return cmp.Compare(a.firstChunk, b.firstChunk) })
 	for _, chunk := range chunks {
@@ -181,7 +194,7 @@ func (c *Catalog) loadChunks(storage Records) error {
 			c.replaceWith(chunk)
 		}
 	}
-	return nil
+	return c.loadOverflow(storage)
 }
 
 // fetchRecords asks source for its snapshots if its newest one, sourceEpoch, is not in the catalog.

@@ -1,0 +1,41 @@
+package epoch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+func TestFrequentSnapshotsKeepWholeRetention(t *testing.T) {
+	const countPerHour = base.Epoch(time.Hour / timing.MinSnapshotInterval)
+	n := startNode(t)
+	catalog := n.machine.GetCatalog()
+	computeUnixMilli := func(epoch base.Epoch) int64 { return int64(epoch) * timing.MinSnapshotInterval.Milliseconds() }
+	var records []record
+	for epoch := range 3 * countPerHour {
+		records = append(records, record{epoch + 1, computeUnixMilli(epoch + 1), 1})
+	}
+	for added := range slices.Chunk(records, 4000) {
+		catalog.addRecords(n, added)
+		newest := catalog.GetNewest()
+		n.machine.ExpireSnapshots(newest.GetTime(), time.Hour)
+		if newest.Epoch%40_000 == 0 { // A restart.
+			n.syncRecords()
+			var loaded Catalog
+			require.NoError(t, loaded.loadChunks(n))
+			require.True(t, slices.Equal(catalog.records, loaded.records))
+			*catalog = loaded
+		}
+		expectedEpoch := max(newest.Epoch, countPerHour) - countPerHour
+		require.Equal(t, expectedEpoch, catalog.FindOldestRetained(newest.GetTime(), time.Hour))
+		require.Equal(t, expectedEpoch+1, catalog.FindByTime(computeUnixMilli(expectedEpoch+1)).Epoch)
+		require.LessOrEqual(t, len(catalog.records), int(countPerHour)+chunkLength)
+	}
+	n.syncRecords()
+	require.Less(t, len(n.records), int(countPerHour)/chunkLength+100, "slots are reused")
+}
