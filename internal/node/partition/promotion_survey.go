@@ -47,19 +47,28 @@ func (r *replica) listUnappliedEntries(state *kv.ShardState) []raft.Entry {
 	return r.group.GetEntries(max(state.Applied.Index+1, r.group.GetFirstIndex()), r.group.GetLastID().Index, math.MaxInt)
 }
 
+// findRecoveredEpoch returns the epoch of the last forced recovery, which is that of the first entry with its recovery number.
+func findRecoveredEpoch(state *kv.ShardState, unapplied []raft.Entry) base.Epoch {
+	epoch, recoveryNumber := state.RecoveredEpoch, state.Applied.Term.GetRecoveryNumber()
+	for _, entry := range unapplied {
+		if entry.Term.GetRecoveryNumber() != recoveryNumber {
+			epoch, recoveryNumber = entry.Epoch, entry.Term.GetRecoveryNumber()
+		}
+	}
+	return epoch
+}
+
 func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs {
 	state, _ := r.partition.store.GetShardState(r.shard)
 	epochs := &failoverpb.ReplicaEpochs{
 		Shard: uint32(r.shard), Complete: uint64(r.epochs.GetCompleteEpoch()), LastCommand: uint64(state.GetLastCommandEpoch()),
-		Pinned: uint64(state.PinnedEpoch), HistoryStart: uint64(state.HistoryStart), Recovered: uint64(state.RecoveredEpoch),
+		Pinned: uint64(state.PinnedEpoch), HistoryStart: uint64(state.HistoryStart),
 		HasLeaseProof: r.partition.lease.hasLeaseProof(r.shard, asyncID), Damaged: r.damage != nil || state.Fault != kv.FaultNone,
 	}
 	unapplied := r.listUnappliedEntries(&state)
 	epochs.HeldUndoTarget = uint64(failover.FindHeldUndo(unapplied))
+	epochs.Recovered = uint64(findRecoveredEpoch(&state, unapplied))
 	for _, entry := range unapplied {
-		if entry.Term.GetRecoveryNumber() != state.Applied.Term.GetRecoveryNumber() {
-			epochs.Recovered = uint64(entry.Epoch)
-		}
 		if entry.Kind == raft.EntryNormal {
 			epochs.LastCommand = uint64(entry.Epoch)
 		}
