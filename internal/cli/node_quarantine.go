@@ -21,6 +21,9 @@ import (
 // rebuildCheckTimeout covers the time that the controller needs to notice a stopped node, and its shards to do without it.
 const rebuildCheckTimeout = 10 * time.Second
 
+// purgeLockTimeout covers the 10 s for which a node keeps a quarantined store open after its rejoin.
+const purgeLockTimeout = 15 * time.Second
+
 func init() { nodeSubcommands = append(nodeSubcommands, newNodeRebuildCommand, newNodePurgeCommand) }
 
 func newNodeRebuildCommand(globals *globalFlags) *cobra.Command {
@@ -66,11 +69,13 @@ func newNodePurgeCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if confirmation != "" && confirmation != file.Name {
+			return newUsageError("--confirm-data-loss=%q: this cluster is %q", confirmation, file.Name)
+		}
 		var cluster quarantine.Cluster
-		if confirmation == "" {
+		err = quarantine.WaitForUnlockedStores(command.Context(), self.DataDirectory, purgeLockTimeout)
+		if err == nil && confirmation == "" {
 			cluster, err = globals.fetchQuarantineFacts(command.Context())
-		} else if confirmation != file.Name {
-			err = newUsageError("--confirm-data-loss=%q: this cluster is %q", confirmation, file.Name)
 		}
 		if err != nil {
 			return err

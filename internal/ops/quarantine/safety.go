@@ -60,7 +60,8 @@ func (c Cluster) CheckRebuild(nodeName string) error {
 		return err
 	}
 	isDown := func(node *twinkvv1.NodeStatus) bool {
-		return node.Name == nodeName && node.Health == controlpb.HealthDown
+		// A removed node is always down, and a later one may have its name.
+		return node.Name == nodeName && node.State != "removed" && node.Health == controlpb.HealthDown
 	}
 	if !slices.ContainsFunc(c.Status.Nodes, isDown) {
 		return fmt.Errorf("the status does not show %s as down", nodeName)

@@ -68,3 +68,12 @@ func TestRebuildNeedsExactlyItsNodeDown(t *testing.T) {
 	cluster.Status.Nodes[1].Health = controlpb.HealthDown
 	require.ErrorContains(t, cluster.CheckRebuild("a"), "b is down")
 }
+
+func TestRebuildIgnoresRemovedNodeWithSameName(t *testing.T) {
+	cluster := makeHealthyCluster()
+	cluster.Status.Nodes = append(cluster.Status.Nodes,
+		&twinkvv1.NodeStatus{Name: "a", Role: controlpb.RoleStorage, State: "removed", Health: controlpb.HealthDown})
+	require.ErrorContains(t, cluster.CheckRebuild("a"), "does not show a as down")
+	cluster.Status.Nodes[0].Health = controlpb.HealthDown
+	require.NoError(t, cluster.CheckRebuild("a"))
+}
