@@ -138,8 +138,12 @@ func addMeasuredRows(t *table, current *twinkvv1.Status) {
 	t.addRow("Primary", describeSite(current, current.PrimarySite))
 	t.addRow("Secondary", describeSite(current, current.SecondarySite))
 	if current.Link.GetUp() {
-		t.addRow("Link", fmt.Sprintf("%s, round trip %.1f ms, %s/s of writes",
-			current.Link.State, current.Link.RoundTripMs, humanize.Bytes(uint64(current.Link.ForegroundBytesPerSecond))))
+		roundTrip := "unknown"
+		if current.Link.RoundTripMs > 0 {
+			roundTrip = fmt.Sprintf("%.1f ms", current.Link.RoundTripMs)
+		}
+		t.addRow("Link", fmt.Sprintf("%s, round trip %s, %s/s of writes",
+			current.Link.State, roundTrip, humanize.Bytes(uint64(current.Link.ForegroundBytesPerSecond))))
 	} else {
 		t.addRow("Link", current.Link.GetState())
 	}

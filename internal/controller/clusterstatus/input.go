@@ -77,6 +77,8 @@ type Process struct {
 	Conditions  *controlpb.ShardConditions
 	// IsUnanswered is set if a storage node does not receive the leader's directives.
 	IsUnanswered bool
+	// IsUnreferenced is set if the node is draining, and every shard has committed a configuration without it.
+	IsUnreferenced bool
 }
 
 // iterateStorageNodes yields each storage node that is not removed, in ID order.

@@ -42,8 +42,11 @@ func (in *Input) describeProcess(process *Process) *twinkvv1.NodeStatus {
 	if node.Role == topology.RoleController {
 		return result
 	}
-	holdsReplicas := process.IsUp && load.GetReplicaCount() > 0
-	result.Drained = node.State == topology.NodeDraining && !holdsReplicas && in.countAssignedReplicas(node.ID) == 0
+	// A layout changes before the copy starts, whereas a node deletes a replica only after its shard has dropped it.
+	result.Drained = process.IsUnreferenced
+	if process.IsUp {
+		result.Drained = node.State == topology.NodeDraining && load.GetReplicaCount() == 0 && in.countAssignedReplicas(node.ID) == 0
+	}
 	if isDown || load == nil {
 		result.ReplicaCount = in.countAssignedReplicas(node.ID)
 		return result

@@ -11,9 +11,11 @@ import (
 // addShardCounts sums the counts of the shard leaders. A shard without a reporting leader is unavailable.
 func (in *Input) addShardCounts(result *twinkvv1.Status, merged *conditionMap) {
 	var lagEntryCount uint64
+	var servingLaggingCount uint32
 	for _, load := range in.iterateLoads {
 		result.ServingShardCount += load.ServingCount
 		result.LaggingShardCount += load.LaggingCount
+		servingLaggingCount += min(load.LaggingCount, load.ServingCount)
 		result.BlockedShardCount += load.BlockedCount
 		result.UnsettledShardCount += load.UnsettledCount
 		result.UnprotectedShardCount += load.UnprotectedCount
@@ -28,6 +30,9 @@ func (in *Input) addShardCounts(result *twinkvv1.Status, merged *conditionMap) {
 		lagEntryCount += in.addHandovers(result, merged.conditions)
 	}
 	result.UnavailableShardCount = result.ShardCount - result.ServingShardCount
+	if result.Mode != base.ModeSync.String() { // A shard does not become current by losing its leader.
+		result.LaggingShardCount = max(result.LaggingShardCount, servingLaggingCount+result.UnavailableShardCount)
+	}
 	result.LaggingShardCount = min(result.LaggingShardCount, result.ShardCount)
 	result.UnsettledShardCount = min(result.UnsettledShardCount, result.ShardCount)
 	result.UnprotectedShardCount = min(result.UnprotectedShardCount, result.ServingShardCount)
@@ -55,6 +60,8 @@ type conditionMap struct {
 	sources     []conditionSource
 	conditions  []twinkvv1.ShardCondition // Indexed by shard.
 	servedCount uint32
+	// underReplicatedCount is the number of shards whose only fault is a member that is unreachable or behind.
+	underReplicatedCount uint32
 }
 
 // iterateServingNodes omits a node that has just resumed from a pause. It counts no shard as serving, but still lists
@@ -89,6 +96,9 @@ func (b *Builder) mergeConditions(in *Input) *conditionMap {
 	for _, condition := range merged.conditions {
 		if condition != twinkvv1.ShardCondition_SHARD_CONDITION_UNAVAILABLE {
 			merged.servedCount++
+		}
+		if condition == twinkvv1.ShardCondition_SHARD_CONDITION_UNDER_REPLICATED {
+			merged.underReplicatedCount++
 		}
 	}
 	b.conditions = merged

@@ -43,10 +43,11 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 		result.Nodes = append(result.Nodes, in.describeProcess(process))
 	}
 	linkReasons := in.assessLink(result)
-	in.addShardCounts(result, b.mergeConditions(in))
+	merged := b.mergeConditions(in)
+	in.addShardCounts(result, merged)
 	in.addTraffic(result)
 	in.addCatchUpEstimate(result.CatchUp)
-	result.DegradedReasons = append(in.listFaults(result), linkReasons...)
+	result.DegradedReasons = append(in.listFaults(result, merged), linkReasons...)
 	result.Alarms = controlpb.EncodeAlarms("", in.Alarms)
 	controlpb.CollectAlarms(result)
 	controlpb.SetHeadline(result)
@@ -70,7 +71,7 @@ func (in *Input) describeState() *twinkvv1.Status {
 }
 
 // listFaults returns the reasons, other than latency, for which the cluster is degraded.
-func (in *Input) listFaults(result *twinkvv1.Status) (reasons []string) {
+func (in *Input) listFaults(result *twinkvv1.Status, merged *conditionMap) (reasons []string) {
 	if in.State.IsFenced() {
 		reasons = append(reasons, "this generation is fenced")
 	} else if in.AdmissionRefusal != "" {
@@ -88,10 +89,14 @@ func (in *Input) listFaults(result *twinkvv1.Status) (reasons []string) {
 		{result.UnconfirmedShardCount, "without a reachable replica in the other site"},
 		{result.LaggingShardCount, "not current in both sites"},
 		{result.UnprotectedShardCount, "would stop with one more dead node"},
+		{merged.underReplicatedCount, "with a replica that is unreachable or behind"},
 	} {
 		if fault.count > 0 {
 			reasons = append(reasons, controlpb.FormatCount(fault.count, "shard")+" "+fault.text)
 		}
+	}
+	if count := result.CatchUp.ReplicaCount; count > 0 {
+		reasons = append(reasons, controlpb.FormatCount(count, "replica")+" catching up")
 	}
 	var names []string
 	for index, node := range result.Nodes {

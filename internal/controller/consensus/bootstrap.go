@@ -172,7 +172,7 @@ func (r *Replica) hasGroup(generation base.Generation) bool {
 	}
 }
 
-// shouldCreateGroup reports whether this controller has priority to create the group of generation. The longest
+// shouldCreateGroup reports whether this controller has priority to create the group of generation. The latest
 // audit log has it, because the others discard theirs, and then the lowest ID.
 func (r *Replica) shouldCreateGroup(generation base.Generation) bool {
 	if r.hasGroup(generation) {
@@ -192,7 +192,7 @@ func (r *Replica) shouldCreateGroup(generation base.Generation) bool {
 		if promoted := r.bootstrap.promoted; promoted != nil && !slices.ContainsFunc(promoted.Nodes, isOther) {
 			continue
 		}
-		order := cmp.Or(cmp.Compare(r.countAuditEvents(), other.last.AuditCount), cmp.Compare(other.node.ID, self.ID))
+		order := cmp.Or(r.compareHistory(other.last), cmp.Compare(other.node.ID, self.ID))
 		if r.isLive(other) && order < 0 {
 			return false
 		}

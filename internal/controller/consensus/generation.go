@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -103,5 +104,25 @@ func (r *Replica) countAuditEvents() uint32 {
 	if r.state == nil {
 		return 0
 	}
-	return uint32(len(r.state.Stored.Audit))
+	return uint32(min(len(r.state.Stored.Audit), metadata.MaxAuditCount))
+}
+
+// describeLogEnd returns nil if the replica has no group.
+func (r *Replica) describeLogEnd() *controlpb.LogEnd {
+	if r.state == nil {
+		return nil
+	}
+	last := r.group.GetLastID()
+	return &controlpb.LogEnd{Generation: r.state.Stored.Generation, Term: uint64(last.Term), Index: uint64(last.Index)}
+}
+
+// compareHistory is positive if this replica has later audit events than the sender of other. Full audit logs have the
+// same length, so the ends of the Raft logs order those.
+func (r *Replica) compareHistory(other *controlpb.PeerMessage) int {
+	count, end := r.countAuditEvents(), r.describeLogEnd()
+	if min(count, other.AuditCount) < metadata.MaxAuditCount {
+		return cmp.Compare(count, other.AuditCount)
+	}
+	return cmp.Or(cmp.Compare(end.Generation, other.LogEnd.GetGeneration()),
+		cmp.Compare(end.Term, other.LogEnd.GetTerm()), cmp.Compare(end.Index, other.LogEnd.GetIndex()))
 }

@@ -120,7 +120,7 @@ func (r *Replica) sendToPeer(other *peer, message *controlpb.PeerMessage) {
 	r.host.CompleteHeartbeat(message)
 	if r.state != nil {
 		message.GroupId, message.Established = r.state.Stored.GroupId, r.IsEstablished()
-		message.AuditCount = r.countAuditEvents()
+		message.AuditCount, message.LogEnd = r.countAuditEvents(), r.describeLogEnd()
 		if r.storage.durableTerm == r.group.GetTerm() && !r.isSuperseded {
 			r.addRound(message)
 		}

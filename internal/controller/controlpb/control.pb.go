@@ -201,8 +201,10 @@ type Report struct {
 	ConsentedSyncId uint64 `protobuf:"varint,131,opt,name=consented_sync_id,json=consentedSyncId,proto3" json:"consented_sync_id,omitempty"`
 	// The topology version on the node's disk, once it has followed a controller leader of its generation. Otherwise zero.
 	FollowedTopologyVersion uint64 `protobuf:"varint,170,opt,name=followed_topology_version,json=followedTopologyVersion,proto3" json:"followed_topology_version,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The cluster version that the running process has made durable, or zero.
+	StoredClusterVersion uint32 `protobuf:"varint,180,opt,name=stored_cluster_version,json=storedClusterVersion,proto3" json:"stored_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -385,6 +387,13 @@ func (x *Report) GetConsentedSyncId() uint64 {
 func (x *Report) GetFollowedTopologyVersion() uint64 {
 	if x != nil {
 		return x.FollowedTopologyVersion
+	}
+	return 0
+}
+
+func (x *Report) GetStoredClusterVersion() uint32 {
+	if x != nil {
+		return x.StoredClusterVersion
 	}
 	return 0
 }
@@ -1540,8 +1549,10 @@ type AdminRequest struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Actor string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Lets a controller that does not lead answer a history request.
-	AllowStale    bool       `protobuf:"varint,3,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
-	Request       *anypb.Any `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	AllowStale bool       `protobuf:"varint,3,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	Request    *anypb.Any `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	// The term of the only leader that may run this copy of an operation. Binaries of cluster version 3 omit it.
+	Term          *uint64 `protobuf:"varint,5,opt,name=term,proto3,oneof" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,13 +1615,24 @@ func (x *AdminRequest) GetRequest() *anypb.Any {
 	return nil
 }
 
+func (x *AdminRequest) GetTerm() uint64 {
+	if x != nil && x.Term != nil {
+		return *x.Term
+	}
+	return 0
+}
+
 type AdminResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A gRPC status code and its message.
-	Code          uint32     `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string     `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Response      *anypb.Any `protobuf:"bytes,4,opt,name=response,proto3" json:"response,omitempty"`
+	Code     uint32     `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	Message  string     `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Response *anypb.Any `protobuf:"bytes,4,opt,name=response,proto3" json:"response,omitempty"`
+	// The term of the leader that has decided an operation, or zero.
+	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// Whether the operation is applied, but not complete. The node keeps the response, and repeats the request.
+	Provisional   bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1695,20 @@ func (x *AdminResponse) GetResponse() *anypb.Any {
 	return nil
 }
 
+func (x *AdminResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *AdminResponse) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 // PeerMessage is any message between controllers. Each one is also a heartbeat.
 type PeerMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1704,7 +1740,9 @@ type PeerMessage struct {
 	// The last audit events of a controller whose generation has ended.
 	AuditTail []*v1.AuditEvent `protobuf:"bytes,17,rep,name=audit_tail,json=auditTail,proto3" json:"audit_tail,omitempty"`
 	// The length of the sender's audit log, which ranks the candidates for creating a group.
-	AuditCount    uint32                `protobuf:"varint,18,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
+	AuditCount uint32 `protobuf:"varint,18,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
+	// The end of the sender's log, which ranks those whose audit logs are full.
+	LogEnd        *LogEnd               `protobuf:"bytes,19,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	Alarms        []*v1.Alarm           `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	Configuration *ProcessConfiguration `protobuf:"bytes,50,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// Whether the sender reaches a majority of its own site's controllers, and of that site's node set.
@@ -1867,6 +1905,13 @@ func (x *PeerMessage) GetAuditCount() uint32 {
 		return x.AuditCount
 	}
 	return 0
+}
+
+func (x *PeerMessage) GetLogEnd() *LogEnd {
+	if x != nil {
+		return x.LogEnd
+	}
+	return nil
 }
 
 func (x *PeerMessage) GetAlarms() []*v1.Alarm {
@@ -2097,6 +2142,67 @@ func (x *MembershipRecord) GetSettingsVersion() uint64 {
 	return 0
 }
 
+// LogEnd identifies the last entry of a controller's log.
+type LogEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LogEnd) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LogEnd) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogEnd) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
@@ -2109,7 +2215,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
-	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\x81\a\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xb8\a\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -2138,7 +2244,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"barrier_id\x18\x82\x01 \x01(\x04R\tbarrierId\x12+\n" +
 	"\x11consented_sync_id\x18\x83\x01 \x01(\x04R\x0fconsentedSyncId\x12;\n" +
-	"\x19followed_topology_version\x18\xaa\x01 \x01(\x04R\x17followedTopologyVersion\"\xab\x01\n" +
+	"\x19followed_topology_version\x18\xaa\x01 \x01(\x04R\x17followedTopologyVersion\x125\n" +
+	"\x16stored_cluster_version\x18\xb4\x01 \x01(\rR\x14storedClusterVersion\"\xab\x01\n" +
 	"\x14ProcessConfiguration\x12.\n" +
 	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
@@ -2249,18 +2356,22 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\btopology\x18\x01 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
 	"\bsettings\x18\x02 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12+\n" +
 	"\x05event\x18\x03 \x01(\v2\x15.twinkv.v1.AuditEventR\x05event\x12%\n" +
-	"\x0eformer_layouts\x18\x04 \x01(\fR\rformerLayouts\"\x85\x01\n" +
+	"\x0eformer_layouts\x18\x04 \x01(\fR\rformerLayouts\"\xa7\x01\n" +
 	"\fAdminRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x1f\n" +
 	"\vallow_stale\x18\x03 \x01(\bR\n" +
 	"allowStale\x12.\n" +
-	"\arequest\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\arequest\"\x7f\n" +
+	"\arequest\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\arequest\x12\x17\n" +
+	"\x04term\x18\x05 \x01(\x04H\x00R\x04term\x88\x01\x01B\a\n" +
+	"\x05_term\"\xb5\x01\n" +
 	"\rAdminResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xca\x06\n" +
+	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12 \n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xfb\x06\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
@@ -2284,7 +2395,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"audit_tail\x18\x11 \x03(\v2\x15.twinkv.v1.AuditEventR\tauditTail\x12\x1f\n" +
 	"\vaudit_count\x18\x12 \x01(\rR\n" +
-	"auditCount\x12(\n" +
+	"auditCount\x12/\n" +
+	"\alog_end\x18\x13 \x01(\v2\x16.twinkv.control.LogEndR\x06logEnd\x12(\n" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12J\n" +
 	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12(\n" +
 	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSiteB\x0f\n" +
@@ -2313,7 +2425,13 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"generation\x12:\n" +
 	"\btopology\x18\x03 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
 	"\bsettings\x18\x04 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12)\n" +
-	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion*`\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\"R\n" +
+	"\x06LogEnd\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index*`\n" +
 	"\fBarrierPhase\x12\x1d\n" +
 	"\x19BARRIER_PHASE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12BARRIER_PHASE_HOLD\x10\x01\x12\x19\n" +
@@ -2332,7 +2450,7 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(BarrierPhase)(0),            // 0: twinkv.control.BarrierPhase
 	(*Envelope)(nil),             // 1: twinkv.control.Envelope
@@ -2353,21 +2471,22 @@ var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*PeerMessage)(nil),          // 16: twinkv.control.PeerMessage
 	(*AgentRecord)(nil),          // 17: twinkv.control.AgentRecord
 	(*MembershipRecord)(nil),     // 18: twinkv.control.MembershipRecord
-	(*DiskReport)(nil),           // 19: twinkv.control.DiskReport
-	(*v1.Alarm)(nil),             // 20: twinkv.v1.Alarm
-	(*v1.NodeSpec)(nil),          // 21: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),      // 22: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),       // 23: twinkv.v1.ShardCondition
-	(*Witness)(nil),              // 24: twinkv.control.Witness
-	(*v1.Settings)(nil),          // 25: twinkv.v1.Settings
-	(*NodeSet)(nil),              // 26: twinkv.control.NodeSet
-	(*v1.Status)(nil),            // 27: twinkv.v1.Status
-	(*DiskDirective)(nil),        // 28: twinkv.control.DiskDirective
-	(*Node)(nil),                 // 29: twinkv.control.Node
-	(*LayoutChanges)(nil),        // 30: twinkv.control.LayoutChanges
-	(*v1.AuditEvent)(nil),        // 31: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 32: google.protobuf.Any
-	(*Image)(nil),                // 33: twinkv.control.Image
+	(*LogEnd)(nil),               // 19: twinkv.control.LogEnd
+	(*DiskReport)(nil),           // 20: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),             // 21: twinkv.v1.Alarm
+	(*v1.NodeSpec)(nil),          // 22: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),      // 23: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),       // 24: twinkv.v1.ShardCondition
+	(*Witness)(nil),              // 25: twinkv.control.Witness
+	(*v1.Settings)(nil),          // 26: twinkv.v1.Settings
+	(*NodeSet)(nil),              // 27: twinkv.control.NodeSet
+	(*v1.Status)(nil),            // 28: twinkv.v1.Status
+	(*DiskDirective)(nil),        // 29: twinkv.control.DiskDirective
+	(*Node)(nil),                 // 30: twinkv.control.Node
+	(*LayoutChanges)(nil),        // 31: twinkv.control.LayoutChanges
+	(*v1.AuditEvent)(nil),        // 32: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 33: google.protobuf.Any
+	(*Image)(nil),                // 34: twinkv.control.Image
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	2,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
@@ -2378,46 +2497,47 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	13, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
 	10, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
 	4,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	19, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
-	20, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	20, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	21, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
 	3,  // 10: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
-	21, // 11: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	22, // 12: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	22, // 11: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	23, // 12: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
 	8,  // 13: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
 	8,  // 14: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
 	5,  // 15: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
 	6,  // 16: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
 	7,  // 17: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
-	23, // 18: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
-	24, // 19: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	24, // 18: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
+	25, // 19: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
 	11, // 20: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
 	12, // 21: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	25, // 22: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	26, // 23: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	27, // 24: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	28, // 25: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	26, // 22: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	27, // 23: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	28, // 24: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	29, // 25: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
 	0,  // 26: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
-	24, // 27: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	29, // 28: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	30, // 29: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	25, // 27: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	30, // 28: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	31, // 29: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
 	12, // 30: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	25, // 31: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	31, // 32: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	32, // 33: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	32, // 34: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	24, // 35: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	33, // 36: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	31, // 37: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	20, // 38: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	3,  // 39: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	26, // 40: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	12, // 41: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	25, // 42: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	26, // 31: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	32, // 32: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	33, // 33: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	33, // 34: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	25, // 35: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	34, // 36: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	32, // 37: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	19, // 38: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	21, // 39: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	3,  // 40: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	27, // 41: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	12, // 42: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	26, // 43: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -2427,6 +2547,7 @@ func file_internal_controller_controlpb_control_proto_init() {
 	}
 	file_internal_controller_controlpb_disk_proto_init()
 	file_internal_controller_controlpb_state_proto_init()
+	file_internal_controller_controlpb_control_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_controller_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2434,7 +2555,7 @@ func file_internal_controller_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

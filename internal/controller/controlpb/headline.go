@@ -138,7 +138,7 @@ func chooseUnavailableAdvice(status *twinkvv1.Status) string {
 		return isMember && (isSilent || node.Health == HealthDiskStalled || node.Health == HealthNetworkStalled)
 	})
 	page := "docs/operating/runbook-majority-loss.md"
-	if status.AwaitingRejoin {
+	if status.AwaitingRejoin && !hasFailedNode { // The promotion found no replica of those shards.
 		page = "docs/operating/runbook-primary-loss.md"
 	}
 	switch {

@@ -24,12 +24,16 @@ type operation struct {
 	id      uint64
 	actor   string
 	request proto.Message
+	// acceptsProvisional is set if that node knows AdminResponse.Provisional.
+	acceptsProvisional bool
 	// survey is set once a removal or a retirement has started one.
 	survey removalSurvey
 	// response is set once the change is proposed.
 	response *twinkvv1.OperationResponse
 	// refusal is set if the operation finished with an error.
 	refusal error
+	// finishedAt is when it was refused or applied.
+	finishedAt env.Instant
 }
 
 // operationQueue holds the operations that are waiting, and the latest finished ones, so that a resent
@@ -40,7 +44,8 @@ type operationQueue struct {
 }
 
 // finishFirst moves the first waiting operation to finished.
-func (q *operationQueue) finishFirst() {
+func (q *operationQueue) finishFirst(now env.Instant) {
+	q.waiting[0].finishedAt = now
 	q.finished = append(q.finished[max(0, len(q.finished)+1-maxOperationCount):], q.waiting[0])
 	q.waiting = q.waiting[1:]
 }
@@ -57,10 +62,12 @@ func (l *Leader) ReceiveAdminRequest(now env.Instant, from base.NodeID, message 
 		l.sendAdminResponse(from, message.Id, nil, status.Errorf(codes.Unimplemented, "decode the request: %v", err))
 		return
 	}
-	l.receiveRequest(&operation{from: from, id: message.Id, actor: message.Actor, request: request})
+	received := &operation{from: from, id: message.Id, actor: message.Actor, request: request, acceptsProvisional: message.Term != nil}
+	l.receiveRequest(received, message.Term == nil || base.Term(*message.Term) == l.proposer.GetTerm())
 }
 
-func (l *Leader) receiveRequest(received *operation) {
+// receiveRequest queues an operation only if isForThisTerm is set: the leader of another term may have refused it.
+func (l *Leader) receiveRequest(received *operation, isForThisTerm bool) {
 	isSame := func(known *operation) bool { return known.from == received.from && known.id == received.id }
 	queue := &l.operations
 	if placement, _ := received.request.(*twinkvv1.PlaceShardsRequest); placement.GetListServedEpochs() {
@@ -80,8 +87,8 @@ func (l *Leader) receiveRequest(received *operation) {
 		l.sendAdminResponse(received.from, received.id, l.statusBuilder.ListShards(l.collectStatusInput()), nil)
 	default:
 		if index := slices.IndexFunc(queue.finished, isSame); index >= 0 {
-			l.sendAdminResponse(received.from, received.id, queue.finished[index].response, queue.finished[index].refusal)
-		} else if len(queue.waiting) < maxOperationCount && !slices.ContainsFunc(queue.waiting, isSame) {
+			l.answerOperation(queue.finished[index])
+		} else if isForThisTerm && len(queue.waiting) < maxOperationCount && !slices.ContainsFunc(queue.waiting, isSame) {
 			queue.waiting, l.isDecisionDue = append(queue.waiting, received), true
 		}
 	}
@@ -96,7 +103,7 @@ func (l *Leader) sendAdminResponse(to base.NodeID, id uint64, response proto.Mes
 
 // decideOperation returns the change of the first waiting operation that is valid and has an effect.
 func (l *Leader) decideOperation() *controlpb.Change {
-	for queue := &l.operations; len(queue.waiting) > 0; queue.finishFirst() {
+	for queue := &l.operations; len(queue.waiting) > 0; {
 		next := queue.waiting[0]
 		change, detail, err := l.planOperation(next.request)
 		if errors.Is(err, errSurveyPending) {
@@ -112,7 +119,8 @@ func (l *Leader) decideOperation() *controlpb.Change {
 			return change
 		}
 		next.refusal = err
-		l.sendAdminResponse(next.from, next.id, next.response, err)
+		queue.finishFirst(l.now)
+		l.answerOperation(next)
 	}
 	return nil
 }
@@ -124,7 +132,7 @@ func (l *Leader) finishOperation() {
 		return
 	}
 	done := queue.waiting[0]
-	queue.finishFirst()
+	queue.finishFirst(l.now)
 	if _, isConfirmation := done.request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
 		l.group.ConfirmGeneration()
 		l.hasOperatorConfirmation = true
@@ -133,5 +141,5 @@ func (l *Leader) finishOperation() {
 		len(placement.LateNodes) == 0 {
 		done.response.RecoveryEpochs = l.listReservedNumbers(placement)
 	}
-	l.sendAdminResponse(done.from, done.id, done.response, nil)
+	l.answerOperation(done)
 }

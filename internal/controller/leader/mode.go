@@ -32,6 +32,7 @@ func (l *Leader) makeModeInput() *mode.Input {
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
 		Arbiter: l.getArbiterSession().reply, ClusterVersion: l.state.Topology.ClusterVersion,
+		LaggingCount: l.countLaggingShards(),
 	}
 	roles := l.state.Stored.Roles
 	var siteNodes [base.SiteCount][]base.NodeID
@@ -60,6 +61,20 @@ func (l *Leader) makeModeInput() *mode.Input {
 		}
 	}
 	return input
+}
+
+// countLaggingShards returns the number of shards that no leader reports as current in both sites.
+func (l *Leader) countLaggingShards() int {
+	shardCount, servingCount, laggingCount := len(l.state.Topology.Layouts), 0, 0
+	for _, s := range l.iterateStorageNodes {
+		if load := s.report.Load; l.isUp(s) {
+			servingCount += int(load.GetServingCount())
+			// A leader that does not serve may have been deposed. Otherwise its shard is absent from servingCount.
+			idleCount := int(load.GetLeaderCount()) - int(load.GetServingCount())
+			laggingCount += max(int(load.GetLaggingCount())-idleCount, int(load.GetUnconfirmedCount()))
+		}
+	}
+	return laggingCount + max(shardCount-servingCount, 0)
 }
 
 // checkNodeReplaced reports whether the removed node id can append no write. It may have heard neither of its removal,

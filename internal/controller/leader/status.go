@@ -71,6 +71,7 @@ func (l *Leader) describeProcess(node *topology.Node) *clusterstatus.Process {
 		process.Alarms, process.ContactAge = s.report.Alarms, l.now.Sub(cmp.Or(s.contact.GetInstant(), l.readyAt))
 		process.Handovers, process.HasQuarantinedStore = l.pruneHandovers(s), s.report.Disk.GetHasQuarantinedStore()
 		process.Incarnation, process.IsUnanswered = s.header.Incarnation, s.report.Unanswered
+		process.IsUnreferenced = node.State == topology.NodeDraining && l.areShardsIndependentOf(node.ID)
 	}
 	return process
 }

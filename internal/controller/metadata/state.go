@@ -25,8 +25,8 @@ const (
 	ControllerActor = "controller"
 	// UnconfirmedSuffix ends the detail of an audit event that may not have taken effect.
 	UnconfirmedSuffix = " (unconfirmed: the generation ended before this controller saw it commit)"
-	// maxAuditCount bounds the audit log. Each controller also writes every event to its own log output.
-	maxAuditCount = 10_000
+	// MaxAuditCount bounds the audit log. Each controller also writes every event to its own log output.
+	MaxAuditCount = 10_000
 	// maxDeltaCount is the number of topology versions that a node can be behind and still get a delta.
 	maxDeltaCount = 64
 )
@@ -192,7 +192,7 @@ func (s *State) appendAudit(events []*twinkvv1.AuditEvent) {
 	}
 	audit := append(s.Stored.Audit, events...)
 	slices.SortStableFunc(audit, func(a, b *twinkvv1.AuditEvent) int { return cmp.Compare(a.Generation, b.Generation) })
-	trimmedCount := max(0, len(audit)-maxAuditCount)
+	trimmedCount := max(0, len(audit)-MaxAuditCount)
 	for _, event := range slices.Backward(audit[:trimmedCount]) { // `node purge` depends on the last loss event.
 		if controlpb.IsLossEvent(event) && !slices.ContainsFunc(audit[trimmedCount:], controlpb.IsLossEvent) {
 			trimmedCount--

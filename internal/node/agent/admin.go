@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -27,6 +28,10 @@ type adminCall struct {
 	message  *controlpb.AdminRequest
 	done     func(proto.Message, error)
 	resendAt env.Instant
+	// highestTerm is that of the latest leader that may run the request.
+	highestTerm uint64
+	// provisional is the first response to an operation that is applied but not complete, or nil.
+	provisional *anypb.Any
 	// deadline moves towards maxDeadline while the node hears from a leader.
 	deadline, maxDeadline env.Instant
 }
@@ -82,6 +87,7 @@ func (a *Agent) advanceCalls(now env.Instant) env.Instant {
 		if now >= call.resendAt {
 			call.resendAt = now.Add(timing.AdminResendInterval)
 			call.message.AllowStale = now.Sub(a.leader.heardAt) > timing.ControllerAbsentAfter
+			call.message.Term, call.highestTerm = new(a.leader.term), max(call.highestTerm, a.leader.term)
 			a.sendEnvelope(now, &controlpb.Envelope{AdminRequest: call.message})
 		}
 		next = min(next, call.resendAt, call.deadline)
@@ -99,12 +105,19 @@ func (a *Agent) receiveAdminResponse(message *controlpb.AdminResponse, isSenderF
 		return
 	}
 	call := a.calls[index]
+	if message.Provisional {
+		call.provisional = cmp.Or(call.provisional, message.Response)
+		return
+	}
+	if message.Code != 0 && message.Term != 0 && message.Term < call.highestTerm {
+		return // The refusal does not bind the later leader.
+	}
 	a.calls = slices.Delete(a.calls, index, index+1)
 	if message.Code != 0 {
 		call.done(nil, status.Error(codes.Code(message.Code), message.Message))
 		return
 	}
-	response, err := message.Response.UnmarshalNew()
+	response, err := cmp.Or(call.provisional, message.Response).UnmarshalNew()
 	if err != nil {
 		err = status.Errorf(codes.Internal, "decode the controller's response: %v", err)
 	} else if isSenderFenced {
@@ -145,6 +158,9 @@ func (a *Agent) GetLocalStatus() *twinkvv1.Status {
 	}
 	report := a.host.CollectReport()
 	peers := report.Peers
+	if identity.Fenced { // A fenced node exchanges no heartbeats, so silence says nothing about a peer.
+		peers = nil
+	}
 	for index := range current.Nodes {
 		node := &current.Nodes[index]
 		described := controlpb.DescribeNode(current, node)

@@ -65,6 +65,9 @@ type Agent struct {
 	// conditionsVersion is the ShardReport.ConditionsVersion whose list the leader has.
 	conditionsVersion uint64
 
+	// storedClusterVersion is that of the last membership that this process has made durable.
+	storedClusterVersion uint32
+
 	// promotion is offered, from nextOfferAt on, until a leader of its generation answers.
 	promotion   *controlpb.Promotion
 	nextOfferAt env.Instant

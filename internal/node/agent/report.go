@@ -28,7 +28,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		TopologyVersion: a.getTopologyVersion(cmp.Or(identity.Generation, a.leader.generation)),
 		SettingsVersion: a.settingsVersion,
 		Alarms:          a.encodeAlarms(), Unanswered: a.leader.node == 0 || now.Sub(a.leader.heardAt) >= timing.ReportTimeout,
-		Configuration: controlpb.EncodeConfiguration(a.drift, a.topology),
+		Configuration: controlpb.EncodeConfiguration(a.drift, a.topology), StoredClusterVersion: a.storedClusterVersion,
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()

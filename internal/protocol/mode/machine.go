@@ -66,6 +66,8 @@ type Input struct {
 	ClusterVersion version.Version
 	// BarrierNodes are the storage nodes that may append writes without a lease. It is empty if they are not known.
 	BarrierNodes []base.NodeID
+	// LaggingCount is the number of shards that no leader reports as current in both sites.
+	LaggingCount int
 }
 
 // Machine is the volatile part of the mode protocol during one controller leader's term.
@@ -377,6 +379,10 @@ func (m *Machine) decideEntryIntoSync(input *Input) (*State, string) {
 	state, syncID := input.State, input.State.ActiveID+1
 	hasConsented := func(node base.NodeID) bool { return m.reports[node].ConsentedSyncID >= syncID }
 	switch missingCount := m.markers.countMissing(state.ActiveID); {
+	case input.LaggingCount > 0 && (missingCount == 0 || state.ProposedSyncID == syncID):
+		// The replicas that held a marker may have been lost since.
+		m.waitingFor = fmt.Sprintf("%d shards to be current in both sites", input.LaggingCount)
+		return nil, ""
 	case state.ProposedSyncID == syncID:
 		if !state.HasMajorities(hasConsented) {
 			m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to consent to state %d", syncID)

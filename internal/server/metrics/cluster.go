@@ -40,7 +40,8 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 		convertBound(status.UnreplicatedWriteCount))
 	output.emitFlag("cluster_link_up", "Whether the sites hear each other.", status.Link.GetUp())
 	output.emitFlag("cluster_link_degraded", "Whether the link is up, but slow or partly cut.", status.Link.GetState() == controlpb.LinkDegraded)
-	output.emitGauge("cluster_link_round_trip_seconds", "Median round trip between the sites.", status.Link.GetRoundTripMs()/1000)
+	output.emitGauge("cluster_link_round_trip_seconds", "Median round trip between the sites, or NaN if none is measured.",
+		cmp.Or(status.Link.GetRoundTripMs()/1000, math.NaN()))
 	output.emitGauge("cluster_catch_up_remaining_bytes", "Data that lagging replicas have yet to pull.", float64(status.CatchUp.GetRemainingBytes()))
 	output.emitFlag("cluster_catch_up_outpaced", "Whether writes outpace catch-up.", status.CatchUp.GetOutpaced())
 

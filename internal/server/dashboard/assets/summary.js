@@ -125,8 +125,9 @@ function renderSite(id, nodes, site, role, isStale) {
 
 function renderLink({ link, catch_up: catchUp }) {
   const [tone, label] = LINK_STATES[link?.state] ?? ["unknown", "Link state unknown"];
+  const roundTrip = link?.round_trip_ms > 0 ? `${link.round_trip_ms.toFixed(1)} ms round trip` : "round trip unknown";
   const detail = link?.up
-    ? `${link.round_trip_ms.toFixed(1)} ms round trip · ${formatBytes(link.foreground_bytes_per_second + (catchUp?.bytes_per_second ?? 0))}/s`
+    ? `${roundTrip} · ${formatBytes(link.foreground_bytes_per_second + (catchUp?.bytes_per_second ?? 0))}/s`
     : "";
   findElement("link").dataset.tone = tone;
   setChildren("link", createElement("strong", {}, label), createElement("small", {}, detail));
