@@ -130,7 +130,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 }
 
 // WithBothSites returns a view of c in which every request requires both sites. A write behaves as with
-// [Transaction.RequireBothSites]. A get or a scan returns only a state that a voter in each site holds, and
+// [Transaction.RequireBothSites]. A get or a scan returns only a state that a replica in each site holds, and
 // that therefore survives a promotion; this includes the absence of a key. Otherwise it fails, usually with
 // [CodeSecondaryUnavailable] or [CodeTimeout]. It never returns an older state.
 //

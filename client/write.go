@@ -63,10 +63,10 @@ type Write struct {
 
 // WriteResult acknowledges a write.
 type WriteResult struct {
-	// StateID is the replication state that the write committed under, and Mode is its mode.
+	// StateID is the leader's replication state at or after the commit of the write, and Mode is its mode.
 	StateID uint64
 	Mode    Mode
-	// BothSites is set if a voter in each site holds the write.
+	// BothSites is set if a replica in each site holds the write.
 	BothSites bool
 	Shard     uint32
 	// Version is the new version of every written key.

@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: No scraped node reaches a controller leader, so the mode is unknown and may be unable to change.
 
+      - alert: TwinkvClusterDown
+        expr: count by (job) (up{job="twinkv"}) unless count by (job) (twinkv_controller_reachable)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No storage node answers a scrape, so the cluster may serve no request.
+
       - alert: TwinkvShardsUnavailable
         expr: min by (job) (twinkv_cluster_unavailable_shards) > 0
         for: 30s

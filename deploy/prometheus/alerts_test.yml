@@ -22,6 +22,18 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="TwinkvControllerUnreachable"}', value: 1 }]
 
+  - name: a total outage is critical
+    interval: 1m
+    input_series:
+      - { series: 'up{job="twinkv", instance="a"}', values: 1 0 0 0 0 }
+      - { series: 'up{job="twinkv", instance="b"}', values: 1 1 1 0 0 }
+      - { series: 'twinkv_controller_reachable{job="twinkv", instance="b"}', values: 1 1 1 stale }
+    promql_expr_test:
+      - { expr: 'ALERTS{severity="critical"}', eval_time: 2m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing", severity="critical"})'
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="TwinkvClusterDown"}', value: 1 }]
+
   - name: a rebuild alerts, and a first admission does not
     interval: 1m
     input_series:

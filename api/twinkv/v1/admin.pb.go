@@ -144,7 +144,7 @@ type Status struct {
 	ShardCount uint32                 `protobuf:"varint,12,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Shards whose leader has committed in its term and reaches a majority.
 	ServingShardCount uint32 `protobuf:"varint,13,opt,name=serving_shard_count,json=servingShardCount,proto3" json:"serving_shard_count,omitempty"`
-	// Shards that are not current in both sites.
+	// Shards that are not current in both sites. Outside sync mode, that includes the unavailable ones.
 	LaggingShardCount uint32 `protobuf:"varint,14,opt,name=lagging_shard_count,json=laggingShardCount,proto3" json:"lagging_shard_count,omitempty"`
 	// Shards whose writes wait for the secondary site.
 	BlockedShardCount uint32 `protobuf:"varint,15,opt,name=blocked_shard_count,json=blockedShardCount,proto3" json:"blocked_shard_count,omitempty"`
@@ -827,7 +827,7 @@ type LinkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether state is up or degraded.
 	Up bool `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
-	// The median over cross-site node pairs.
+	// The median over cross-site node pairs, or zero if none is measured.
 	RoundTripMs              float64 `protobuf:"fixed64,2,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	ForegroundBytesPerSecond float64 `protobuf:"fixed64,3,opt,name=foreground_bytes_per_second,json=foregroundBytesPerSecond,proto3" json:"foreground_bytes_per_second,omitempty"`
 	// One of up, degraded, one-way, down and unknown.
@@ -1009,7 +1009,7 @@ type NodeStatus struct {
 	Role string `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
 	// One of active, draining and removed.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
-	// One of up, down, joining, disk-stalled, one-way and unknown.
+	// One of up, down, joining, disk-stalled, network-stalled, one-way and unknown.
 	Health string `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
 	// For a controller, one of leader, voter, learner and none.
 	ControllerRole string `protobuf:"bytes,8,opt,name=controller_role,json=controllerRole,proto3" json:"controller_role,omitempty"`

@@ -24,7 +24,7 @@ const (
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Answer only once a voter in each site holds the state that was read, so that it survives a promotion.
+	// Answer only once a replica in each site holds the state that was read, so that it survives a promotion.
 	RequireBothSites bool `protobuf:"varint,2,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
 	// Read the snapshot with this token instead of the current state.
 	Snapshot string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -555,10 +555,10 @@ func (x *Write) GetTtl() string {
 // WriteResponse acknowledges a write.
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The state that the write committed under, and its mode: sync, async or sync-recover.
+	// The leader's state at or after the commit of the write, and its mode: sync, async or sync-recover.
 	StateId uint64 `protobuf:"varint,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	Mode    string `protobuf:"bytes,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	// Set if a voter in each site holds the write.
+	// Set if a replica in each site holds the write.
 	BothSites bool   `protobuf:"varint,3,opt,name=both_sites,json=bothSites,proto3" json:"both_sites,omitempty"`
 	Shard     uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	Version   uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
