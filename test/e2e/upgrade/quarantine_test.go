@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -55,9 +54,7 @@ func TestPurgeKeepsUnexportedWrites(t *testing.T) {
 	f.RunCommand("dr", "rejoin", "--confirm-data-loss=dev")
 	f.WaitUntilSettled()
 	for _, name := range []string{"east-1", "east-2"} {
-		require.Eventually(t, func() bool { // The node keeps the store open for some time after its rejoin.
-			return strings.Contains(f.TryCommand("node", "purge", name, "--config", f.Cluster.GetClusterConfigPath()).Stderr, "has not exported")
-		}, time.Minute, 200*time.Millisecond)
+		requireNodeRefusal(f, "has not exported", "purge", name) // The node still has the store open.
 	}
 	paths, err := filepath.Glob(filepath.Join(getDataPath(f), "east-?", "quarantine-*"))
 	require.NoError(t, err)
