@@ -76,7 +76,9 @@ func (g *globalFlags) connectRewoundCluster(command *cobra.Command) (backup.Clus
 	if !current.Stale && current.ClusterVersion < uint32(version.V3) {
 		return backup.Cluster{}, version.MakeFeatureError(command.Name(), version.DecodeStored(current.ClusterVersion), version.V3)
 	}
-	return g.connectBackupCluster(command)
+	cluster, err := g.connectBackupCluster(command)
+	cluster.Version = version.DecodeStored(current.ClusterVersion)
+	return cluster, err
 }
 
 // explainRestoreError adds the next step to err.

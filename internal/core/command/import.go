@@ -34,6 +34,12 @@ const presenceOfOrigin = 4
 // presenceOfImport marks RequestRecord.IsImported in the same way.
 const presenceOfImport = 5
 
+// The bits of the byte that follows IsFinished in an encoded Rewind.
+const (
+	inexactBit = 1 << iota
+	invertedBit
+)
+
 // RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
 type RequestRecord struct {
 	RequestID []byte
@@ -80,7 +86,9 @@ func (r *RequestRecord) EncodeAnnotation() []byte {
 	}
 	if rewind := r.Rewind; rewind != nil {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBytes(buffer, rewind.Prefix), rewind.First), rewind.End)
-		buffer = codec.AppendBool(codec.AppendBool(buffer, rewind.IsFinished), rewind.IsInexact)
+		if buffer = codec.AppendBool(codec.AppendBool(buffer, rewind.IsFinished), rewind.IsInexact); rewind.IsInverted {
+			buffer[len(buffer)-1] |= invertedBit
+		}
 		buffer = appendBounds(appendHashes(buffer, rewind.KeptHashes), rewind.Bounds)
 	}
 	return buffer
@@ -142,8 +150,10 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 	if reader.GetRemaining() > 0 {
 		r.Rewind = &Rewind{
 			Prefix: reader.ReadBytes(), First: base.ReadEpoch(&reader), End: base.ReadEpoch(&reader),
-			IsFinished: reader.ReadBool(), IsInexact: reader.ReadBool(), KeptHashes: readHashes(&reader),
+			IsFinished: reader.ReadBool(),
 		}
+		flags := reader.ReadBounded(inexactBit | invertedBit)
+		r.Rewind.IsInexact, r.Rewind.IsInverted, r.Rewind.KeptHashes = flags&inexactBit != 0, flags&invertedBit != 0, readHashes(&reader)
 		for reader.GetRemaining() > 0 {
 			r.Rewind.Bounds = append(r.Rewind.Bounds, reader.ReadBytes())
 		}

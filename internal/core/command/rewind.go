@@ -60,6 +60,8 @@ type Rewind struct {
 	IsFinished bool
 	// KeptHashes exempts each key whose XXH64, or that of whose routing key, it contains. It is sorted.
 	KeptHashes []uint64
+	// IsInverted makes KeptHashes exempt all other keys instead. It needs version.V4.
+	IsInverted bool
 	// Bounds, unless it is empty, exempts the keys outside the ranges that a salvage has lost. It is sorted, and
 	// alternates between the start and the exclusive end of a range. The last range may lack its end.
 	Bounds [][]byte
@@ -77,7 +79,7 @@ func (r *Rewind) keepsKey(key []byte) bool {
 	}
 	_, hasKey := slices.BinarySearch(r.KeptHashes, xxhash.Sum64(key))
 	_, hasTag := slices.BinarySearch(r.KeptHashes, xxhash.Sum64(topology.GetRoutingKey(key)))
-	return hasKey || hasTag
+	return (hasKey || hasTag) != r.IsInverted
 }
 
 // isLossOfKeys reports whether r is from a salvage that lost no other Rewind, after which its range would have no end.
@@ -85,7 +87,7 @@ func (r *Rewind) keepsKey(key []byte) bool {
 func (r *Rewind) isLossOfKeys() bool { return len(r.Bounds) > 0 && len(r.Bounds)%2 == 0 }
 
 // hasKeyList reports whether r exempts keys in a way that a ScopeRule refers to by listID.
-func (r *Rewind) hasKeyList() bool { return r.isLossOfKeys() || len(r.KeptHashes) > 0 }
+func (r *Rewind) hasKeyList() bool { return r.isLossOfKeys() || len(r.KeptHashes) > 0 || r.IsInverted }
 
 // IsKeyList reports whether r is a result of Rewinds.SelectKeyLists, which covers no epoch.
 func (r *Rewind) IsKeyList() bool { return r.End == 0 && r.hasKeyList() }
@@ -146,6 +148,9 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 			if rewind.Epoch = record.Epoch; rewind.hasKeyList() {
 				rewind.listID = xxhash.Sum64(appendBounds(appendHashes(nil, rewind.KeptHashes), rewind.Bounds))
 			}
+			if rewind.IsInverted {
+				rewind.listID = ^rewind.listID
+			}
 			rewinds = append(rewinds, &rewind)
 		}
 	}
@@ -203,7 +208,9 @@ func (r Rewinds) SelectKeyLists(records []RequestRecord) (lists []Rewind) {
 	for _, rewind := range r {
 		if rewind.hasKeyList() && isNeeded[rewind.listID] {
 			delete(isNeeded, rewind.listID)
-			lists = append(lists, Rewind{IsFinished: true, IsInexact: true, KeptHashes: rewind.KeptHashes, Bounds: rewind.Bounds})
+			lists = append(lists, Rewind{
+				IsFinished: true, IsInexact: true, KeptHashes: rewind.KeptHashes, IsInverted: rewind.IsInverted, Bounds: rewind.Bounds,
+			})
 		}
 	}
 	return lists

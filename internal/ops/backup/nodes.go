@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/shardmap"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
@@ -41,6 +42,8 @@ type Cluster struct {
 	Client        *client.Client
 	FetchShardMap func(context.Context) (*twinkvv1.ShardMap, error)
 	Dial          func(address string) (*grpc.ClientConn, error)
+	// Version is a lower bound of the cluster version.
+	Version version.Version
 	// RecordEvent appends to the cluster's audit log, which needs the operator role.
 	RecordEvent func(ctx context.Context, detail string) (isRetryable bool, err error)
 }

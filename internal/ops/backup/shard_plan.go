@@ -28,6 +28,15 @@ func (p *shardPlan) addExtraKey(key []byte) {
 	p.extraBounds[len(p.extraBounds)-1] = append(slices.Clip(key), 0)
 }
 
+// limitToTags takes the hashes of all tags that the restore changes, none of which it splits. They replace an incomplete
+// list of the other tags, if they fit.
+func (p *shardPlan) limitToTags(hashes []uint64) {
+	if (p.historyStart > 0 || p.rewind.IsInexact) && len(hashes) <= command.MaxOperationCount {
+		p.rewind.KeptHashes, p.rewind.IsInverted = slices.Sorted(slices.Values(hashes)), true
+		p.rewind.IsInexact, p.historyStart = false, 0
+	}
+}
+
 // listExtraKeys returns the effect of the extra keys on the backup's request IDs. Such a key keeps its value, which may or
 // may not follow from their writes.
 func (p *shardPlan) listExtraKeys() command.Rewinds {

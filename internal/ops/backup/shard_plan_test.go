@@ -19,3 +19,19 @@ func TestWriteBeforeHistoryStartHasUnknownPresence(t *testing.T) {
 	require.Equal(t, command.PresenceUnknown, rewinds.ComputePresence(&command.RequestRecord{Epoch: 4}, key))
 	require.Equal(t, command.PresenceRemoved, rewinds.ComputePresence(&command.RequestRecord{Epoch: 5}, key))
 }
+
+func TestListOfRestoredTagsNeedsNoHistory(t *testing.T) {
+	plan := shardPlan{rewind: command.Rewind{End: 9}, historyStart: 5}
+	plan.limitToTags([]uint64{hashTag([]byte("{restored}a"))})
+	record := command.RequestRecord{Epoch: 9}
+	require.NoError(t, record.DecodeAnnotation(encodeRewinds(plan.listRewinds(true)...)[0].Annotation))
+	rewinds := command.CollectRewinds([]command.RequestRecord{record})
+	write := command.RequestRecord{Epoch: 4, Result: command.Result{Status: command.StatusApplied}}
+	// A later backup of the shard must restore the same answers.
+	imported, lists := convertRequests([]command.RequestRecord{write, record}, nil, command.Origin{ShardCount: 1}, 1)
+	importedLists := command.CollectRewinds([]command.RequestRecord{{Rewind: &lists[0]}})
+	for key, expected := range map[string]command.Presence{"{restored}b": command.PresenceRemoved, "outbox": command.PresenceKept} {
+		require.Equal(t, expected, rewinds.ComputePresence(&write, []byte(key)))
+		require.Equal(t, expected, importedLists.ComputePresence(&imported[0], []byte(key)))
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -19,6 +20,8 @@ import (
 
 // comparesTarget reports whether the target may hold keys.
 func (r *restorer) comparesTarget() bool { return r.Overwrite || len(r.Prefix) > 0 }
+
+func (r *restorer) keepsExtraKeys() bool { return r.Overwrite && !r.DeleteExtraKeys }
 
 // countGroups makes each shard of the backup a group if the target has no keys to compare.
 func (r *restorer) countGroups() int {
@@ -86,11 +89,13 @@ type groupSurvey struct {
 	restoredHashes map[uint64]bool
 	// keptHashes has the command.Rewind.KeptHashes of each shard of the target.
 	keptHashes map[int]map[uint64]bool
+	// restoredTags has the distinct results of hashTag for the restored keys of each shard of the target.
+	restoredTags map[int][]uint64
 }
 
 // surveyGroup verifies the files of group, and finds its extra keys and split tags.
 func (r *restorer) surveyGroup(ctx context.Context, group int) (totals Totals, err error) {
-	s := groupSurvey{r, map[uint64]tagUsage{}, map[uint64]bool{}, map[int]map[uint64]bool{}}
+	s := groupSurvey{r, map[uint64]tagUsage{}, map[uint64]bool{}, map[int]map[uint64]bool{}, map[int][]uint64{}}
 	for _, shard := range r.listSourceShards(group) {
 		all, err := r.chain.visitKeys(shard, nil, func(item *adminpb.Item) error {
 			if s.addSourceKey(item.Key) {
@@ -109,17 +114,29 @@ func (r *restorer) surveyGroup(ctx context.Context, group int) (totals Totals, e
 	if r.comparesTarget() {
 		err = r.visitTargetKeys(ctx, group, false, s.addTargetKey)
 	}
-	if err == nil && r.Overwrite && !r.DeleteExtraKeys {
+	if err == nil && r.keepsExtraKeys() {
 		err = r.visitTargetKeys(ctx, group, true, s.addDeletedKey)
 	}
 	for shard, hashes := range s.keptHashes {
 		r.plans[shard].rewind.KeptHashes = slices.Sorted(maps.Keys(hashes))
+	}
+	isSplit := func(tag uint64) bool { return s.tags[tag].isSplit() }
+	if r.keepsExtraKeys() && r.nodes.Version >= version.V4 {
+		for _, shard := range listTargetShards(group, r.countGroups(), len(r.plans)) {
+			if !slices.ContainsFunc(s.restoredTags[shard], isSplit) {
+				r.plans[shard].limitToTags(s.restoredTags[shard])
+			}
+		}
 	}
 	return totals, err
 }
 
 func (s groupSurvey) addSourceKey(key []byte) (isRestored bool) {
 	isRestored = bytes.HasPrefix(key, s.Prefix)
+	if isRestored && s.keepsExtraKeys() && !s.tags[hashTag(key)].hasChangedKey {
+		shard := int(s.target.ComputeShard(key))
+		s.restoredTags[shard] = append(s.restoredTags[shard], hashTag(key))
+	}
 	if s.comparesTarget() {
 		s.recordUsage(key, isRestored)
 	}

@@ -154,12 +154,16 @@ func (s *backupService) ImportRequests(
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	shard, responder := base.ShardID(request.Target.GetShard()), &importResponder{}
+	required := version.V3
+	if slices.ContainsFunc(records, func(r command.RequestRecord) bool { return r.Rewind != nil && r.Rewind.IsInverted }) {
+		required = version.V4
+	}
 	var expiryClock int64
 	var headroom partition.TermHeadroom
 	err = s.awaitTarget(ctx, request.Target, func(done func(error)) {
 		current := s.node.GetTopology().ClusterVersion
-		if current < version.V3 {
-			done(status.Error(codes.Unavailable, version.MakeFeatureError("a restore or a revert", current, version.V3).Error()))
+		if current < required {
+			done(status.Error(codes.Unavailable, version.MakeFeatureError("a restore or a revert", current, required).Error()))
 			return
 		}
 		startEpoch := base.Epoch(request.StartEpoch)
