@@ -123,7 +123,9 @@ func (r *testReplica) RequestCatchUp() { r.needsCatchUp = true }
 func (r *testReplica) ConfirmRead(context uint64, index base.LogIndex) {
 	for requested, floor := range r.readFloors {
 		if requested <= context {
-			require.GreaterOrEqual(r.cluster.t, index, floor, "read index is stale")
+			for _, omitted := range r.cluster.committed[min(index, floor)+1 : floor+1] {
+				require.Equal(r.cluster.t, EntryNoop, omitted.Kind, "read index is stale")
+			}
 			delete(r.readFloors, requested)
 			r.cluster.confirmedReadCount++
 		}

@@ -1,5 +1,7 @@
 package raft
 
+import "slices"
+
 // RequestRead starts a ReadIndex round at the next Flush and returns its context, which all reads before
 // that Flush share. Host.ConfirmRead reports the result, unless the replica stops leading first.
 func (g *Group) RequestRead() (uint64, error) {
@@ -30,9 +32,17 @@ func (g *Group) handleReadResponse(response *Message) {
 	}
 }
 
-// confirmReads waits for a commit in the leader's term, before which its commit index may be stale.
+// isCommitIndexReadable reports whether the leader's commit index covers every committed change of state. Before a commit
+// in its term, an earlier leader may have committed more of its log. That is harmless if those entries are all no-ops, and
+// the two-site rule can delay the first commit indefinitely.
+func (g *Group) isCommitIndexReadable() bool {
+	changesState := func(entry Entry) bool { return entry.Kind != EntryNoop || len(entry.Data) > 0 }
+	return g.HasCommittedInTerm() || g.GetMajorityIndex() >= g.leadership.firstIndex &&
+		!slices.ContainsFunc(g.log.getRange(g.state.Commit, g.leadership.firstIndex), changesState)
+}
+
 func (g *Group) confirmReads() {
-	if !g.hasUnconfirmedRead() || !g.HasCommittedInTerm() {
+	if !g.hasUnconfirmedRead() || !g.isCommitIndexReadable() {
 		return
 	}
 	var contexts memberValues
