@@ -5,12 +5,27 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // A forgets that it promoted the third voter and committed with it. B learned of the promotion from that voter, so it
 // has no witness of A's lost batches.
 func TestRolledBackVoterWaitsForPromotedThirdVoter(t *testing.T) {
-	runSchedule(t, func(c *Cluster, a, b, _, _ *Process) {
+	runSchedule(t, makeThirdVoterRollbackScript(t))
+}
+
+func TestRolledBackVoterWaitsForPromotedThirdVoterAtVersion2(t *testing.T) {
+	options := Options{NodeCount: 3, Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}
+	runThirdVoterTest(t, options, func(c *Cluster, layout shardLayout) {
+		c.RunFor(time.Second)
+		makeThirdVoterRollbackScript(t)(c, layout[0], layout[1], layout[2], layout[3])
+		c.startAllExcept()
+	})
+}
+
+func makeThirdVoterRollbackScript(t *testing.T) func(c *Cluster, a, b, s, l *Process) {
+	return func(c *Cluster, a, b, _, _ *Process) {
 		defer c.Network.CutLink()()
 		host := c.findSpareNode(a, b)
 		c.WaitUntil("a log-only learner", protectionTimeout, func() bool { return host.GetGroup(0) != nil })
@@ -29,5 +44,5 @@ func TestRolledBackVoterWaitsForPromotedThirdVoter(t *testing.T) {
 		hasLeader := c.RunUntil(5*time.Second, func() bool { return c.FindLeader(0) != nil })
 		require.False(t, hasLeader, "a log without the committed entry won an election")
 		require.Empty(t, a.Quarantined, "no witness must expose the rollback")
-	})
+	}
 }

@@ -218,11 +218,22 @@ func (r *replica) mayRevealForgottenSkip(message *raft.Message) bool {
 // listAwaited returns the voters of target that may hold a committed entry which target lacks, and this disk has lost.
 func (r *replica) listAwaited(target candidate) (awaited []raft.Member) {
 	for _, member := range target.config.Members {
-		if !member.IsLearner() && member.ID != r.group.GetID() && r.mayHoldLostEntry(member, target) {
+		if r.mayHaveVoted(member, target) && member.ID != r.group.GetID() && r.mayHoldLostEntry(member, target) {
 			awaited = append(awaited, member)
 		}
 	}
 	return awaited
+}
+
+// mayHaveVoted reports whether member is a voter of target, or may be one by an entry that this disk lacks.
+func (r *replica) mayHaveVoted(member raft.Member, target candidate) bool {
+	return !member.IsLearner() || r.mayBeUnnamedVoter(member) && r.group.GetLastID().IsBehind(target.last)
+}
+
+// mayBeUnnamedVoter reports whether learner was added in order to vote, and candidates do not name their members. A
+// candidate that received the promotion from learner itself has no witness of the batch that this disk lost.
+func (r *replica) mayBeUnnamedVoter(learner raft.Member) bool {
+	return learner.LogOnly && r.partition.topology.ClusterVersion < version.V3
 }
 
 func (r *replica) mayHoldLostEntry(voter raft.Member, target candidate) bool {
@@ -369,7 +380,7 @@ func (r *replica) queryLearners() {
 
 // queryMember asks member for its last entry, unless no rule uses the answer.
 func (r *replica) queryMember(member raft.Member) {
-	if member.ID != r.group.GetID() && (!member.IsLearner() || member.Site != r.partition.options.Self.Site) {
+	if member.ID != r.group.GetID() && (!member.IsLearner() || r.mayBeUnnamedVoter(member) || member.Site != r.partition.options.Self.Site) {
 		r.sendQuery(member.ID, urgencyLazy)
 	}
 }
