@@ -75,7 +75,13 @@ func newMemberOf(t testing.TB, cluster *topology.Topology, self topology.Node) *
 	for _, node := range cluster.Nodes {
 		if node.ID != self.ID {
 			health := membership.Reachable | membership.Steady | membership.Stable
-			m.SetPeer(node.ID, PeerState{Store: node.GetStore(), Health: health, ExchangesMessages: true, UnshiftedEchoedAt: env.Never})
+			state := PeerState{Store: node.GetStore(), Health: health, ExchangesMessages: true, UnshiftedEchoedAt: env.Never}
+			for _, other := range cluster.Nodes {
+				if other.Site != node.Site {
+					state.SteadyPeers = append(state.SteadyPeers, other.ID)
+				}
+			}
+			m.SetPeer(node.ID, state)
 		}
 	}
 	m.SetServing(true)

@@ -6,12 +6,39 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// isProtected reports whether the current voters are a quorum without any one of them. The learner is no
-// substitute, because its promotion needs a quorum.
-func (r *replica) isProtected() bool { return r.group.HasRedundantQuorum(r.isKnownCurrent) }
+// isProtected reports whether the shard can lose any one node, or the secondary site.
+func (r *replica) isProtected() bool {
+	return r.hasRedundantVoters() && r.group.HasConnectedSuccessor(func(successor, voter raft.Member) bool {
+		return r.isKnownCurrent(voter.ID) && r.partition.areFollowersConnected(successor, voter)
+	})
+}
+
+// hasRedundantVoters reports whether the current voters are a quorum without any one of them, and without the secondary
+// site. The learner is no substitute, because its promotion needs a quorum.
+func (r *replica) hasRedundantVoters() bool {
+	return r.group.HasRedundantQuorum(r.isKnownCurrent) && r.hasQuorumInPrimarySite()
+}
+
+// hasQuorumInPrimarySite refers to the primary site of the layout, which a switchover exchanges shard by shard.
+func (r *replica) hasQuorumInPrimarySite() bool {
+	intendedLeader := r.partition.topology.FindNode(r.getLayout()[topology.SlotLeader])
+	return intendedLeader == nil || r.group.HasQuorumAmong(func(id base.ReplicaID) bool {
+		return r.group.GetConfig().FindMember(id).Site == intendedLeader.Site && r.isKnownCurrent(id)
+	})
+}
+
+// areFollowersConnected presumes a connection within a site, for which heartbeats have no list of peers.
+func (p *Partition) areFollowersConnected(a, b raft.Member) bool {
+	isSteadyAt := func(observer, subject raft.Member) bool {
+		remote := p.findPeer(observer.ID.GetNode())
+		return remote != nil && slices.Contains(remote.SteadyPeers, subject.ID.GetNode())
+	}
+	return a.Site == b.Site || isSteadyAt(a, b) || isSteadyAt(b, a)
+}
 
 func (r *replica) isUnderReplicated() bool {
 	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return !r.isKnownCurrent(member.ID) || r.isDamaged(member.ID) })

@@ -37,7 +37,8 @@ type thirdVoterState struct {
 func (r *replica) trackBareMajority() bool {
 	l, now := r.leadership, r.partition.now
 	// A leader that is elected as the link fails serves only from the mode switch on, and that time counts too.
-	isUnprotected := l.status.has(statusUnprotected) || !l.status.has(statusServing) && !r.isProtected()
+	// A third voter does not remedy a missing connection between two followers.
+	isUnprotected := (l.status.has(statusUnprotected) || !l.status.has(statusServing)) && !r.hasRedundantVoters()
 	if !isUnprotected {
 		l.unprotectedAt = 0
 	} else if l.unprotectedAt == 0 {

@@ -20,3 +20,16 @@ func (g *Group) HasRedundantQuorum(isCounted func(base.ReplicaID) bool) bool {
 	}
 	return len(config.Members) > 0
 }
+
+// HasConnectedSuccessor reports whether another voter is connected to a quorum that omits this replica. areConnected
+// also receives that voter as both arguments.
+func (g *Group) HasConnectedSuccessor(areConnected func(successor, voter Member) bool) bool {
+	config := g.GetConfig()
+	for _, successor := range config.Members {
+		canGrantVote := func(id base.ReplicaID) bool { return id != g.id && areConnected(successor, *config.FindMember(id)) }
+		if !successor.IsLearner() && canGrantVote(successor.ID) && g.hasQuorum(canGrantVote) {
+			return true
+		}
+	}
+	return false
+}
