@@ -91,6 +91,9 @@ func makeSwitchoverCondition(site string) waitCondition {
 			if names := listUnhealthyNames(current, controlpb.RoleStorage, controlpb.RoleController); len(names) > 0 {
 				return current.Operation + "; start " + formatList(names)
 			}
+			if current.UnavailableShardCount == 0 && current.UnprotectedShardCount > 0 {
+				return current.Operation + "; " + controlpb.FormatCount(current.UnprotectedShardCount, "shard") + " unprotected; see 'twinkv status'"
+			}
 			return describeUnavailableShards(current)
 		},
 	}

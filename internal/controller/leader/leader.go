@@ -47,6 +47,7 @@ type Leader struct {
 	modeMachine *mode.Machine
 	operations  operationQueue
 	movePlanner movePlanner
+	switchover  switchoverProgress
 	backlog     budget.BacklogTrend
 	// laggingRates is indexed by the site that pulls.
 	laggingRates [base.SiteCount]budget.MovingAverage

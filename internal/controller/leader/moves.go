@@ -12,12 +12,13 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
-// movePlanner paces replica moves. It plans only when its input has changed, so an idle cluster scans no shards.
+// movePlanner paces replica moves. It plans only when its input has changed, so an idle cluster scans no layouts.
 type movePlanner struct {
-	// plannedAt is the time of the last plan, which was made from input and nodes.
-	plannedAt env.Instant
-	input     planInput
-	nodes     []placement.Node
+	// plannedAt is the time of the last plan, which was made from input, nodes and servedByShard.
+	plannedAt     env.Instant
+	input         planInput
+	nodes         []placement.Node
+	servedByShard []bool
 	// description is the progress of the moves for status.
 	description string
 	repair      repairProgress
@@ -32,6 +33,7 @@ type planInput struct {
 	isSync  bool
 	// isRepairing defers balancing, whose copies would compete with those of the repair.
 	isRepairing bool
+	isSwitching bool
 }
 
 func (m *movePlanner) updateProgress(now env.Instant, plan *placement.Plan) {
@@ -90,12 +92,24 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		load := s.report.Load
 		nodes = append(nodes, placement.Node{
 			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.isUp(s), IsRetired: isRetired, IsSlow: load.GetSlow(),
-			IsLeaving:        node.State != topology.NodeActive || isRetired || l.now.Sub(s.upAt) >= l.getRepairDelay(node.Site),
-			CurrentCount:     int(load.GetReplicaCount()) - int(load.GetTemporaryCount()) - int(load.GetCatchUpCount()),
-			LeadsThirdVoters: load.GetThirdVoterCount() > 0,
+			IsLeaving:    node.State != topology.NodeActive || isRetired || l.now.Sub(s.upAt) >= l.getRepairDelay(node.Site),
+			CurrentCount: int(load.GetReplicaCount()) - int(load.GetTemporaryCount()) - int(load.GetCatchUpCount()),
 		})
 	}
 	return nodes
+}
+
+// collectServedShards returns, for each shard, whether a node that is up serves it as its leader.
+func (l *Leader) collectServedShards() []bool {
+	servedByShard := make([]bool, len(l.state.Topology.Layouts))
+	for _, s := range l.iterateStorageNodes {
+		if l.isUp(s) {
+			for shard := range iterateConditions(s.conditions, len(servedByShard)) {
+				servedByShard[shard] = true
+			}
+		}
+	}
+	return servedByShard
 }
 
 // getRepairDelay returns how long a node of site is down before its replicas are rebuilt elsewhere.
@@ -109,22 +123,30 @@ func (l *Leader) getRepairDelay(site base.SiteID) time.Duration {
 
 func (l *Leader) decideMoves() *controlpb.Change {
 	m, current := &l.movePlanner, l.state.Topology
-	if l.state.Stored.Roles.SwitchoverSite != nil || l.now.Sub(max(m.plannedAt, l.readyAt)) < timing.ReportInterval {
+	if l.now.Sub(max(m.plannedAt, l.readyAt)) < timing.ReportInterval {
 		return nil
 	}
 	m.plannedAt = l.now
+	// A switchover may wait for a repair, which needs every layout to lead in the new primary site.
+	isSwitching := l.state.Stored.Roles.SwitchoverSite != nil
+	if isSwitching && !l.switchover.areLayoutsExchanged {
+		return nil
+	}
 	if change := l.decideSecondaryReplicas(); change != nil {
 		return change
 	}
 	nodes := l.listPlacementNodes()
 	input := planInput{
 		version: current.Version, isSync: l.state.Mode.ActiveID.GetMode() == base.ModeSync, isRepairing: m.repair.isRunning(),
+		isSwitching: isSwitching,
 	}
-	if input == m.input && slices.Equal(nodes, m.nodes) && !m.repair.isConfirming() {
+	servedByShard := l.collectServedShards()
+	if input == m.input && slices.Equal(nodes, m.nodes) && slices.Equal(servedByShard, m.servedByShard) && !m.repair.isConfirming() {
 		return nil
 	}
-	m.input, m.nodes = input, nodes
-	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.isSync && !input.isRepairing)
+	m.input, m.nodes, m.servedByShard = input, nodes, servedByShard
+	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.isSync && !input.isRepairing && !isSwitching,
+		func(shard base.ShardID) bool { return servedByShard[shard] })
 	m.updateProgress(l.now, &plan)
 	if len(plan.Moves) == 0 {
 		return nil

@@ -108,14 +108,7 @@ func (l *Leader) endServedImports() *controlpb.Change {
 	if len(unimported) == 0 {
 		return nil
 	}
-	servedByShard := make([]bool, len(l.state.Topology.Layouts))
-	for _, s := range l.iterateStorageNodes {
-		if l.isUp(s) {
-			for shard := range iterateConditions(s.conditions, len(servedByShard)) {
-				servedByShard[shard] = true
-			}
-		}
-	}
+	servedByShard := l.collectServedShards()
 	isServed := func(shard uint32) bool { return servedByShard[shard] }
 	if !slices.ContainsFunc(unimported, isServed) {
 		return nil

@@ -30,7 +30,7 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 	input := &clusterstatus.Input{
 		ClusterName: l.options.ClusterName, Self: l.options.Self, WallTime: l.environment.GetWallTime(), State: l.state,
 		WaitingFor: cmp.Or(l.describeRecoveryStep(), l.modeMachine.GetWaitingFor()),
-		Operation:  l.movePlanner.description, Alarms: l.clusterAlarms.List(),
+		Operation:  cmp.Or(l.switchover.description, l.movePlanner.description), Alarms: l.clusterAlarms.List(),
 		Promotion: l.describePromotion(), IsPromotionReady: l.findPromotionBlocker() == "",
 		ForegroundRate: l.computeForegroundRate(), CatchUpBudget: l.computeCatchUpBudget(), Backlog: l.backlog,
 		ArbiterHealth: l.describeArbiterHealth(), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/placement"
@@ -19,9 +21,10 @@ import (
 // A switchover is a sequence of ordinary changes, and a new leader derives the next one from the state:
 //
 //  1. The primary site gets a node set too. From then on both sites hold leases and prepare states, so
-//     either one can be promoted with a truthful verdict. Leaving sync in this step cancels the switchover.
+//     either one can be promoted with a truthful verdict. Leaving sync, or a timeout, in this step cancels the switchover.
 //  2. The primary site changes, and the controllers' voters and leader follow.
 //  3. The layouts are exchanged in batches. The two-site commit rule is symmetric, so the mode stays sync.
+//     Repairs run again after the last batch.
 //  4. Once every shard has settled, the new primary site's node set is dropped.
 
 const (
@@ -29,7 +32,23 @@ const (
 	switchoverBatchPerNode = 64
 	// switchoverBatchTimeout keeps shards that cannot settle from delaying the others.
 	switchoverBatchTimeout = 2 * time.Second
+	// switchoverLeaseTimeout bounds step 1, during which no repair runs.
+	switchoverLeaseTimeout = 20 * time.Second
+	// switchoverSettleTimeout bounds the wait, without progress, for roles that a slow node never gets.
+	switchoverSettleTimeout = 2 * timing.StableAfter
 )
+
+// switchoverProgress is the volatile state of the running switchover.
+type switchoverProgress struct {
+	// description is for status.
+	description string
+	// startedAt is this leader's first decision in the switchover, and plannedAt its last one in step 3.
+	startedAt, plannedAt env.Instant
+	// remainingCount is the number of shards that are not exchanged or not settled. It last changed at progressAt.
+	remainingCount      int
+	progressAt          env.Instant
+	areLayoutsExchanged bool
+}
 
 func (l *Leader) startSwitchover(siteName string) (*controlpb.Change, string, error) {
 	current, roles := l.state.Topology, proto.CloneOf(l.state.Stored.Roles)
@@ -57,25 +76,13 @@ func (l *Leader) decideSwitchover() *controlpb.Change {
 	if l.state.Stored.Roles.SwitchoverSite == nil {
 		return nil
 	}
-	roles := proto.CloneOf(l.state.Stored.Roles)
-	if roles.PrimarySite != *roles.SwitchoverSite {
-		if l.state.Mode.ActiveID.GetMode() != base.ModeSync {
-			roles.SwitchoverSite, l.movePlanner.description = nil, ""
-			return l.addEvent(&controlpb.Change{Roles: roles}, controlpb.EventOperator,
-				"canceled the switchover, because the cluster left sync")
-		}
-		l.movePlanner.description = "switchover: giving leases to both sites"
-		// Without leases, a promotion of the present primary site could not prove that the mode stayed sync.
-		hasLease := func(id base.NodeID) bool { return l.getSession(id).report.HasLease }
-		if !l.modeMachine.AreSetsSettled(l.makeModeInput()) ||
-			!l.state.Mode.Sets[current.PrimarySite].HasMajority(hasLease) {
-			return nil
-		}
-		roles.PrimarySite = *roles.SwitchoverSite
-		return &controlpb.Change{Roles: roles}
+	progress := &l.switchover
+	progress.startedAt = cmp.Or(progress.startedAt, l.now)
+	if roles := l.state.Stored.Roles; roles.PrimarySite != *roles.SwitchoverSite {
+		return l.decidePrimarySiteChange()
 	}
 	if !l.group.AreVotersSettled() {
-		l.movePlanner.description = "switchover: moving the controller's voters"
+		progress.description = "switchover: moving the controller's voters"
 		return nil
 	}
 	nodeCount, unsettledCount, isReported := 0, 0, true
@@ -89,39 +96,88 @@ func (l *Leader) decideSwitchover() *controlpb.Change {
 		}
 	}
 	batchSize := nodeCount * switchoverBatchPerNode
-	elapsed := l.now.Sub(max(l.movePlanner.plannedAt, l.readyAt))
+	elapsed := l.now.Sub(max(progress.plannedAt, l.readyAt))
 	if elapsed < 2*timing.TickInterval ||
 		(!isReported || unsettledCount > batchSize/4) && elapsed < switchoverBatchTimeout {
 		return nil
 	}
 	moves, remainingCount := planExchange(current, batchSize)
-	l.movePlanner.description = fmt.Sprintf("switchover: %d shards remain", remainingCount+unsettledCount)
-	l.movePlanner.plannedAt = l.now
+	progress.plannedAt, progress.areLayoutsExchanged = l.now, remainingCount == 0
+	if remainingCount += unsettledCount; remainingCount != progress.remainingCount || len(moves) > 0 {
+		progress.remainingCount, progress.progressAt = remainingCount, l.now
+	}
+	progress.description = fmt.Sprintf("switchover: %d shards remain", remainingCount)
+	if l.movePlanner.repair.isRunning() {
+		progress.description += "; " + l.movePlanner.description
+	}
 	if len(moves) > 0 {
 		return &controlpb.Change{Layouts: encodeMoves(moves)}
 	}
 	if !isReported || !l.isExchangeComplete(unsettledCount) {
 		return nil
 	}
-	roles.SwitchoverSite, l.movePlanner.description = nil, ""
-	return l.addEvent(&controlpb.Change{Roles: roles}, controlpb.EventOperator, "finished the switchover to %s",
-		current.SiteNames[current.PrimarySite])
+	return l.endSwitchover("finished the switchover to " + current.SiteNames[current.PrimarySite])
+}
+
+// decidePrimarySiteChange ends step 1.
+func (l *Leader) decidePrimarySiteChange() *controlpb.Change {
+	switch {
+	case l.state.Mode.ActiveID.GetMode() != base.ModeSync:
+		return l.endSwitchover("canceled the switchover, because the cluster left sync")
+	case l.haveBothSitesLeases():
+		roles := proto.CloneOf(l.state.Stored.Roles)
+		roles.PrimarySite = *roles.SwitchoverSite
+		return &controlpb.Change{Roles: roles}
+	case l.now.Sub(l.switchover.startedAt) >= switchoverLeaseTimeout:
+		return l.endSwitchover("canceled the switchover, because most storage nodes of a site hold no lease")
+	default:
+		l.switchover.description = "switchover: giving leases to both sites"
+		return nil
+	}
+}
+
+// haveBothSitesLeases reports whether a promotion of either site, which reads a majority of its node set, would find
+// that set and a lease. Without a lease it could not prove that the mode stayed sync.
+func (l *Leader) haveBothSitesLeases() bool {
+	for site, targetNodes := range l.makeModeInput().TargetSets {
+		set := l.state.Mode.Sets[site]
+		hasLease := func(id base.NodeID) bool {
+			s := l.getSession(id)
+			return s.isAdmitted && s.report.HasLease && s.report.SetVersion >= set.Version
+		}
+		if !slices.Equal(set.Nodes, targetNodes) || !set.IntersectsEveryMajority(hasLease) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Leader) endSwitchover(detail string) *controlpb.Change {
+	roles := proto.CloneOf(l.state.Stored.Roles)
+	roles.SwitchoverSite, l.switchover = nil, switchoverProgress{}
+	return l.addEvent(&controlpb.Change{Roles: roles}, controlpb.EventOperator, "%s", detail)
 }
 
 // isExchangeComplete reports whether every shard is served from the new primary site. The shards of a node
-// that is down or removed cannot settle, and no repair starts before the switchover ends. So unsettledCount matters
-// only if every node is up.
+// that is down or removed cannot settle before its repair, so unsettledCount matters only if every node is up. A slow node
+// is never repaired, so after switchoverSettleTimeout it suffices that every shard is protected, which includes a
+// majority in the new primary site.
 func (l *Leader) isExchangeComplete(unsettledCount int) bool {
 	awaitsRepair := func(node topology.Node) bool { return node.State == topology.NodeRemoved && l.isAssigned(node.ID) }
-	servingCount, isEveryNodeUp := 0, !slices.ContainsFunc(l.state.Topology.Nodes, awaitsRepair)
+	servingCount, protectedCount, isEveryNodeUp := 0, 0, !slices.ContainsFunc(l.state.Topology.Nodes, awaitsRepair)
 	for node, s := range l.iterateStorageNodes {
 		if !l.isUp(s) {
 			isEveryNodeUp = false
-		} else if node.Site == l.state.Topology.PrimarySite {
-			servingCount += int(s.report.Load.GetServingCount())
+			continue
+		}
+		load := s.report.Load
+		protectedCount += int(load.GetServingCount()) - int(load.GetUnprotectedCount())
+		if node.Site == l.state.Topology.PrimarySite {
+			servingCount += int(load.GetServingCount())
 		}
 	}
-	return servingCount >= len(l.state.Topology.Layouts) && (unsettledCount == 0 || !isEveryNodeUp)
+	shardCount, isStalled := len(l.state.Topology.Layouts), l.now.Sub(l.switchover.progressAt) >= switchoverSettleTimeout
+	return servingCount >= shardCount && (unsettledCount == 0 || !isEveryNodeUp) || isStalled && protectedCount >= shardCount
 }
 
 // planExchange exchanges the sites in about batchSize layouts that still lead in the old primary site. It

@@ -80,6 +80,13 @@ func (p *peer) checkAvailable() bool {
 	return false
 }
 
+// checkConnected reports whether a request would be sent without waiting for a handshake. It starts one if necessary.
+func (p *peer) checkConnected() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.openConnection(0) != nil && p.dialingCount == 0
+}
+
 // observeHint notes a response that names this suspected node as a leader, and reports whether such responses began less
 // than hintTrustDuration ago.
 func (p *peer) observeHint() (isTrusted bool) {

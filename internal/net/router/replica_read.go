@@ -44,7 +44,7 @@ func (r *Router) selectTarget(call *Call) *peer {
 }
 
 // listReplicas returns the nodes that may hold a snapshot of shard, in the order in which they are asked.
-func (r *Router) listReplicas(table *routingTable, shard base.ShardID) [5]base.NodeID {
+func (r *Router) listReplicas(table *routingTable, shard base.ShardID) []base.NodeID {
 	layout, slots := &table.topology.Layouts[shard], secondaryFirst
 	leader := table.findPeer(layout[topology.SlotLeader])
 	if r.options.LocalSite != nil && leader != nil && leader.node.Site == *r.options.LocalSite {
@@ -52,7 +52,8 @@ func (r *Router) listReplicas(table *routingTable, shard base.ShardID) [5]base.N
 	}
 	// During a move, the actual leader may be outside the layout.
 	presumedLeader := base.NodeID(table.targets[shard].Load())
-	return [...]base.NodeID{layout[slots[0]], layout[slots[1]], layout[slots[2]], layout[slots[3]], presumedLeader}
+	return append([]base.NodeID{layout[slots[0]], layout[slots[1]], layout[slots[2]], layout[slots[3]], presumedLeader},
+		table.listConnectedHosts(shard)...)
 }
 
 func (r *Router) findUntriedReplica(call *Call) *peer {

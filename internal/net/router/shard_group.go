@@ -42,8 +42,7 @@ func (r *Router) GroupShards(shards []base.ShardID, isReplicaRead bool, triedNod
 		layout, presumedLeader := &table.topology.Layouts[shard], base.NodeID(table.targets[shard].Load())
 		node := selectNode(presumedLeader, layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter])
 		if isReplicaRead {
-			replicas := r.listReplicas(table, shard)
-			node = selectNode(replicas[:]...)
+			node = selectNode(r.listReplicas(table, shard)...)
 		}
 		shardsByNode[node] = append(shardsByNode[node], shard)
 	}

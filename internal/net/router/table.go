@@ -2,11 +2,13 @@ package router
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
 // routingTable is one topology with what the Router has learned about its leaders.
@@ -16,6 +18,8 @@ type routingTable struct {
 	peers []*peer
 	// targets holds the NodeID of each shard's presumed leader.
 	targets []atomic.Uint32
+	// getThirdVoterHosts plans at its first call.
+	getThirdVoterHosts func() *placement.ThirdVoterHosts
 }
 
 // IsNewer reports whether a topology with generation and version supersedes known.
@@ -56,6 +60,7 @@ func (r *Router) replaceTable(next *topology.Topology, maxWriteStall time.Durati
 		return nil
 	}
 	table := &routingTable{topology: next, targets: make([]atomic.Uint32, len(next.Layouts))}
+	table.getThirdVoterHosts = sync.OnceValue(func() *placement.ThirdVoterHosts { return placement.PlanThirdVoters(next) })
 	for _, node := range next.Nodes {
 		if node.Role != topology.RoleStorage || node.State == topology.NodeRemoved {
 			continue
@@ -128,16 +133,33 @@ func (t *routingTable) redirectShard(shard base.ShardID, source, hint base.NodeI
 	return false
 }
 
-// advanceTarget returns the first available member after source in slot order, and makes it the target
-// unless another Call has already moved that.
+// advanceTarget returns the first available node after source, in slot order and then among listConnectedHosts. It makes
+// that node the target unless another Call has already moved that.
 func (t *routingTable) advanceTarget(shard base.ShardID, source base.NodeID) *peer {
-	layout := &t.topology.Layouts[shard]
-	first := slices.Index(layout[:], source) + 1
-	for offset := range layout {
-		if member := t.findAvailablePeer(layout[(first+offset)%len(layout)]); member != nil {
+	candidates := slices.Concat(t.topology.Layouts[shard][:], t.listConnectedHosts(shard))
+	first := slices.Index(candidates, source) + 1
+	for offset := range candidates {
+		if member := t.findAvailablePeer(candidates[(first+offset)%len(candidates)]); member != nil {
 			t.targets[shard].CompareAndSwap(uint32(source), uint32(member.node.ID))
 			return member
 		}
 	}
 	return nil
+}
+
+// listConnectedHosts returns the possible hosts of the third voters of shard, if neither primary node of its layout is
+// available to name the leader. It omits a host until its handshake has succeeded, so that after the loss of the whole
+// site no Call waits for one.
+func (t *routingTable) listConnectedHosts(shard base.ShardID) (hosts []base.NodeID) {
+	layout := t.topology.Layouts[shard]
+	isTrusted := func(id base.NodeID) bool { return t.findPeer(id) != nil && !t.findPeer(id).suspected.Load() }
+	if slices.ContainsFunc(layout[:topology.SlotSecondaryVoter], isTrusted) {
+		return nil
+	}
+	for _, id := range t.getThirdVoterHosts().ListHosts(layout) {
+		if host := t.findAvailablePeer(id); host != nil && host.checkConnected() {
+			hosts = append(hosts, id)
+		}
+	}
+	return hosts
 }

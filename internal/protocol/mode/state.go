@@ -31,6 +31,11 @@ func (s NodeSet) HasMajority(test func(base.NodeID) bool) bool {
 	return 2*count > len(s.Nodes)
 }
 
+// IntersectsEveryMajority reports whether test holds for at least half of the nodes. It is false for an empty set.
+func (s NodeSet) IntersectsEveryMajority(test func(base.NodeID) bool) bool {
+	return len(s.Nodes) > 0 && !s.HasMajority(func(node base.NodeID) bool { return !test(node) })
+}
+
 // stepTowards returns the set that differs from s by one node and is closer to target. Additions come first.
 //
 // An empty set has no majority to intersect, so it becomes target at once. On the way through sets of one and two

@@ -30,8 +30,6 @@ type Node struct {
 	IsRetired bool
 	// CurrentCount is the number of its replicas that are not catching up.
 	CurrentCount int
-	// LeadsThirdVoters is set if shards that it leads have a temporary third voter, which no layout names.
-	LeadsThirdVoters bool
 }
 
 // Plan is the next batch of moves.
@@ -60,13 +58,15 @@ type planner struct {
 	staying     [base.SiteCount][]*plannedNode
 	moved       []bool
 	plan        Plan
+	isServed    func(base.ShardID) bool
 }
 
 // PlanMoves returns moves that each replace one replica of a shard or change its leader. It fills empty
 // slots and empties leaving nodes first. If nothing of that is left and balance is set, it separates racks
-// and evens out replicas and leaders. nodes must include every node that layouts names.
-func PlanMoves(layouts []topology.Layout, nodes []Node, primarySite base.SiteID, balance bool) Plan {
-	p := &planner{layouts: layouts, primarySite: primarySite, moved: make([]bool, len(layouts))}
+// and evens out replicas and leaders. nodes must include every node that layouts names. isServed reports whether a
+// shard has a leader with a majority, which may consist of members that its layout omits.
+func PlanMoves(layouts []topology.Layout, nodes []Node, primarySite base.SiteID, balance bool, isServed func(base.ShardID) bool) Plan {
+	p := &planner{layouts: layouts, primarySite: primarySite, moved: make([]bool, len(layouts)), isServed: isServed}
 	// An empty slot behaves like a slot on a leaving node.
 	p.nodes = map[base.NodeID]*plannedNode{0: {Node: Node{IsLeaving: true}}}
 	for _, node := range nodes {
@@ -168,16 +168,16 @@ func (p *planner) findRepairTarget(site base.SiteID, accept func(*plannedNode) b
 
 // canChange reports whether a shard probably has the majority that a membership change needs. A move that
 // cannot start would use its target's capacity indefinitely.
-func (p *planner) canChange(layout topology.Layout) bool {
-	memberCount, upCount := 0, 0
+func (p *planner) canChange(shard base.ShardID) bool {
+	if p.isServed(shard) {
+		return true
+	}
+	layout, memberCount, upCount := p.layouts[shard], 0, 0
 	for _, id := range layout {
 		if node := p.nodes[id]; id != 0 && !node.IsRetired {
 			memberCount++
 			if node.IsUp {
 				upCount++
-			}
-			if node.IsUp && node.LeadsThirdVoters {
-				return true
 			}
 		}
 	}
@@ -190,7 +190,7 @@ func (p *planner) repairSlot(shard base.ShardID, slot int, holder, mate *planned
 		return
 	}
 	p.plan.RepairCount++
-	if p.moved[shard] || !p.canChange(p.layouts[shard]) {
+	if p.moved[shard] || !p.canChange(shard) {
 		return
 	}
 	site := p.getSite(slot)

@@ -118,7 +118,7 @@ func converge(t require.TestingT, layouts []topology.Layout, nodes []Node) (copy
 				}
 			}
 		}
-		plan := PlanMoves(layouts, nodes, 0, true)
+		plan := PlanMoves(layouts, nodes, 0, true, isNeverServed)
 		if len(plan.Moves) == 0 {
 			require.False(t, plan.IsBalancing)
 			return copyCount
@@ -182,10 +182,12 @@ func TestUnfinishedMovesUseCapacity(t *testing.T) {
 	nodes[0].IsLeaving = true
 	layouts := slices.Repeat([]topology.Layout{{1, 2, 4, 5}}, 100)
 	nodes[1].CurrentCount = len(layouts)
-	plan := PlanMoves(layouts, nodes, 0, true)
+	plan := PlanMoves(layouts, nodes, 0, true, isNeverServed)
 	require.Len(t, plan.Moves, MaxIncomingCount)
 	for _, move := range plan.Moves {
 		layouts[move.Shard] = move.Layout
 	}
-	require.Equal(t, Plan{IncomingCount: 3 * MaxIncomingCount, RepairCount: 100 - MaxIncomingCount}, PlanMoves(layouts, nodes, 0, true))
+	require.Equal(t, Plan{IncomingCount: 3 * MaxIncomingCount, RepairCount: 100 - MaxIncomingCount}, PlanMoves(layouts, nodes, 0, true, isNeverServed))
 }
+
+func isNeverServed(base.ShardID) bool { return false }

@@ -25,7 +25,7 @@ func TestFirstRepairPlanUsesAllPartnersEqually(t *testing.T) {
 			CurrentCount: shardCount * topology.SlotCount / nodeCount,
 		})
 	}
-	moves, moveCounts := PlanMoves(layouts, nodes, 0, false).Moves, map[base.NodeID]int{}
+	moves, moveCounts := PlanMoves(layouts, nodes, 0, false, isNeverServed).Moves, map[base.NodeID]int{}
 	for _, move := range moves {
 		holders := getPrimaryPair(layouts[move.Shard])
 		moveCounts[holders[0]+holders[1]-lostID]++

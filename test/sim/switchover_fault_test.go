@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+)
+
+func (c *Cluster) startSwitchoverToWest() {
+	c.RunFor(2 * time.Second)
+	c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
+}
+
+func (c *Cluster) waitForSwitchoverEnd(expectedPrimary base.SiteID) {
+	c.RunFor(time.Second) // The last summary may predate the start.
+	c.PollUntil("the end of the switchover", 25*time.Second, func() bool {
+		return c.GetSummary().PrimarySite == SiteNames[expectedPrimary] && !c.GetSummary().SwitchoverRunning
+	})
+}
+
+func TestSwitchoverMovesMajorityDespiteDeadNode(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+		defer c.startAllExcept()
+		c.startSwitchoverToWest()
+		layout[topology.SlotLearner].Kill()
+		c.waitForSwitchoverEnd(west)
+		c.PollUntil("protection", protectionTimeout, func() bool { return c.GetSummary().UnprotectedShardCount == 0 })
+		for _, p := range c.GetSite(east) {
+			p.Kill()
+		}
+		c.RunOperations(10*time.Second, c.NewPut(0, 0))
+	})
+}
+
+func TestSwitchoverFinishesWithSlowNode(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+		slowNode := layout[topology.SlotSecondaryVoter]
+		c.Network.GetExtraDelay = func(frame *Frame) time.Duration {
+			if (frame.From == slowNode || frame.To == slowNode) && frame.From.Spec.Site != frame.To.Spec.Site {
+				return 50 * time.Millisecond
+			}
+			return 0
+		}
+		c.RunFor(6 * time.Second)
+		c.startSwitchoverToWest()
+		c.waitForSwitchoverEnd(west)
+		require.Equal(t, west, c.FindLeader(0).Spec.Site)
+		require.Zero(t, c.GetSummary().UnprotectedShardCount)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		c.Network.GetExtraDelay = nil
+	})
+}
+
+func TestSwitchoverContinuesWithOneOfTwoPrimaryNodes(t *testing.T) {
+	runThirdVoterTest(t, Options{NodeCount: 2}, func(c *Cluster, layout shardLayout) {
+		defer c.startAllExcept()
+		c.startSwitchoverToWest()
+		layout[topology.SlotPrimaryVoter].Kill()
+		c.waitForSwitchoverEnd(west)
+		c.runPuts(1)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+	})
+}
+
+func TestSwitchoverIsCanceledWithoutLeases(t *testing.T) {
+	options := Options{NodeCount: 5, Settings: topology.MakeDefaultSettings()}
+	options.Settings.AsyncPolicy = topology.AsyncManual // Otherwise a switch to async cancels the switchover.
+	runThirdVoterTest(t, options, func(c *Cluster, layout shardLayout) {
+		defer c.startAllExcept()
+		c.startSwitchoverToWest()
+		for _, p := range c.GetSiteNodes(east) {
+			if !slices.Contains(layout[:], p) {
+				p.Kill()
+			}
+		}
+		c.waitForSwitchoverEnd(east)
+		c.runPuts(1)
+	})
+}
+
+func TestSwitchoverRepairsLostPartnerNodes(t *testing.T) {
+	options := Options{NodeCount: 5, Settings: topology.MakeDefaultSettings()}
+	options.Settings.RepairAfter = 10 * time.Second
+	runThirdVoterTest(t, options, func(c *Cluster, layout shardLayout) {
+		defer c.startAllExcept()
+		c.startSwitchoverToWest()
+		layout[topology.SlotSecondaryVoter].Kill()
+		layout[topology.SlotLearner].Kill()
+		c.WaitUntil("the new primary site", time.Second, func() bool { return c.GetTopology().PrimarySite == west })
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		c.waitForSwitchoverEnd(west)
+		c.waitForState(4)
+		require.Equal(t, west, c.FindLeader(0).Spec.Site)
+	})
+}
+
+// The controllers' majority has moved to west, and the shard's is still in east.
+func TestKnownIssueLinkCutDuringSwitchoverFailsWrites(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+		c.startSwitchoverToWest()
+		c.WaitUntil("the exchange of the layout", time.Minute, func() bool { return c.GetLayout(0) != layout })
+		defer c.Network.CutLink()()
+		c.RunFor(15 * time.Second)
+		isServed := c.isServedByAnyNode(func() *Operation { return c.NewPut(0, 0) })
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServed, "writes must continue in async") })
+	})
+}
