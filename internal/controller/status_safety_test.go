@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -101,6 +102,9 @@ func TestStatusAroundPromotion(t *testing.T) {
 		t.Run("a lost majority has its own runbook", func(t *testing.T) {
 			require.True(t, strings.HasSuffix(status.Advice, "runbook-majority-loss.md."), status.Advice)
 		})
+		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{DryRun: true})
+		require.NoError(t, err)
+		t.Run("a dry run dates the earlier verdict", func(t *testing.T) { require.Contains(t, report.Summary, "covers no failure after that time") })
 		t.Run("unavailable shards still lag", func(t *testing.T) { require.Equal(t, status.ShardCount, status.LaggingShardCount) })
 	})
 }

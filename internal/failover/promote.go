@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -105,6 +106,10 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 	}
 	plan.Report.DryRun = options.DryRun
 	if options.DryRun {
+		if view.isAwaitingRejoin() {
+			plan.Report.Summary = fmt.Sprintf("The promotion already began at %s, and this report covers no failure after that time. %s",
+				plan.Report.PlannedAt.AsTime().Format(time.RFC3339), plan.Report.Summary)
+		}
 		return plan.Report, nil
 	}
 	if err := options.checkConsistency(plan); err != nil {

@@ -15,6 +15,7 @@ type leadership struct {
 	requestQueues
 	thirdVoterState
 	deletionWatch deletionWatch
+	commitSampler commitSampler
 
 	// unconfirmedIndex is that of the term's first entry, or zero once each member in the other site is known to hold it.
 	unconfirmedIndex base.LogIndex

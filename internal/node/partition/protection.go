@@ -13,21 +13,21 @@ import (
 // isProtected reports whether the shard can lose any one node, or the secondary site.
 func (r *replica) isProtected() bool {
 	return r.hasRedundantVoters() && r.group.HasConnectedSuccessor(func(successor, voter raft.Member) bool {
-		return r.isKnownCurrent(voter.ID) && r.partition.areFollowersConnected(successor, voter)
+		return r.isRecentlyCurrent(voter.ID) && r.partition.areFollowersConnected(successor, voter)
 	})
 }
 
 // hasRedundantVoters reports whether the current voters are a quorum without any one of them, and without the secondary
 // site. The learner is no substitute, because its promotion needs a quorum.
 func (r *replica) hasRedundantVoters() bool {
-	return r.group.HasRedundantQuorum(r.isKnownCurrent) && r.hasQuorumInPrimarySite()
+	return r.group.HasRedundantQuorum(r.isRecentlyCurrent) && r.hasQuorumInPrimarySite()
 }
 
 // hasQuorumInPrimarySite refers to the primary site of the layout, which a switchover exchanges shard by shard.
 func (r *replica) hasQuorumInPrimarySite() bool {
 	intendedLeader := r.partition.topology.FindNode(r.getLayout()[topology.SlotLeader])
 	return intendedLeader == nil || r.group.HasQuorumAmong(func(id base.ReplicaID) bool {
-		return r.group.GetConfig().FindMember(id).Site == intendedLeader.Site && r.isKnownCurrent(id)
+		return r.group.GetConfig().FindMember(id).Site == intendedLeader.Site && r.isRecentlyCurrent(id)
 	})
 }
 
@@ -41,7 +41,7 @@ func (p *Partition) areFollowersConnected(a, b raft.Member) bool {
 }
 
 func (r *replica) isUnderReplicated() bool {
-	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return !r.isKnownCurrent(member.ID) || r.isDamaged(member.ID) })
+	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return !r.isRecentlyCurrent(member.ID) || r.isDamaged(member.ID) })
 }
 
 // isKnownCurrent excludes a member that has not answered yet, which a new leader presumes to be current, and one
@@ -49,6 +49,16 @@ func (r *replica) isUnderReplicated() bool {
 func (r *replica) isKnownCurrent(id base.ReplicaID) bool {
 	progress, _ := r.group.GetProgress(id)
 	return progress.Match > 0 && !progress.IsStalled() && r.isCurrent(id)
+}
+
+// isRecentlyCurrent also accepts a replicating member that lacks only the entries of the last moment.
+func (r *replica) isRecentlyCurrent(id base.ReplicaID) bool {
+	if r.isKnownCurrent(id) {
+		return true
+	}
+	progress, _ := r.group.GetProgress(id)
+	return progress.Match > 0 && !progress.IsStalled() && progress.State == raft.ProgressReplicate &&
+		progress.Match+maxCurrentLag >= r.leadership.commitSampler.earlierIndex && r.IsReachable(id)
 }
 
 // reachesRemoteMember reports whether the leader reaches a voter or learner with data in the other site.

@@ -56,6 +56,7 @@ func (r *replica) setStatus(status shardStatus, value bool) {
 func (r *replica) updateStatus() (isWaiting bool) {
 	l, now := r.leadership, r.partition.now
 	hasQuorum, commit, majority := r.group.HasReachableQuorum(), r.group.GetCommitIndex(), r.group.GetMajorityIndex()
+	l.commitSampler.sampleCommit(now, commit)
 	// Entries of earlier terms commit only together with one of this term.
 	term, _ := r.group.GetEntryTerm(majority)
 	isWaiting = majority > commit && term == l.term

@@ -58,6 +58,7 @@ func (r *replica) setCountdown(isRunning bool) {
 	r.leadership.hasCountdown = isRunning
 	if countdown := &r.partition.countdowns[r.shard]; isRunning {
 		*countdown = countdownTickCount
+		r.leadership.commitSampler.sampleCommit(r.partition.now, r.group.GetCommitIndex())
 	} else {
 		*countdown = 0
 	}
