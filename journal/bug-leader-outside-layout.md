@@ -8,5 +8,5 @@
   asks the possible hosts of its third voters, for the leader and for snapshot reads. It connects to them in the background, so no call waits for one after the loss of the site.
 - **Elsewhere.** A backup asks only the layout's nodes, and so retries such a shard until its repair, 35 s after the first failure. The same delay applies to a client if other
   moves have changed the list of hosts entirely.
-- **Tests.** `TestRouterFindsLeaderOutsideLayout`, `TestShardWithLeaderOutsideLayoutIsRepaired`.
+- **Tests.** `TestRouterFindsLeaderOutsideLayout`, `TestRouterFindsSnapshotOutsideLayout`, `TestShardWithLeaderOutsideLayoutIsRepaired`.
 - **Cost.** Up to six more connections for each such layout. The controller leader reads the lists of served shards four times a second.

@@ -20,7 +20,6 @@ func (c *Cluster) startSwitchoverToWest() {
 }
 
 func (c *Cluster) waitForSwitchoverEnd(expectedPrimary base.SiteID) {
-	c.RunFor(time.Second) // The last summary may predate the start.
 	c.PollUntil("the end of the switchover", 25*time.Second, func() bool {
 		return c.GetSummary().PrimarySite == SiteNames[expectedPrimary] && !c.GetSummary().SwitchoverRunning
 	})
@@ -81,6 +80,7 @@ func TestSwitchoverIsCanceledWithoutLeases(t *testing.T) {
 				p.Kill()
 			}
 		}
+		c.PollUntil("a summary with the switchover", 10*time.Second, func() bool { return c.GetSummary().SwitchoverRunning })
 		c.waitForSwitchoverEnd(east)
 		c.runPuts(1)
 	})
@@ -99,6 +99,26 @@ func TestSwitchoverRepairsLostPartnerNodes(t *testing.T) {
 		c.waitForSwitchoverEnd(west)
 		c.waitForState(4)
 		require.Equal(t, west, c.FindLeader(0).Spec.Site)
+	})
+}
+
+func TestSwitchoverFinishesAfterForcedRecovery(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 5, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.runPuts(1)
+		layout := c.GetLayout(0)
+		voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+		c.startSwitchoverToWest()
+		c.WaitUntil("a leader in west", time.Minute, voter.GetGroup(0).HasCommittedInTerm)
+		voter.holdDown()
+		learner.holdDown()
+		c.RunFor(15 * time.Second)
+		require.True(t, c.GetSummary().SwitchoverRunning)
+		_, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(voter.Spec.Name, learner.Spec.Name))
+		require.NoError(t, err)
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		c.waitForSwitchoverEnd(west)
 	})
 }
 

@@ -30,17 +30,29 @@ func runWithUnassignedLeader(t *testing.T, script func(*Cluster)) {
 	})
 }
 
+// requireSuccessThroughNewRouter runs operation through a client that knows only the layouts.
+func (c *Cluster) requireSuccessThroughNewRouter(t *testing.T, operation *Operation) {
+	client, isFinished := c.newRoutedClient(), false
+	defer client.stopRouter()
+	c.PollUntil("the client's topology", 5*time.Second, func() bool {
+		client.requestRefresh(0)
+		return client.router.GetTopology() != nil
+	})
+	client.submitOperation(operation, func() { isFinished = true })
+	c.WaitUntil("the outcome", time.Minute, func() bool { return isFinished })
+	require.Equal(t, 1, c.counts["routed success"])
+}
+
 func TestRouterFindsLeaderOutsideLayout(t *testing.T) {
+	runWithUnassignedLeader(t, func(c *Cluster) { c.requireSuccessThroughNewRouter(t, c.NewPut(0, 0)) })
+}
+
+func TestRouterFindsSnapshotOutsideLayout(t *testing.T) {
 	runWithUnassignedLeader(t, func(c *Cluster) {
-		client, isFinished := c.newRoutedClient(), false
-		defer client.stopRouter()
-		c.PollUntil("the client's topology", 5*time.Second, func() bool {
-			client.requestRefresh(0)
-			return client.router.GetTopology() != nil
-		})
-		client.submitOperation(c.NewPut(0, 0), func() { isFinished = true })
-		c.WaitUntil("the outcome", time.Minute, func() bool { return isFinished })
-		require.Equal(t, 1, c.counts["routed success"])
+		snapshot := c.CreateSnapshot(10 * time.Second)
+		scan := c.NewScan(0)
+		scan.request.Query.Snapshot = &snapshot
+		c.requireSuccessThroughNewRouter(t, scan)
 	})
 }
 
