@@ -83,7 +83,8 @@ func (l *Leader) findOffer(node *topology.Node) *shardOffer {
 	return nil
 }
 
-// decideImports ends the grants of finished imports, or grants shards once every late node has offered its store.
+// decideImports ends the grants of finished imports, or grants shards once every late node has offered its store,
+// except for at most one that runs without an earlier store.
 func (l *Leader) decideImports() *controlpb.Change {
 	if change := l.endServedImports(); change != nil || !l.lateNodes.isChanged {
 		return change
@@ -93,10 +94,17 @@ func (l *Leader) decideImports() *controlpb.Change {
 		return change
 	}
 	// An offered log may be that of a replica which was replaced long ago. Only the other late stores can show that.
-	for node := range l.iterateStorageNodes {
+	emptyDiskCount := 0
+	for node, s := range l.iterateStorageNodes {
 		if l.isLate(node) && l.findOffer(node) == nil {
-			return nil
+			if !l.isUp(s) || s.report.Disk == nil || s.report.Disk.HasQuarantinedStore {
+				return nil
+			}
+			emptyDiskCount++
 		}
+	}
+	if emptyDiskCount > 1 { // Both current replicas of a shard may be on volumes that are only unmounted.
+		return nil
 	}
 	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
 		// An absent member may hold acknowledged writes that the others lack.
@@ -105,7 +113,7 @@ func (l *Leader) decideImports() *controlpb.Change {
 			hasReturned := slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {
 				return log.ID.GetNode() == id
 			})
-			return !hasReturned && (node == nil || l.isLate(node))
+			return !hasReturned && (node == nil || l.isLate(node) || emptyDiskCount > 0)
 		})
 	})
 	if change == nil {

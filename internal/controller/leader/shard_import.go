@@ -93,10 +93,14 @@ func (l *Leader) appendPlacement(moves []placement.Move, shard base.ShardID, nod
 
 // recordImport notes in next that target is to import log.
 func (l *Leader) recordImport(next *controlpb.PromotionState, log *failover.ReplicaLog, target base.StoreID) error {
+	index, isPending := slices.BinarySearch(next.UnimportedShards, uint32(log.Shard))
+	if !isPending && len(next.ImportStores) > 0 {
+		next.ImportStores[log.Shard] = 0 // The shard may have served on target and left it, so this is no rerun.
+	}
 	if err := l.reserveRecoveryNumber(next, log, target); err != nil {
 		return err
 	}
-	if index, found := slices.BinarySearch(next.UnimportedShards, uint32(log.Shard)); !found {
+	if !isPending {
 		next.UnimportedShards = slices.Insert(next.UnimportedShards, index, uint32(log.Shard))
 	}
 	return nil
