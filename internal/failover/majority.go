@@ -9,6 +9,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -50,7 +51,11 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	}
 	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
 	if !options.DryRun && len(report.Shards) > 0 {
-		if err := c.retireDeadNodes(options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
+		reason := c.Operator + " confirmed that they are dead"
+		if view.ClusterVersion < version.V4 { // An earlier controller audits only the retirement.
+			reason += ". " + report.Summary
+		}
+		if err := c.retireDeadNodes(options, deadNodes, reason); err != nil {
 			return nil, err
 		}
 		if err = c.forceChoices(view, choices, options, c.describeReason(report)); err != nil {
