@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -42,6 +43,11 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		}
 		if !errors.Is(err, errRebuild) && !errors.Is(err, disk.ErrReadFailed) {
 			return err
+		}
+		if errors.Is(err, node.ErrRolledBack) {
+			if err := datadir.MarkRolledBack(storePath); err != nil {
+				return err
+			}
 		}
 		quarantinePath := datadir.MakeQuarantinePath(dataDirectory, time.Now())
 		p.Logger.Error("moving the store aside and restarting empty", "cause", err, "path", quarantinePath)

@@ -16,7 +16,7 @@ import (
 
 // ErrCopiesIncomplete reports shards that were not imported, because another replica may be ahead of the best store.
 var ErrCopiesIncomplete = errors.New("the stores and the running nodes are no majority of a shard's voters, " +
-	"without the stores from before its last promotion or recovery, and without a third voter that has later entries")
+	"without the stores that are rolled back or from before its last promotion or recovery, and without a third voter that has later entries")
 
 // ChunkSender delivers one chunk of shard to the node that imports it.
 type ChunkSender func(shard base.ShardID, chunk *failoverpb.ImportChunk) error
@@ -29,6 +29,12 @@ type StoppedStore struct {
 	Logs       []ReplicaLog
 	// IsDamaged is set if Logs may lack their last entries.
 	IsDamaged bool
+	// IsRolledBack is set if the store's own node has found that.
+	IsRolledBack bool
+	// History and LastSequence describe the store's write-ahead log, and Witnesses those of its peers.
+	History      base.DiskHistory
+	LastSequence base.LogSequence
+	Witnesses    map[base.NodeID]base.Witness
 	// HeldShards are those whose log has a held undo without its release. SendShards completes that undo.
 	HeldShards []base.ShardID
 	// SendShards passes the state of each shard after its last entry to send. It continues after a shard
@@ -63,6 +69,8 @@ type importPlan struct {
 	copies map[base.ShardID]*shardCopies
 	// incompleteCount counts the shards that are left out for ErrCopiesIncomplete.
 	incompleteCount int
+	// extendableShards are those of them that a running third voter completes if the node of the best store starts.
+	extendableShards []base.ShardID
 	// heldShards cause ErrRemovalUnexported.
 	heldShards []base.ShardID
 }
@@ -84,6 +92,10 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	}
 	if len(plan.heldShards) > 0 { // Importing the other shards would retire the only nodes that can export these.
 		return nil, fmt.Errorf("%w from shards %v; nothing is imported", ErrRemovalUnexported, plan.heldShards)
+	}
+	if len(plan.extendableShards) > 0 && len(plan.targets) > 0 {
+		return nil, fmt.Errorf("nothing is imported, because that would retire the disks that can receive the entries of %d shards, such as shard=%d: %w",
+			len(plan.extendableShards), plan.extendableShards[0], ErrCopiesIncomplete)
 	}
 	if err := c.checkUndoEntries(view, plan.logs); err != nil {
 		return nil, err
@@ -134,9 +146,10 @@ func (v *clusterView) planImport(
 	report := &twinkvv1.ShardRecoveryReport{Verdict: VerdictNoDataLoss}
 	plan := &importPlan{report: report, shardsByStore: make([][]base.ShardID, len(options.Stores)),
 		targets: map[base.ShardID]nodeResponse{}, copies: map[base.ShardID]*shardCopies{}}
+	rolledBack := v.findRolledBackStores(options.Stores)
 	isDamaged := func(log ReplicaLog) bool {
 		index, isStored := storeIndexes[log.ID.GetStore()]
-		return isStored && options.Stores[index].IsDamaged
+		return isStored && (options.Stores[index].IsDamaged || rolledBack[index])
 	}
 	forcibleCount := 0
 	for shard, live := range liveLogs {
@@ -156,6 +169,9 @@ func (v *clusterView) planImport(
 			plan.heldShards = append(plan.heldShards, best.Shard)
 		case !isComplete && !isConfirmed:
 			plan.incompleteCount++
+			if v.isExtendableAfterStart(ranked) {
+				plan.extendableShards = append(plan.extendableShards, best.Shard)
+			}
 		default:
 			if _, err := ComputeImportTerm(&best, v.Generation, 0); err != nil {
 				return nil, err

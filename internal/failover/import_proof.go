@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 )
 
@@ -40,6 +43,38 @@ func (c *Coordinator) readServedNumbers(view *clusterView, options RecoverOption
 		numbers[shard] = max(numbers[shard], response.RecoveryEpochs[shard])
 	}
 	return numbers, nil
+}
+
+// findRolledBackStores reports for each of stores whether it is known to lack a batch that its node had made durable.
+// Witnesses of an earlier generation do not apply, because a promotion adopts each disk as it is.
+func (v *clusterView) findRolledBackStores(stores []StoppedStore) []bool {
+	rolledBack := make([]bool, len(stores))
+	for index, store := range stores {
+		rolledBack[index] = store.IsRolledBack
+		checkWitness := func(witness base.Witness, generation base.Generation) {
+			if witness.Store == store.ID && generation >= store.Generation && store.History.Contradicts(witness, store.LastSequence) {
+				rolledBack[index] = true
+			}
+		}
+		for _, state := range listStates(v.listIntact(0, 1)) {
+			for _, witness := range state.Witnesses {
+				checkWitness(controlpb.DecodeWitness(witness), v.Generation)
+			}
+		}
+		for _, peer := range stores {
+			if peer.ClusterID == store.ClusterID {
+				checkWitness(peer.Witnesses[store.ID.GetNode()], peer.Generation)
+			}
+		}
+	}
+	return rolledBack
+}
+
+// isExtendableAfterStart reports whether a log-only voter has later entries than the first of the ranked logs, whose
+// store the controllers would still admit.
+func (v *clusterView) isExtendableAfterStart(ranked []ReplicaLog) bool {
+	return len(listLongerLogs(ranked)) > 0 && !PrecedesGeneration(ranked[0].GetLastID().Term, v.Generation) &&
+		slices.ContainsFunc(v.listNodes(), func(node topology.Node) bool { return node.GetStore() == ranked[0].ID.GetStore() })
 }
 
 // hasEveryCommittedEntry reports whether the first of the ranked logs is proven to have every entry that has committed. It

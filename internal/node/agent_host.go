@@ -41,7 +41,15 @@ func (h *agentHost) ReceiveDiskDirective(directive *controlpb.DiskDirective) {
 }
 
 func (h *agentHost) Rebuild(reason string) {
-	h.node.environment.Stop(fmt.Errorf("%w: %s", ErrRebuildRequired, reason))
+	cause := ErrRebuildRequired
+	if h.node.verification.rollback != nil {
+		cause = ErrRolledBack
+	}
+	h.node.environment.Stop(fmt.Errorf("%w: %s", cause, reason))
+}
+
+func (h *agentHost) HandleRollback(witness base.Witness) {
+	h.node.handleRollback("the controller", witness)
 }
 
 func (h *agentHost) LoadRecord(key string) []byte { return h.log.LoadRecord(key) }

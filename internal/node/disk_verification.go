@@ -55,6 +55,9 @@ type diskVerification struct {
 	surveyStartedAt env.Instant
 }
 
+// ErrRolledBack is the ErrRebuildRequired of a disk that contradicts a witness.
+var ErrRolledBack = fmt.Errorf("%w: it was rolled back", ErrRebuildRequired)
+
 // IsDiskVerified reports whether the disk is known to hold all that earlier processes promised.
 func (n *Node) IsDiskVerified() bool { return n.verification.IsVerified }
 
@@ -84,8 +87,8 @@ func (n *Node) beginWatermark() {
 }
 
 func (n *Node) handleRollback(source string, witness base.Witness) {
-	cause := fmt.Errorf("%w: it was rolled back: %s saw log sequence=%d of incarnation=%x, which this disk lacks",
-		ErrRebuildRequired, source, witness.Sequence, witness.Incarnation)
+	cause := fmt.Errorf("%w: %s saw log sequence=%d of incarnation=%x, which this disk lacks",
+		ErrRolledBack, source, witness.Sequence, witness.Incarnation)
 	if n.isAdmitting || n.isAdmitted {
 		n.environment.Stop(cause)
 	} else if n.verification.rollback == nil {

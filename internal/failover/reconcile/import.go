@@ -19,7 +19,8 @@ func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 	stopped.Open = func() (failover.OpenStore, error) { return offline.OpenStore(source) }
 	err := offline.VisitStore(source, func(store *offline.Store) (err error) {
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
-		stopped.IsDamaged = store.LogDamage != nil
+		stopped.IsDamaged, stopped.IsRolledBack = store.LogDamage != nil, source.IsRolledBack
+		stopped.History, stopped.LastSequence, stopped.Witnesses = store.Identity.History, store.GetLastSequence(), store.Witnesses
 		stopped.Logs, err = listLogs(store)
 		stopped.HeldShards = listHeldShards(store, stopped.Logs)
 		return errors.Join(store.StateDamage, err)

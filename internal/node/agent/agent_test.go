@@ -54,6 +54,7 @@ func (n *testNode) MakeHeader(kind wire.Kind) wire.Header            { return wi
 func (n *testNode) IsRolledBack(witness base.Witness) bool           { return witness.Sequence > 10 }
 func (n *testNode) MakeDiskReport() *controlpb.DiskReport            { return nil }
 func (n *testNode) ReceiveDiskDirective(*controlpb.DiskDirective)    {}
+func (n *testNode) HandleRollback(base.Witness)                      {}
 func (n *testNode) Rebuild(string)                                   { n.calls = append(n.calls, "rebuild") }
 func (n *testNode) Retire()                                          { n.calls = append(n.calls, "retire") }
 func (n *testNode) AdoptStateID(id base.StateID)                     { n.identity.StateID = id }

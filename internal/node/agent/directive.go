@@ -25,12 +25,13 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if identity.Fenced && header.Generation == identity.Generation {
 		return nil
 	}
-	if directive.RebuildReason != "" {
-		a.host.Rebuild(directive.RebuildReason)
+	if witness := directive.Witness; a.isRolledBack(identity, witness) {
+		a.host.HandleRollback(controlpb.DecodeWitness(witness))
+		a.host.Rebuild(fmt.Sprintf("the disk was rolled back: the controller saw it at sequence=%d", witness.Sequence))
 		return nil
 	}
-	if witness := directive.Witness; a.isRolledBack(identity, witness) {
-		a.host.Rebuild(fmt.Sprintf("the disk was rolled back: the controller saw it at sequence=%d", witness.Sequence))
+	if directive.RebuildReason != "" {
+		a.host.Rebuild(directive.RebuildReason)
 		return nil
 	}
 	a.recordAdmissionProgress(directive)

@@ -141,6 +141,8 @@ type Host interface {
 	// MakeDiskReport and ReceiveDiskDirective exchange evidence about disks. A directive precedes Admit.
 	MakeDiskReport() *controlpb.DiskReport
 	ReceiveDiskDirective(directive *controlpb.DiskDirective)
+	// HandleRollback takes the controllers' witness, which the disk contradicts. It precedes Rebuild.
+	HandleRollback(witness base.Witness)
 	// Rebuild stops the node, moves its directory aside and restarts it empty.
 	Rebuild(reason string)
 	// Retire ends the node's part in Raft, because its generation has removed it.

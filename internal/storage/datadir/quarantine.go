@@ -11,6 +11,24 @@ import (
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
+// rollbackFile is an empty file in a store that its node has found to be rolled back. The peers forget their witnesses of a
+// store once the node has a new one.
+const rollbackFile = "rolled-back"
+
+// MarkRolledBack durably records that the store at storePath lacks writes which its node had acknowledged.
+func MarkRolledBack(storePath string) error {
+	if err := errors.Join(os.WriteFile(filepath.Join(storePath, rollbackFile), nil, 0o600), disk.SyncPath(storePath)); err != nil {
+		return fmt.Errorf("record the rollback of the store: %w", err)
+	}
+	return nil
+}
+
+// IsMarkedRolledBack reports whether MarkRolledBack may have been called for the store at storePath.
+func IsMarkedRolledBack(storePath string) bool {
+	_, err := os.Stat(filepath.Join(storePath, rollbackFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // MakeQuarantinePath returns the path for a store that is quarantined at now.
 func MakeQuarantinePath(dataDirectory string, now time.Time) string {
 	return filepath.Join(dataDirectory, QuarantinePrefix+now.UTC().Format("20060102T150405.000Z"))

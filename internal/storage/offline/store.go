@@ -25,6 +25,8 @@ import (
 // Source is the store of one stopped storage node.
 type Source struct {
 	Name string
+	// IsRolledBack is set if the node has quarantined the store for that reason.
+	IsRolledBack bool
 	// Open returns its write-ahead log and its read-only applied state, and the function that closes both.
 	// If only the state cannot be opened, it returns the log and that function with the error.
 	Open func() (log disk.FS, state engine.Engine, closeAll func(), err error)
@@ -39,7 +41,10 @@ func FindSources(directories []string) ([]Source, error) {
 			if err != nil || !entry.IsDir() || !isDirectory(path, datadir.LogDirectory) || !isDirectory(path, datadir.StateDirectory) {
 				return err
 			}
-			sources = append(sources, Source{Name: filepath.Clean(path), Open: func() (disk.FS, engine.Engine, func(), error) { return openFiles(path) }})
+			sources = append(sources, Source{
+				Name: filepath.Clean(path), IsRolledBack: datadir.IsMarkedRolledBack(path),
+				Open: func() (disk.FS, engine.Engine, func(), error) { return openFiles(path) },
+			})
 			return fs.SkipDir
 		})
 		if err != nil {
@@ -69,6 +74,8 @@ func openFiles(path string) (disk.FS, engine.Engine, func(), error) {
 // Store is a Source in memory. Its changes never reach the files.
 type Store struct {
 	Identity raftlog.Identity
+	// Witnesses has what the node last saved about the disk of each peer.
+	Witnesses map[base.NodeID]base.Witness
 	// A read of State that meets damage fails with kv.ErrCorrupt. All other keys and shards stay readable.
 	State *kv.Store
 	// LogDamage is nil if the write-ahead log is intact.
@@ -110,7 +117,7 @@ func OpenStore(source Source) (*Store, error) {
 
 func (s *Store) loadFiles(directory disk.FS, database engine.Engine) (err error) {
 	contents := raftlog.NewContents()
-	s.logged = contents.Replicas
+	s.logged, s.Witnesses = contents.Replicas, contents.Witnesses
 	switch log, err := wal.Open(directory, wal.Options{ReadOnly: true}, contents.ReplayBatch); {
 	case err == nil:
 		defer log.Close()
@@ -143,6 +150,9 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine) (err error)
 
 // Close releases the files of a result of OpenStore.
 func (s *Store) Close() { s.closeFiles() }
+
+// GetLastSequence returns that of the last batch of an intact write-ahead log.
+func (s *Store) GetLastSequence() base.LogSequence { return s.lastSequence }
 
 // ListShards returns, in ascending order, the shards for which LoadGroup may return a log.
 func (s *Store) ListShards() []base.ShardID { return slices.Sorted(maps.Keys(s.logged)) }

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// selectStores returns options with only the stores of p.
+func selectStores(options failover.ImportOptions, p *Process) failover.ImportOptions {
+	options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.ID.GetNode() != p.Spec.ID })
+	return options
+}
+
+func TestImportDoesNotCountRolledBackStore(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		c.waitForState(2)
+		heal := c.Network.CutLink()
+		c.runPuts(3)
+		backup := layout[0].CopyDisk()
+		c.runPuts(3)
+		c.RunFor(time.Second)
+		holdDownNodes(layout[:2]...)
+		layout[0].RestoreDisk(backup)
+		c.RunFor(2 * maxRetransmissionTime)
+		heal()
+		report, err := c.NewCoordinator(nil).ImportShards(selectStores(c.MakeImportOptions(), layout[0]))
+		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+		require.Empty(t, report.Shards)
+
+		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+		c.RestoreSite(east)
+		c.Converge()
+	})
+}
+
+// Only shard 0 has writes that the given store lacks, so the store would suffice for its other shards.
+func TestImportRetiresNoDiskThatThirdVoterNeeds(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 3, ShardCount: 12}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout, heal := c.GetLayout(0), c.Network.CutLink()
+		c.waitForThirdVoter()
+		c.RunFor(10 * time.Second)
+		layout[1].Kill()
+		c.runPuts(3)
+		_, err := c.NewCoordinator(nil).ImportShards(selectStores(c.makeImportOptionsWithout(layout[0]), layout[1]))
+		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+
+		layout[1].Start()
+		c.RunOperations(30*time.Second, c.NewScan(0))
+		heal()
+		c.RestoreSite(east)
+		c.Converge()
+	})
+}
+
+// The shard leaves its importing node, which is therefore the target of the second import too.
+func TestSecondImportToSameStoreReusesNoVersion(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 6, ShardCount: 1}, func(c *Cluster) {
+		c.HasChangedNodes = true
+		c.WaitUntilSettled()
+		var stores []failover.StoppedStore
+		importShard := func() (*Process, base.Version) {
+			layout := c.GetLayout(0)
+			options := c.makeImportOptionsWithout(layout[:]...)
+			if stores == nil {
+				stores = options.Stores
+			}
+			options.Stores, options.ConfirmDataLoss = stores, ClusterName
+			_, err := c.NewCoordinator(nil).ImportShards(options)
+			require.NoError(t, err)
+			write := c.NewPut(0, 0)
+			c.RunOperations(time.Minute, write)
+			return c.FindLeader(0), write.Response.Result.Version
+		}
+		firstTarget, _ := importShard()
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: firstTarget.Spec.Name})
+		c.PollUntil("the drain", time.Minute, func() bool { return firstTarget.GetGroup(0) == nil })
+		c.WaitUntilSettled()
+		write := c.NewPut(0, 0)
+		c.RunOperations(time.Minute, write)
+		secondTarget, secondVersion := importShard()
+		require.Same(t, firstTarget, secondTarget)
+		require.Greater(t, secondVersion, write.Response.Result.Version)
+	})
+}
+
+func TestLateNodeWithEmptyDiskDoesNotBlockResumption(t *testing.T) {
+	runOutdatedReplicaTest(t, func(c *Cluster, outdated []*Process, _ []string) {
+		c.promoteAfterRefusal(west, c.DestroySite(east))
+		outdated[0].WipeDisk()
+		c.RestoreSite(west)
+		c.RunResumers(20*time.Second, nil)
+		require.NotNil(t, c.FindLeader(0))
+		require.Empty(t, c.CheckPromotion(c.ReadPlan().Report))
+	})
+}
+
+// The volumes of both current replicas may only be unmounted.
+func TestEmptyDisksDoNotLetOutdatedReplicasResumeShard(t *testing.T) {
+	runOutdatedReplicaTest(t, func(c *Cluster, _ []*Process, _ []string) {
+		current := c.GetLayout(0)
+		c.promoteAfterRefusal(west, c.DestroySite(east))
+		current[2].WipeDisk()
+		current[3].WipeDisk()
+		c.RestoreSite(west)
+		c.RunResumers(20*time.Second, nil)
+		require.Nil(t, c.FindLeader(0))
+	})
+}
