@@ -14,8 +14,8 @@ func (*recordedTest) Logf(string, ...any) {}
 
 func TestExpectFailureFailsOnceThePromiseHolds(t *testing.T) {
 	var test recordedTest
-	ExpectFailure(&test, func(t assert.TestingT) { assert.Positive(t, 0) })
+	ExpectFailure(&test, func(t assert.TestingT) { assert.NoError(t, assert.AnError) })
 	require.Empty(t, test.messages)
-	ExpectFailure(&test, func(t assert.TestingT) { assert.Positive(t, 1) })
+	ExpectFailure(&test, func(t assert.TestingT) { assert.Empty(t, test.messages) })
 	require.Len(t, test.messages, 1)
 }
