@@ -93,9 +93,14 @@ func TestDamagedReplicaIsRepaired(t *testing.T) {
 		layout[0].Storage.State.DamageRange(engine.KeyRange{Start: []byte("a"), End: []byte("t")})
 		c.waitForRepairs(2, layout[0])
 		// The rest of the range, which has the shard records, is discarded at a tick after the last repair.
+		state := layout[0].Storage.State
 		c.WaitUntil("the discarded range", time.Second, func() bool {
-			return len(layout[0].Storage.State.GetEngine().TakeDamage().Ranges) == 0
+			return !slices.ContainsFunc(state.GetEngine().TakeDamage().Ranges, func(keys engine.KeyRange) bool {
+				return !keys.Contains([]byte("a")) && !keys.Contains([]byte("n")) // The prefixes of an archive.
+			})
 		})
+		// No copy restores an archive, so its part is read again for 15 s.
+		c.PollUntil("the discarded archives", 15*time.Second, func() bool { return len(state.GetEngine().TakeDamage().Ranges) == 0 })
 		layout[0].CutPower()
 		layout[0].Start()
 	})
