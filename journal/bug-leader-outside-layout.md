@@ -5,7 +5,7 @@
 - **Cause.** The shard's majority was two third voters, which no layout names. The router asked only the layout's nodes. The planner inferred a majority from the
   layout's nodes too, and from whether one of them led any shard with a third voter.
 - **Fix.** The planner takes the shards that the leaders report as served, and that inference is deleted. While both primary nodes of a layout are suspected, the router also
-  asks the possible hosts of its third voters, for the leader and for snapshot reads. It connects to them in the background, so no call waits for one after the loss of the site.
+  asks the other nodes of that site, any of which can host a third voter, for the leader and for snapshot reads. It connects to them in the background, so no call waits for one after the loss of the site.
 - **Elsewhere.** A backup asks only the layout's nodes, and so retries such a shard until its repair, 35 s after the first failure. The same delay applies to a client if other
   moves have changed the list of hosts entirely.
 - **Tests.** `TestRouterFindsLeaderOutsideLayout`, `TestRouterFindsSnapshotOutsideLayout`, `TestShardWithLeaderOutsideLayoutIsRepaired`.

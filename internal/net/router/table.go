@@ -2,13 +2,11 @@ package router
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
 // routingTable is one topology with what the Router has learned about its leaders.
@@ -18,8 +16,6 @@ type routingTable struct {
 	peers []*peer
 	// targets holds the NodeID of each shard's presumed leader.
 	targets []atomic.Uint32
-	// getThirdVoterHosts plans at its first call.
-	getThirdVoterHosts func() *placement.ThirdVoterHosts
 }
 
 // IsNewer reports whether a topology with generation and version supersedes known.
@@ -60,7 +56,6 @@ func (r *Router) replaceTable(next *topology.Topology, maxWriteStall time.Durati
 		return nil
 	}
 	table := &routingTable{topology: next, targets: make([]atomic.Uint32, len(next.Layouts))}
-	table.getThirdVoterHosts = sync.OnceValue(func() *placement.ThirdVoterHosts { return placement.PlanThirdVoters(next) })
 	for _, node := range next.Nodes {
 		if node.Role != topology.RoleStorage || node.State == topology.NodeRemoved {
 			continue
@@ -156,9 +151,19 @@ func (t *routingTable) listConnectedHosts(shard base.ShardID) (hosts []base.Node
 	if slices.ContainsFunc(layout[:topology.SlotSecondaryVoter], isTrusted) {
 		return nil
 	}
-	for _, id := range t.getThirdVoterHosts().ListHosts(layout) {
-		if host := t.findAvailablePeer(id); host != nil && host.checkConnected() {
-			hosts = append(hosts, id)
+	// The shard map lacks the racks and node states that select the hosts, so any node of the site can be one.
+	leader := t.topology.FindNode(layout[topology.SlotLeader])
+	site := t.topology.PrimarySite
+	if leader != nil {
+		site = leader.Site
+	}
+	for index := range t.topology.Nodes {
+		node := &t.topology.Nodes[index]
+		if node.Site != site || slices.Contains(layout[:], node.ID) {
+			continue
+		}
+		if host := t.findAvailablePeer(node.ID); host != nil && host.checkConnected() {
+			hosts = append(hosts, node.ID)
 		}
 	}
 	return hosts
