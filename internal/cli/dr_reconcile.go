@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
@@ -67,6 +68,7 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 // outputFile is the part of *os.File that syncExport uses.
 type outputFile interface {
 	Name() string
+	Fd() uintptr
 	Stat() (fs.FileInfo, error)
 	Sync() error
 }
@@ -85,14 +87,21 @@ func syncExport(command *cobra.Command, summary *reconcile.Summary) error {
 		summary.ExportedStores = nil
 		return nil
 	case !info.Mode().IsRegular():
-		fmt.Fprintln(command.ErrOrStderr(), "Stdout is no regular file, so its receiver must store the export durably.")
+		fmt.Fprintln(command.ErrOrStderr(), "Stdout is no regular file, so 'node purge' keeps disks with dropped writes until they are exported to one.")
+		summary.IsPiped = summary.WriteCount > 0
 		return nil
 	}
-	path, err := filepath.EvalSymlinks(file.Name())
-	if err != nil {
+	if err := file.Sync(); err != nil {
 		return err
 	}
-	return cmp.Or(file.Sync(), disk.SyncPath(filepath.Dir(path)))
+	path, err := filepath.EvalSymlinks(file.Name())
+	if err == nil {
+		err = disk.SyncPath(filepath.Dir(path))
+	}
+	if errors.Is(err, fs.ErrPermission) { // Another user's shell has opened the file.
+		return unix.Syncfs(int(file.Fd()))
+	}
+	return err
 }
 
 // reportExport prints what the export covers, and fails if a store that may matter was unreadable, or a write is unproven.

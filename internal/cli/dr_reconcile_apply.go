@@ -61,6 +61,8 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 	flags := addCoordinatorFlags(command, globals)
 	var options reconcile.ApplyOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the conflicts and change no key")
+	command.Flags().BoolVar(&options.IgnoreMissingConditions, "ignore-missing-conditions", false,
+		"check only the written keys of transactions that cluster version 3 recorded without their conditions")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		coordinator, plan, err := flags.readPlanOrOutline(command)
 		if err != nil {
@@ -95,6 +97,10 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		}
 		options.WaitForRetry = makeLeaderWait(command.Context())
 		summary, err := reconcile.ApplyTransactions(coordinator, plan, transactions, options)
+		if errors.Is(err, reconcile.ErrConditionsMissing) {
+			err = fmt.Errorf("%w\nIf an earlier release wrote the file, export the disks again. Otherwise pass --ignore-missing-conditions, "+
+				"which can restore a transaction whose condition on another key no longer holds", err)
+		}
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
 			err = errors.Join(err, fmt.Errorf("record the end in the audit log: %w", auditError))
 		}

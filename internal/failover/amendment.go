@@ -46,6 +46,8 @@ func MergePromotionRecords(current, other *controlpb.PromotionRecord) (*controlp
 	merged := &controlpb.PromotionRecord{
 		Report: other.Report, Amendments: slices.Clone(current.GetAmendments()),
 		ExportedStores:       uniteSets(current.GetExportedStores(), other.ExportedStores),
+		PipedStores:          uniteSets(current.GetPipedStores(), other.PipedStores),
+		SyncedStores:         uniteSets(current.GetSyncedStores(), other.SyncedStores),
 		SkippedRemovalShards: uniteSets(current.GetSkippedRemovalShards(), other.SkippedRemovalShards),
 	}
 	if current != nil {

@@ -101,7 +101,7 @@ func (c *Coordinator) NewReapplier(generation uint32, waitForRetry func(failureC
 	return &Reapplier{coordinator: c, view: view, generation: generation, waitForRetry: waitForRetry}, err
 }
 
-// AreWritesHeld reports the setting at the last probe.
+// AreWritesHeld reports the newest setting in the last probe and in any answer since.
 func (r *Reapplier) AreWritesHeld() bool { return r.view.settings.WritesHeld }
 
 // GetClusterVersion returns the version at the last probe.
@@ -163,6 +163,12 @@ func (r *Reapplier) sendCommands(nodes []nodeResponse, commands []*failoverpb.Sh
 	answered, err := r.coordinator.runStep(r.view, nodes, &failoverpb.Request{Generation: r.generation, Step: step})
 	for _, node := range answered {
 		r.highestStateID = max(r.highestStateID, base.StateID(node.State.ActiveStateId))
+		isOlder := func(probed storedSettings) bool {
+			return uint32(probed.generation) == r.generation && node.State.Membership.GetSettingsVersion() <= probed.version
+		}
+		if !slices.ContainsFunc(r.view.storedSettings, isOlder) && !node.State.Membership.GetSettings().GetWritesHeld() {
+			r.view.settings.WritesHeld = false
+		}
 	}
 	return answered, err
 }

@@ -37,8 +37,11 @@ type PromotionRecord struct {
 	ResumedShardCount uint32 `protobuf:"varint,5,opt,name=resumed_shard_count,json=resumedShardCount,proto3" json:"resumed_shard_count,omitempty"`
 	// The shards in which a salvage has skipped the removal of a consistent promotion.
 	SkippedRemovalShards []uint32 `protobuf:"varint,6,rep,packed,name=skipped_removal_shards,json=skippedRemovalShards,proto3" json:"skipped_removal_shards,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The exported_stores with an export to a pipe, and those with one to a synced file. Only the latter is known to be stored.
+	PipedStores   []uint32 `protobuf:"varint,7,rep,packed,name=piped_stores,json=pipedStores,proto3" json:"piped_stores,omitempty"`
+	SyncedStores  []uint32 `protobuf:"varint,8,rep,packed,name=synced_stores,json=syncedStores,proto3" json:"synced_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PromotionRecord) Reset() {
@@ -109,6 +112,20 @@ func (x *PromotionRecord) GetResumedShardCount() uint32 {
 func (x *PromotionRecord) GetSkippedRemovalShards() []uint32 {
 	if x != nil {
 		return x.SkippedRemovalShards
+	}
+	return nil
+}
+
+func (x *PromotionRecord) GetPipedStores() []uint32 {
+	if x != nil {
+		return x.PipedStores
+	}
+	return nil
+}
+
+func (x *PromotionRecord) GetSyncedStores() []uint32 {
+	if x != nil {
+		return x.SyncedStores
 	}
 	return nil
 }
@@ -333,7 +350,7 @@ var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescript
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
-	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xad\x02\n" +
+	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xf5\x02\n" +
 	"\x0fPromotionRecord\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x124\n" +
 	"\n" +
@@ -342,7 +359,9 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x0fexported_stores\x18\x03 \x03(\rR\x0eexportedStores\x12!\n" +
 	"\fresumed_logs\x18\x04 \x01(\fR\vresumedLogs\x12.\n" +
 	"\x13resumed_shard_count\x18\x05 \x01(\rR\x11resumedShardCount\x124\n" +
-	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\"\x86\x01\n" +
+	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\x12!\n" +
+	"\fpiped_stores\x18\a \x03(\rR\vpipedStores\x12#\n" +
+	"\rsynced_stores\x18\b \x03(\rR\fsyncedStores\"\x86\x01\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +

@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"slices"
+
 	"fmt"
 	"strings"
 
@@ -32,7 +34,10 @@ func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
 	record := l.getPromotionRecord()
 	described := failover.DescribePromotion(record)
 	if described != nil {
-		described.UnexportedNodes, described.ExportedStores = l.listUnexportedNodes(), record.ExportedStores
+		described.UnexportedNodes = l.listUnexportedNodes()
+		described.ExportedStores = slices.DeleteFunc(slices.Clone(record.ExportedStores), func(store uint32) bool {
+			return slices.Contains(record.PipedStores, store) && !slices.Contains(record.SyncedStores, store)
+		})
 		described.ExportUnneeded = !hasAttestedDisks(record) && len(described.PossiblyMissingStateIds) == 0
 	}
 	return described

@@ -149,7 +149,7 @@ func IsClientCommand(data []byte) bool {
 
 // NeedsStamp reports whether the encoded command in data has an Expiry. It may enter a log only through AddStamp.
 func NeedsStamp(data []byte) bool {
-	if len(data) == 0 || data[0] != reapplicationFormat && data[0] != legacyReapplicationFormat && data[0] != version4ReapplicationFormat {
+	if !IsReapplication(data) {
 		return len(data) > 0 && data[0] == expiringFormat
 	}
 	decoded, _ := DecodeReapplication(data)

@@ -18,8 +18,11 @@ const (
 	version4MarkerFormat = 13
 )
 
-// writeCondition is the kind of an encoded ExportedWrite with IsCondition.
-const writeCondition = writeAdd + 1
+// The kinds of an encoded ExportedWrite with IsCondition, without and with IsAbsent.
+const (
+	writeCondition = writeAdd + 1 + iota
+	writeAbsentCondition
+)
 
 // MaxExportedWriteCount bounds Reapplication.Writes, which hold both the writes and the conditions of a Command.
 const MaxExportedWriteCount = 2 * MaxOperationCount
@@ -35,11 +38,15 @@ type ExportedWrite struct {
 	Write
 	// Version is the one that its acknowledgment carried.
 	Version base.Version
-	// IsUpdate is set if the transaction may depend on a value that the key had. It matters only with LastDiverged.
+	// IsUpdate is set if the transaction may depend on a value that the key had. It is encoded only with LastDiverged
+	// or HasVersion4.
 	IsUpdate bool
 	// IsCondition is set if the transaction does not write Key, but had a condition on it. Key then has the conflicts of a
 	// written key, and Version is that of the transaction. It needs version.V4.
 	IsCondition bool
+	// IsAbsent is set, with IsCondition, if Key is known to have been absent. A value with a ttl that the shard still has
+	// had then expired, and is removed with the transaction.
+	IsAbsent bool
 }
 
 // ListUnwrittenConditions returns the Conditions whose keys c does not write.
@@ -100,6 +107,15 @@ type ReapplicationRules struct {
 	FirstDiverged, LastDiverged base.Version
 }
 
+func (r *ReapplicationRules) encodesUpdates() bool {
+	return r.Generation != 0 && (r.LastDiverged != 0 || r.HasVersion4)
+}
+
+// IsReapplication reports whether the encoded command in data has a Reapplication and no Stamp.
+func IsReapplication(data []byte) bool {
+	return len(data) > 0 && (data[0] == legacyReapplicationFormat || data[0] == reapplicationFormat || data[0] == version4ReapplicationFormat)
+}
+
 // AppendReapplication appends the encoding of a Command that has only r.
 func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	if r.Generation == 0 {
@@ -118,13 +134,16 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
 	for _, write := range r.Writes {
 		kind := byte(writePut)
-		if write.Delete {
+		switch {
+		case write.Delete:
 			kind = writeDelete
-		} else if write.IsCondition {
+		case write.IsAbsent:
+			kind = writeAbsentCondition
+		case write.IsCondition:
 			kind = writeCondition
 		}
 		buffer = appendWriteKind(codec.AppendBytes(codec.AppendBytes(buffer, write.Key), write.Value), kind, write.Expiry)
-		if buffer = codec.AppendUvarint(buffer, write.Version); r.Generation != 0 && r.LastDiverged != 0 {
+		if buffer = codec.AppendUvarint(buffer, write.Version); r.encodesUpdates() {
 			buffer = codec.AppendBool(buffer, write.IsUpdate)
 		}
 	}
@@ -154,7 +173,8 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		write := ExportedWrite{Write: Write{Key: reader.ReadBytes(), Value: reader.ReadBytes()}}
 		kind := readWriteKind(reader, &write.Expiry)
 		write.Delete, write.Version = kind == writeDelete, base.Version(reader.ReadUvarint())
-		write.IsUpdate, write.IsCondition = r.LastDiverged != 0 && reader.ReadBool(), kind == writeCondition
+		write.IsUpdate, write.IsAbsent = r.encodesUpdates() && reader.ReadBool(), kind == writeAbsentCondition
+		write.IsCondition = kind == writeCondition || write.IsAbsent
 		if kind > writeDelete && !write.IsCondition || len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
 			reader.Fail()
 		}

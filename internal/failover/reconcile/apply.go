@@ -27,6 +27,8 @@ var ErrRemovalFirst = errors.New("the export of the consistent promotion must be
 // ApplyOptions configure ApplyTransactions.
 type ApplyOptions struct {
 	DryRun bool
+	// IgnoreMissingConditions applies the transactions that would fail with ErrConditionsMissing.
+	IgnoreMissingConditions bool
 	// WaitForRetry is the argument of failover.Coordinator.NewReapplier.
 	WaitForRetry func(failureCount int) bool
 }
@@ -62,6 +64,9 @@ func ApplyTransactions(
 		if w.clusterVersion = reapplier.GetClusterVersion(); w.clusterVersion < version.V4 {
 			err = visitWholeTransactions(transactions, w.checkLegacyTransaction)
 		}
+	}
+	if err == nil && w.clusterVersion >= version.V3 && !options.IgnoreMissingConditions {
+		err = w.checkMissingConditions(transactions)
 	}
 	if err == nil {
 		err = visitWholeTransactions(transactions, w.addTransaction)
@@ -106,11 +111,13 @@ type applyWindow struct {
 type shardGroup struct {
 	queue failover.ReapplicationQueue
 	// handlers is parallel to queue.Commands.
-	handlers []resultHandler
+	handlers []func(*command.Result)
 	// lastVersion is that of the latest transaction, and removalVersion that of the last removed one if this run has it.
 	lastVersion, removalVersion base.Version
 	// conflictingKeys includes the conflicts of earlier windows.
 	conflictingKeys keySet
+	// mayConflictWhileHeld is set once a transaction can have a conflict without a client's write.
+	mayConflictWhileHeld bool
 }
 
 type resultHandler func(sent *command.Reapplication, result *command.Result)
@@ -169,12 +176,17 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 	if len(w.groups) == 0 || w.groups[len(w.groups)-1].queue.Shard != transaction.Shard {
 		w.groups = append(w.groups, &shardGroup{queue: failover.ReapplicationQueue{Shard: transaction.Shard}, conflictingKeys: keySet{}})
 	}
-	group := w.groups[len(w.groups)-1]
+	group, followsRemoval := w.groups[len(w.groups)-1], transaction.After != 0
 	outcome := w.prepareTransaction(group, transaction)
-	if !transaction.fitsOneCommand() || w.clusterVersion < version.V4 && transaction.hasCondition() {
+	isLarge, isRewind := !transaction.fitsOneCommand(), hasRewindRequest(&transaction.Reapplication)
+	group.mayConflictWhileHeld = group.mayConflictWhileHeld || isLarge || isRewind || followsRemoval ||
+		transaction.LastDiverged != 0 || transaction.ComparedAt != 0
+	hasLegacyCondition := w.clusterVersion < version.V4 && transaction.hasCondition()
+	if isLarge || hasLegacyCondition && group.mayConflictWhileHeld {
 		return w.applyParts(group, transaction, outcome)
 	}
-	transaction.IsRefused = hasRewindRequest(&transaction.Reapplication)
+	// IsPart makes any client's write a conflict, which replaces the check of the conditions.
+	transaction.IsRefused, transaction.IsPart = isRewind, hasLegacyCondition
 	return w.addCommand(group, transaction.Reapplication, func(sent *command.Reapplication, result *command.Result) {
 		outcome.addResult(sent, result, group.conflictingKeys)
 		if outcome.blocksKeys() {
@@ -242,7 +254,15 @@ func (w *applyWindow) addCommand(group *shardGroup, next command.Reapplication, 
 			next.Writes[index].Value = nil
 		}
 	}
-	group.queue.Commands, group.handlers = append(group.queue.Commands, next), append(group.handlers, handle)
+	sent := next
+	if w.clusterVersion < version.V4 {
+		next.Writes, sent.Writes = replaceConditions(&next)
+		if !next.IsDryRun && len(sent.Writes) > next.CountWrites() { // The dry run has checked this range, without the added deletes.
+			sent.FirstDiverged, sent.LastDiverged = 0, 0
+		}
+	}
+	group.queue.Commands = append(group.queue.Commands, sent)
+	group.handlers = append(group.handlers, func(result *command.Result) { handle(&next, result) })
 	w.size += itemOverhead * (1 + len(next.Writes) + len(next.Requests))
 	for _, write := range next.Writes {
 		w.size += len(write.Key) + len(write.Value)
@@ -266,7 +286,7 @@ func (w *applyWindow) sendCommands() error {
 				err = cmp.Or(err, fmt.Errorf("shard=%d: %w: %s", group.queue.Shard, ErrRemovalFirst, w.removalPath))
 				break
 			}
-			group.handlers[index](&group.queue.Commands[index], &result)
+			group.handlers[index](&result)
 		}
 		group.handlers, group.queue.Commands, group.queue.Results = nil, nil, nil
 	}

@@ -137,12 +137,8 @@ func (s *partSender) sendParts(outcome *transactionOutcome, isDryRun bool) error
 		if part.IsPart = !s.isStarted || s.clusterVersion < version.V3; s.isStarted {
 			part.ComparedAt = 0
 		}
-		sent := part
-		if s.clusterVersion < version.V4 {
-			part.Writes, sent.Writes = replaceConditions(part.Writes, isDryRun)
-		}
-		err := s.addCommand(s.group, sent, func(_ *command.Reapplication, result *command.Result) {
-			outcome.addResult(&part, result, s.group.conflictingKeys)
+		err := s.addCommand(s.group, part, func(sent *command.Reapplication, result *command.Result) {
+			outcome.addResult(sent, result, s.group.conflictingKeys)
 		})
 		if err != nil || isDryRun {
 			return err
@@ -153,17 +149,17 @@ func (s *partSender) sendParts(outcome *transactionOutcome, isDryRun bool) error
 	return cmp.Or(err, s.sendCommands())
 }
 
-// replaceConditions returns writes with the conditions last, and in the same order what a shard below version.V4 gets.
-// A dry run checks each condition as a put, and any other command omits it.
-func replaceConditions(writes []command.ExportedWrite, isDryRun bool) (ordered, replaced []command.ExportedWrite) {
-	replaced = slices.DeleteFunc(slices.Clone(writes), func(write command.ExportedWrite) bool { return write.IsCondition })
+// replaceConditions returns the writes of part with the conditions last, and in the same order what a shard below version.V4
+// gets. A dry run checks each condition as a put. A command that can be applied deletes the absent keys, and omits the others.
+func replaceConditions(part *command.Reapplication) (ordered, replaced []command.ExportedWrite) {
+	replaced = slices.DeleteFunc(slices.Clone(part.Writes), func(write command.ExportedWrite) bool { return write.IsCondition })
 	ordered = slices.Clone(replaced)
-	for _, write := range writes {
+	for _, write := range part.Writes {
 		if !write.IsCondition {
 			continue
 		}
-		if ordered = append(ordered, write); isDryRun {
-			write.IsCondition = false
+		if ordered = append(ordered, write); part.IsDryRun || write.IsAbsent && !part.IsRefused {
+			write.IsCondition, write.IsAbsent, write.Delete = false, false, !part.IsDryRun
 			replaced = append(replaced, write)
 		}
 	}

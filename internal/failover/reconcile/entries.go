@@ -239,7 +239,7 @@ func listClientWrites(decoded *command.Command, template Write) (writes []Write)
 	}
 	template.RequestID, template.Addition, template.IsCondition = nil, nil, true
 	for _, condition := range decoded.ListUnwrittenConditions() {
-		template.Write, template.IsUpdate = command.Write{Key: condition.Key}, condition.Version != 0
+		template.Write, template.IsUpdate, template.IsAbsent = command.Write{Key: condition.Key}, condition.Version != 0, condition.Version == 0
 		writes = append(writes, template)
 	}
 	return writes

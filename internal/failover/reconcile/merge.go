@@ -45,6 +45,7 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	r.findSharedVersions(image)
 	end := image.GetMeta()
 	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, Rules: command.ReapplicationRules{IsMerged: true}}
+	template.LacksConditions = !r.hasVersion4
 	difference := keyDifference{openReplica: r, start: r.findMergeStart(image), image: image, template: template}
 	switch {
 	case difference.start.Index == initialIndex: // The shard had no key to delete.
@@ -170,7 +171,13 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 		}
 	}
 	for _, key := range d.conditionKeys {
-		write.ExportedWrite = command.ExportedWrite{Write: command.Write{Key: key}, Version: write.Transaction, IsUpdate: true, IsCondition: true}
+		stored, err := d.image.Query(&command.Query{Kind: command.QueryGet, Key: key})
+		if err != nil {
+			return err
+		}
+		write.ExportedWrite = command.ExportedWrite{
+			Write: command.Write{Key: key}, Version: write.Transaction, IsUpdate: true, IsCondition: true, IsAbsent: len(stored.Items) == 0,
+		}
 		if err := visit(&write); err != nil {
 			return err
 		}

@@ -35,6 +35,7 @@ func (t *shardTask) addPart(id raft.EntryID, reapplied *command.Reapplication, t
 	}
 	parts := t.parts
 	parts.end, template.Rules.IsMerged = id, reapplied.IsMerged
+	template.LacksConditions = !reapplied.HasVersion4 && !reapplied.IsUnconditional
 	for _, template.ExportedWrite = range reapplied.Writes {
 		template.IsUpdate = !reapplied.IsUnconditional // The entry lacks the versions that the conditions required.
 		parts.writes = append(parts.writes, template)

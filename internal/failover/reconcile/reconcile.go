@@ -18,6 +18,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -41,6 +42,8 @@ type Write struct {
 	// FollowsRestore is set if the promotion has dropped a restore before the write. The promoted shard then issues
 	// lower versions than Version, so the write is never put back.
 	FollowsRestore bool
+	// LacksConditions is set if the transaction may have had conditions that the export does not list.
+	LacksConditions bool
 	// ResumedAt is failover.Resumption.End.
 	ResumedAt base.Version
 	RequestID []byte
@@ -79,6 +82,8 @@ type Summary struct {
 	SupersededShards []base.ShardID
 	// ExportedStores hold no such entry, and no replica of a shard that is unavailable or has a *PartialShardError.
 	ExportedStores []base.StoreID
+	// IsPiped is set by a caller that cannot tell whether the export is stored.
+	IsPiped bool
 	// HighestStateID is the highest in any store that was read.
 	HighestStateID base.StateID
 	// UnreportedShardCount counts the shards that the report does not list, although they lost a committed write.
@@ -133,7 +138,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		task := &shardTask{
 			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
 			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()), firstVersion: firstVersions[shard],
-			resumedAt: resumptions[shard].End,
+			resumedAt: resumptions[shard].End, hasVersion4: version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) >= version.V4,
 		}
 		if choices[shard] != nil {
 			task.retained = choices[shard].Log

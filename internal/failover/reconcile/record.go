@@ -14,7 +14,12 @@ import (
 // report of plan if those stores disprove it, and returns that amendment or nil.
 func RecordExport(coordinator *failover.Coordinator, plan *failoverpb.Plan, summary *Summary) (amendment *twinkvv1.Amendment, err error) {
 	err = coordinator.UpdateRecord(plan.Report.Generation, func(record *controlpb.PromotionRecord) {
-		record.ExportedStores = append(record.ExportedStores, controlpb.ConvertIDs[uint32](summary.ExportedStores)...)
+		stores := controlpb.ConvertIDs[uint32](summary.ExportedStores)
+		if record.ExportedStores = append(record.ExportedStores, stores...); summary.IsPiped {
+			record.PipedStores = append(record.PipedStores, stores...)
+		} else {
+			record.SyncedStores = append(record.SyncedStores, stores...)
+		}
 		source, now := fmt.Sprintf("the export by %s", coordinator.Operator), coordinator.GetWallTime()
 		amendment = failover.AmendForFencedSite(record, summary.HighestStateID, source, now)
 		if amendment == nil && summary.UnreportedShardCount > 0 {

@@ -77,6 +77,8 @@ type shardTask struct {
 	firstVersion base.Version
 	// resumedAt is Write.ResumedAt.
 	resumedAt base.Version
+	// hasVersion4 is set if the cluster had that version at the promotion, so that the history lists conditions.
+	hasVersion4 bool
 	// isCovered is the result of coversEveryMajority.
 	isCovered bool
 

@@ -23,9 +23,9 @@ type Transaction struct {
 	command.Reapplication
 	// Pieces, unless it is nil, replaces Writes and Requests, which are too large for memory.
 	Pieces PieceSequence
-	// IsUnproven, FollowsRestore and ResumedAt are the fields of Write.
-	IsUnproven, FollowsRestore bool
-	ResumedAt                  base.Version
+	// IsUnproven, FollowsRestore, LacksConditions and ResumedAt are the fields of Write.
+	IsUnproven, FollowsRestore, LacksConditions bool
+	ResumedAt                                   base.Version
 	// isOutdated is set, with IsUnproven, if the export builds on entries that the shard has since lost.
 	isOutdated bool
 }
@@ -129,6 +129,10 @@ func mergeTransactions(first, second Transaction) *Transaction {
 	}
 	merged := first
 	merged.IsUnconditional = first.IsUnconditional && second.IsUnconditional
+	// Only an export of the same kind has the same client transactions.
+	if merged.LacksConditions = first.LacksConditions || second.LacksConditions; first.IsMerged == second.IsMerged {
+		merged.LacksConditions = first.LacksConditions && second.LacksConditions
+	}
 	merged.ComparedAt = max(first.ComparedAt, second.ComparedAt)
 	if first.Pieces == nil && second.Pieces == nil {
 		merged.Writes, merged.Requests = slices.Concat(first.Writes, second.Writes), slices.Concat(first.Requests, second.Requests)

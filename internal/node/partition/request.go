@@ -40,6 +40,8 @@ type requestQueues struct {
 	isAwaitingApply bool
 	// largeValueReader is the latest connection to get a value of largePageSize bytes, until it gets a smaller one.
 	largeValueReader command.Responder
+	// nextPartDeadline ends the nextPartTimeout, or is zero.
+	nextPartDeadline env.Instant
 }
 
 // SubmitRequests starts client requests. The node keeps no reference to the slice.
@@ -138,7 +140,7 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	switch code := p.checkLeader(r); {
 	case code != command.CodeOK:
 		return code
-	case p.settings.WritesHeld && command.IsClientCommand(request.Command):
+	case r.areWritesHeld() && command.IsClientCommand(request.Command):
 		return command.CodeWritesHeld
 	case request.Command == nil && p.reads.shouldRefuse(p.now):
 		return command.CodeOverloaded
@@ -182,6 +184,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	if err != nil {
 		return command.CodeNotLeader
 	}
+	r.trackReappliedParts(request.Command)
 	r.leadership.writes = append(r.leadership.writes,
 		pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites})
 	laggingSize := uint64(0)

@@ -144,6 +144,7 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 	}
 	return &reconcile.Transaction{
 		Shard: l.Shard, Reapplication: header, IsUnproven: l.Unproven || lacksDeletes, FollowsRestore: l.FollowsRestore, ResumedAt: l.ResumedAt,
+		LacksConditions: !l.ListsConditions && !l.Unconditional,
 	}
 }
 
@@ -156,7 +157,7 @@ func (l *line) addCondition(transaction *command.Reapplication, shardCount int) 
 		return nil
 	}
 	key, err := jsonapi.DecodeBytes("condition_key", l.ConditionKey, l.BinaryConditionKey)
-	condition := command.ExportedWrite{Write: command.Write{Key: key}, Version: l.Version, IsUpdate: l.Update, IsCondition: true}
+	condition := command.ExportedWrite{Write: command.Write{Key: key}, Version: l.Version, IsUpdate: l.Update, IsCondition: true, IsAbsent: l.Absent}
 	transaction.Writes = append(transaction.Writes, condition)
 	return cmp.Or(err, command.ValidateExportedWrite(&condition, l.Shard, shardCount))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
 )
@@ -35,6 +36,9 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 	if len(lines) == 0 { // The shard must still pass this position before it accepts its dropped writes.
 		lines = append(lines, line{Version: removed.Version})
 	}
+	for index := range lines {
+		lines[index].ListsConditions = !w.isLegacyRemoval || len(removed.Writes) == 0
+	}
 	return w.addLines(shard, removed.Version, lines...)
 }
 
@@ -47,15 +51,17 @@ func (d Directory) CreateRemovalExport(name string, cluster *topology.Topology) 
 	if err != nil {
 		return nil, err
 	}
-	return createRemovalFile(path, Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation})
+	return createRemovalFile(path, Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation}, cluster.ClusterVersion)
 }
 
-func createRemovalFile(path string, origin Origin) (failover.RemovalExport, error) {
+func createRemovalFile(path string, origin Origin, clusterVersion version.Version) (failover.RemovalExport, error) {
 	file, err := atomicfile.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	return &removalFile{writer: NewWriter(file, origin), file: file, path: path, offsets: map[base.ShardID]int64{}}, nil
+	writer := NewWriter(file, origin)
+	writer.isLegacyRemoval = clusterVersion < version.V4
+	return &removalFile{writer: writer, file: file, path: path, offsets: map[base.ShardID]int64{}}, nil
 }
 
 // removalFile implements failover.RemovalExport.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
@@ -31,7 +32,7 @@ type Parts struct{}
 // CreatePart needs the directory of the export, also if the promotion was started on another machine.
 func (Parts) CreatePart(plan *failoverpb.Plan, shard base.ShardID) (failover.RemovalExport, error) {
 	path := plan.Report.Removal.GetExportPath()
-	return createRemovalFile(fmt.Sprint(path, partSuffix, shard), MakeOrigin(plan))
+	return createRemovalFile(fmt.Sprint(path, partSuffix, shard), MakeOrigin(plan), version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()))
 }
 
 // HasPart is false again after JoinParts.

@@ -36,6 +36,7 @@ type line struct {
 	jsonapi.Value
 	ConditionKey       *string      `json:"condition_key,omitempty"`
 	BinaryConditionKey []byte       `json:"condition_key_base64,omitempty"`
+	Absent             bool         `json:"absent,omitzero"`
 	Delete             bool         `json:"delete"`
 	Version            base.Version `json:"version"`
 	Shard              base.ShardID `json:"shard"`
@@ -63,15 +64,16 @@ type line struct {
 
 // transactionRules are the same on all lines of a transaction. They are fields of reconcile.Write.
 type transactionRules struct {
-	Unproven       bool         `json:"unproven,omitzero"`
-	Merged         bool         `json:"merged,omitzero"`
-	FollowsRestore bool         `json:"follows_restore,omitzero"`
-	Unconditional  bool         `json:"unconditional,omitzero"`
-	After          base.Version `json:"after,omitzero"`
-	ResumedAt      base.Version `json:"resumed_at,omitzero"`
-	ComparedAt     base.Version `json:"compared_at,omitzero"`
-	FirstDiverged  base.Version `json:"first_diverged,omitzero"`
-	LastDiverged   base.Version `json:"last_diverged,omitzero"`
+	Unproven        bool         `json:"unproven,omitzero"`
+	Merged          bool         `json:"merged,omitzero"`
+	FollowsRestore  bool         `json:"follows_restore,omitzero"`
+	Unconditional   bool         `json:"unconditional,omitzero"`
+	ListsConditions bool         `json:"lists_conditions,omitzero"`
+	After           base.Version `json:"after,omitzero"`
+	ResumedAt       base.Version `json:"resumed_at,omitzero"`
+	ComparedAt      base.Version `json:"compared_at,omitzero"`
+	FirstDiverged   base.Version `json:"first_diverged,omitzero"`
+	LastDiverged    base.Version `json:"last_diverged,omitzero"`
 }
 
 const (
@@ -93,7 +95,7 @@ func (l *line) estimateSize() int {
 
 // makeLine returns a line that shares no memory with write.
 func makeLine(write *command.ExportedWrite) line {
-	result := line{Delete: write.Delete, Version: write.Version, ExpiresAt: write.Expiry.GetTime(), TTL: write.Expiry.TTL}
+	result := line{Delete: write.Delete, Absent: write.IsAbsent, Version: write.Version, ExpiresAt: write.Expiry.GetTime(), TTL: write.Expiry.TTL}
 	if len(write.Key) == 0 {
 		return result
 	}
@@ -119,6 +121,8 @@ func (l *line) setRequest(requestID []byte, fingerprint uint64, counters command
 type Writer struct {
 	output *bufio.Writer
 	origin Origin
+	// isLegacyRemoval is set if WriteRemoval gets transactions from below version.V4, which lack their conditions.
+	isLegacyRemoval bool
 	// pending are the lines of transaction in shard, whose number is not known yet.
 	pending     []line
 	pendingSize int
@@ -134,11 +138,12 @@ func NewWriter(output io.Writer, origin Origin) *Writer {
 // WriteDropped adds a write from reconcile.ExportWrites.
 func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	next := makeLine(&write.ExportedWrite)
-	next.Time, next.Committed, next.Update = write.Time, write.Committed, write.IsUpdate && write.Rules.LastDiverged != 0
+	next.Time, next.Committed, next.Update = write.Time, write.Committed, write.IsUpdate
 	next.transactionRules = transactionRules{
 		Unproven: write.IsUnproven, Merged: write.Rules.IsMerged, FollowsRestore: write.FollowsRestore,
 		Unconditional: write.Rules.IsUnconditional, After: write.After, ResumedAt: write.ResumedAt,
-		ComparedAt: write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
+		ListsConditions: !write.LacksConditions && !write.Rules.IsUnconditional,
+		ComparedAt:      write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
 	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
 	if write.Addition != nil {

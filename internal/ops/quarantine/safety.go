@@ -83,7 +83,7 @@ func (c Cluster) checkPurge(identity raftlog.Identity) error {
 	case identity.ClusterID != 0 && identity.ClusterID != c.ID:
 		return fmt.Errorf("it has cluster ID=%016x, expected %016x", identity.ClusterID, c.ID)
 	case generation+1 == c.Status.Generation && !isExported:
-		return errors.New("`twinkv dr reconcile` has not exported the writes that the promotion dropped")
+		return errors.New("`twinkv dr reconcile` has not exported its dropped writes to a regular file")
 	case generation+1 != c.Status.Generation && generation != c.Status.Generation:
 		return fmt.Errorf("it has generation=%d, whose exports generation %d does not record", generation, c.Status.Generation)
 	case c.mayPredateAuditLog(identity):

@@ -85,10 +85,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 
 func (r reapplier) performWrites() error {
 	for index := range r.Writes {
-		if r.Writes[index].IsCondition {
-			continue
-		}
-		if err := r.batch.writeKey(r.handle, &r.Writes[index].Write, r.Writes[index].Version); err != nil {
+		if err := r.performWrite(&r.Writes[index]); err != nil {
 			return err
 		}
 	}
@@ -107,6 +104,20 @@ func (r reapplier) performWrites() error {
 		r.batch.recordRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID), record)
 	}
 	return nil
+}
+
+func (r reapplier) performWrite(write *command.ExportedWrite) error {
+	if !write.IsCondition {
+		return r.batch.writeKey(r.handle, &write.Write, write.Version)
+	}
+	if !write.IsAbsent {
+		return nil
+	}
+	current, err := r.batch.readHeader(r.handle, write.Key) // checkWrites has already read it.
+	if err != nil || current.expiry.deadline == 0 {
+		return err
+	}
+	return r.batch.writeKey(r.handle, &command.Write{Key: write.Key, Delete: true}, write.Version)
 }
 
 func (r reapplier) makeRecordKey(key []byte) []byte {

@@ -116,7 +116,7 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 		}
 		isKnown := true
 		if err == nil && !isChanged && current == 0 && r.hasClientCommand() {
-			isChanged, isKnown, err = r.findTombstone(deletedKey, write.Key)
+			isChanged, isKnown, err = r.findDelete(write)
 		}
 		switch {
 		case isChanged || err != nil:
@@ -128,6 +128,17 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 		}
 	}
 	return command.Result{Status: command.StatusApplicable}, nil
+}
+
+// findDelete is findTombstone for a write whose key is absent. If its required value has expired, a client's transaction may
+// rely on that. Only the condition tombstones tell, which a promotion below version.V4 does not start. A merged
+// transaction of such a promotion has no conditions to check.
+func (r reapplier) findDelete(write *command.ExportedWrite) (isFound, isKnown bool, err error) {
+	isFound, isKnown, err = r.findTombstone(deletedKey, write.Key)
+	if isKnown && !isFound && r.HasVersion4 && write.IsUpdate && !r.IsMerged && r.handle.clock.expiry.isStarted() {
+		_, isKnown, err = r.findTombstone(conditionKey, nil)
+	}
+	return isFound, isKnown, err
 }
 
 // isDiverged reports whether write was computed without the retained entry that gave its key the version current.

@@ -111,9 +111,12 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 		return nil
 	}
 	if item.isCondition {
-		piece.Writes = append(piece.Writes, command.ExportedWrite{Write: command.Write{Key: item.key}, Version: item.unit, IsCondition: true})
+		initial, err := pastReader{r.image.view, &r.image.record, item.epoch}.getValue(item.key)
+		piece.Writes = append(piece.Writes, command.ExportedWrite{
+			Write: command.Write{Key: item.key}, Version: item.unit, IsCondition: true, IsAbsent: item.isExpired || initial.version == 0,
+		})
 		page.Size += removalItemSize + len(item.key)
-		return nil
+		return err
 	}
 	value, err := pastReader{r.image.view, &r.image.record, item.epoch + 1}.getValue(item.key)
 	expiry := r.image.record.clock.expiry.describeExpiry(value.expiry)
@@ -145,7 +148,7 @@ func (r *RemovalReader) readEpoch() (items []removalItem, err error) {
 	if r.next.version == 0 {
 		return nil, makeRecordError([]byte{byte(kindChanges)})
 	}
-	epoch, builder := r.next.epoch, unitBuilder{lastWriters: map[string]int{}}
+	epoch, builder := r.next.epoch, unitBuilder{lastWriters: map[string]int{}, expiredKeys: map[string]bool{}}
 	for r.next.epoch == epoch {
 		builder.addChange(r.next)
 		if r.next, _, err = r.changes.readNext(); err != nil {

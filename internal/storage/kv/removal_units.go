@@ -19,8 +19,9 @@ type removalItem struct {
 	unit, version base.Version
 	epoch         base.Epoch
 	key           []byte
-	isCondition   bool
-	request       *command.RequestRecord
+	// isExpired is set, with isCondition, if the value that key had at the start of epoch has expired in it.
+	isCondition, isExpired bool
+	request                *command.RequestRecord
 }
 
 // unitBuilder divides the changes of one epoch into units.
@@ -34,6 +35,8 @@ type unitBuilder struct {
 	lastWriters map[string]int
 	// conditions have the index of their command.
 	conditions []unitCondition
+	// expiredKeys have expired before any command wrote them.
+	expiredKeys map[string]bool
 	// If its isInexact is set, the epoch is one unit, because it is not known which writes and request IDs belong together.
 	commandTracker
 }
@@ -49,11 +52,14 @@ func (u *unitBuilder) addChange(c change) {
 	if u.trackChange(c) {
 		u.versions, u.parents = append(u.versions, u.version), append(u.parents, len(u.parents))
 	}
+	previous, isWritten := u.lastWriters[string(c.key)]
+	if c.kind == changeExpiration && !isWritten {
+		u.expiredKeys[string(c.key)] = true
+	}
 	if len(c.key) == 0 || c.kind == changeExpiration {
 		return
 	}
 	index := len(u.versions) - 1
-	previous, isWritten := u.lastWriters[string(c.key)]
 	if isWritten {
 		u.parents[u.findRoot(previous)] = index
 	}
@@ -88,7 +94,9 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		writer, isWritten := u.lastWriters[condition.key]
 		if !isListed[condition] && (!isWritten || !u.isInexact && u.findRoot(writer) != condition.index) {
 			isListed[condition] = true
-			items = append(items, removalItem{unit: u.versions[condition.index], key: []byte(condition.key), isCondition: true})
+			items = append(items, removalItem{
+				unit: u.versions[condition.index], key: []byte(condition.key), isCondition: true, isExpired: u.expiredKeys[condition.key],
+			})
 		}
 	}
 	for index := range requests {

@@ -28,7 +28,7 @@ func listAccesses(decoded *command.Command) (writtenKeys Loss, requestIDs [][]by
 	if decoded.Reapplication != nil {
 		records = decoded.Reapplication.Requests
 		for _, write := range decoded.Reapplication.Writes {
-			if !write.IsCondition {
+			if !write.IsCondition || write.IsAbsent {
 				addKey(write.Key)
 			}
 		}

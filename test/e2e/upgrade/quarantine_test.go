@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
@@ -64,6 +67,12 @@ func TestPurgeKeepsUnexportedWrites(t *testing.T) {
 	f.RunWithClusterFile("node", "purge", "east-2", "--confirm-data-loss=dev")
 	require.NoDirExists(t, paths[1])
 	require.Contains(t, f.TryCommand("dr", "reconcile", paths[0]).Stdout, droppedKey)
+	time.Sleep(3 * timing.PromotionRecordInterval)
+	requireNodeRefusal(f, "to a regular file", "purge", "east-1")
+	file, err := os.Create(filepath.Join(t.TempDir(), droppedExportName))
+	require.NoError(t, err)
+	defer file.Close()
+	require.Zero(t, cli.RunCommand(f.Context, []string{"dr", "reconcile", "--config", f.Cluster.GetClientConfigPath(), paths[0]}, nil, file, t.Output()))
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.ExportedStores) > 0 })
 	f.RunWithClusterFile("node", "purge", "east-1")
 	require.NoDirExists(t, paths[0])
