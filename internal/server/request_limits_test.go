@@ -44,6 +44,9 @@ func TestGRPCListsAreCountedBeforeDecoding(t *testing.T) {
 }
 
 func TestUnreadBatchResponsesAreBounded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("encoding a million results takes over a minute with the race detector")
+	}
 	_, connection := startAndDial(t, grpc.WithStaticStreamWindowSize(64<<10))
 	invalidGet := &twinkvv1.Operation{Kind: &twinkvv1.Operation_Get{Get: &twinkvv1.GetRequest{}}}
 	batch := &twinkvv1.BatchRequest{Operations: slices.Repeat([]*twinkvv1.Operation{invalidGet}, client.MaxOperationCount)}
