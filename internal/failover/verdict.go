@@ -67,7 +67,11 @@ func (f *siteFacts) assessShard(logs []ReplicaLog) (ids []base.StateID, missing 
 	if len(logs) > 0 {
 		marker, missing = f.findMissingMembers(logs)
 	}
-	for id := max(marker, base.InitialStateID); id <= f.highestAcked; id++ {
+	firstID := max(marker, base.InitialStateID)
+	if f.isDamaged(logs) {
+		firstID = base.InitialStateID
+	}
+	for id := firstID; id <= f.highestAcked; id++ {
 		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom ||
 			f.isConfinedToSurvivors(id)
 		if !isRetained || len(logs) == 0 || len(missing) > 0 || f.isDamaged(logs) {

@@ -49,3 +49,40 @@ func TestDamagedReplicaIsNoCopy(t *testing.T) {
 		})
 	}
 }
+
+// The write precedes a recovery marker, and a restarted node reads none of its damaged data before the promotion.
+func TestVerdictNamesEveryStateOfDamagedShard(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				c.RunOperations(time.Minute, c.NewPut(0, 0))
+				heal := c.Network.CutLink()
+				c.RunFor(6 * time.Second)
+				heal()
+				c.WaitUntilSettled()
+				c.CheckReplicas()
+				c.Network.Filter = func(frame *Frame) bool { return frame.Header.Kind != wire.KindCatchUp }
+				for _, p := range c.GetSiteNodes(west) {
+					p.DamageValue(0, 0)
+					p.Storage.State.StartScrub()
+				}
+				c.RunFor(5 * time.Second)
+				evidence := c.DestroySite(east)
+				if isRestarted {
+					for _, p := range c.GetSiteNodes(west) {
+						p.Kill()
+						p.Start()
+					}
+				}
+
+				_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+				require.NoError(t, err)
+				report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+				require.NoError(t, err)
+				requireVerdict(t, report, 1, 2, 3, 4)
+			})
+		})
+	}
+}

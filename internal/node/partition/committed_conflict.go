@@ -4,8 +4,6 @@ import (
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/alarm"
-	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -30,7 +28,7 @@ func (r *replica) detectConflict(message *raft.Message) bool {
 	p.catchUp.Cancel(r.shard)
 	r.suspendForConflict()
 	record := append([]byte(nil), p.log.GetLatestRecord(conflictsKey)...)
-	p.log.SaveRecord(conflictsKey, codec.AppendUint64(codec.AppendUvarint(record, r.shard), r.group.GetID()), nil)
+	p.log.SaveRecord(conflictsKey, r.appendToReplicaList(record), nil)
 	return true
 }
 
@@ -45,15 +43,5 @@ func (r *replica) suspendForConflict() {
 }
 
 func (p *Partition) recoverConflicts() error {
-	reader := codec.MakeReader(p.log.LoadRecord(conflictsKey))
-	for reader.GetRemaining() > 0 && reader.GetError() == nil {
-		r, id := p.findReplica(base.ShardID(reader.ReadUvarint())), base.ReplicaID(reader.ReadUint64())
-		if r != nil && r.group.GetID() == id {
-			r.suspendForConflict()
-		}
-	}
-	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("%w: decode the record %s: %w", ErrInconsistent, conflictsKey, err)
-	}
-	return nil
+	return p.visitReplicaList(conflictsKey, (*replica).suspendForConflict)
 }

@@ -81,6 +81,9 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	if err := p.recoverConflicts(); err != nil {
 		return nil, err
 	}
+	if err := p.recoverDamage(); err != nil {
+		return nil, err
+	}
 	return p, nil
 }
 

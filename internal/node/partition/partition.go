@@ -94,6 +94,7 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.applyQueues.observeProgress(p.now)
 	p.repair.AdvanceRepairs()
+	p.saveDamagedReplicas()
 	p.advanceCopies()
 	p.requestMissedCommits()
 	p.saveCommitIndexes()
