@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/ops/retry"
 )
@@ -134,9 +136,16 @@ func describeUnavailableShards(current *twinkvv1.Status) string {
 // has figures that change while it advances.
 func findMoveBlocker(current *twinkvv1.Status) string {
 	var blocker string
+	var remedies []string
 	if names := listUnhealthyNames(current, controlpb.RoleStorage); len(names) > 0 {
-		blocker = fmt.Sprintf("%d shards are unsettled and %d lag, with %d bytes left to copy; start or remove %s",
-			current.UnsettledShardCount, current.LaggingShardCount, current.CatchUp.GetRemainingBytes(), formatList(names))
+		remedies = append(remedies, "start or remove "+formatList(names))
+	}
+	if names := listAlarmedNames(current, alarm.KindCatchUpBlocked); len(names) > 0 {
+		remedies = append(remedies, fmt.Sprintf("free disk space on %s (%s)", formatList(names), alarm.KindCatchUpBlocked))
+	}
+	if len(remedies) > 0 {
+		blocker = fmt.Sprintf("%d shards are unsettled and %d lag, with %d bytes left to copy; %s",
+			current.UnsettledShardCount, current.LaggingShardCount, current.CatchUp.GetRemainingBytes(), strings.Join(remedies, ", and "))
 	}
 	return cmp.Or(blocker, describeUnavailableShards(current))
 }
@@ -145,6 +154,15 @@ func listUnhealthyNames(current *twinkvv1.Status, roles ...string) (names []stri
 	for _, node := range controlpb.ListUnhealthyNodes(current) {
 		if slices.Contains(roles, node.Role) {
 			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func listAlarmedNames(current *twinkvv1.Status, kind alarm.Kind) (names []string) {
+	for _, raised := range current.Alarms {
+		if raised.Kind == string(kind) {
+			names = append(names, raised.Node)
 		}
 	}
 	return names

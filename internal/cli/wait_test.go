@@ -63,7 +63,10 @@ func TestWaitEndsWithTheCauseIfOnlyAnOperatorCanHelp(t *testing.T) {
 		"no switch is pending":   {asyncCondition, func(*twinkvv1.Status) {}},
 		"no longer draining":     {makeDrainCondition("east-1"), func(*twinkvv1.Status) {}},
 		"start or remove east-2": {makeDrainCondition("east-1"), func(s *twinkvv1.Status) { s.Nodes[0].State, s.Nodes[1].Health = "draining", down }},
-		"start west-1":           {makeSwitchoverCondition("west"), func(s *twinkvv1.Status) { s.SwitchoverRunning, s.Nodes[3].Health = true, down }},
+		"free disk space on west-3": {makeDrainCondition("west-1"), func(s *twinkvv1.Status) {
+			s.Nodes[3].State, s.Alarms = "draining", []*twinkvv1.Alarm{{Kind: "catch-up-blocked", Node: "west-3"}}
+		}},
+		"start west-1": {makeSwitchoverCondition("west"), func(s *twinkvv1.Status) { s.SwitchoverRunning, s.Nodes[3].Health = true, down }},
 	} {
 		elapsed, err := simulateWait(t, test.condition, test.changeStatus)
 		require.ErrorContains(t, err, cause)

@@ -74,7 +74,7 @@ func (q *requestQueue) takeRequests(spare []command.Request) (requests []command
 
 // scheduleTakeLocked reports whether takeRequests would return a request, and is not scheduled yet.
 func (q *requestQueue) scheduleTakeLocked() (needsTake bool) {
-	isReady := q.writes.countStartable() > 0 || q.reads.countStartable() > 0
+	isReady := q.writes.canStartRequest() || q.reads.canStartRequest()
 	needsTake = isReady && !q.isScheduled
 	q.isScheduled = q.isScheduled || isReady
 	return needsTake
@@ -93,10 +93,23 @@ type requestFIFO struct {
 
 func (f *requestFIFO) countWaiting() int { return len(f.requests) - f.head }
 
-func (f *requestFIFO) countStartable() int { return min(f.countWaiting(), f.allowance.StartCount) }
+func (f *requestFIFO) countStartable() (count int) {
+	maxCount := min(f.countWaiting(), f.allowance.StartCount)
+	if f.size < f.allowance.StartSize {
+		return maxCount
+	}
+	for size := 0; count < maxCount && size < f.allowance.StartSize; count++ {
+		size += len(f.requests[f.head+count].Command)
+	}
+	return count
+}
+
+func (f *requestFIFO) canStartRequest() bool {
+	return min(f.countWaiting(), f.allowance.StartCount, f.allowance.StartSize) > 0
+}
 
 func (f *requestFIFO) tryAdd(request *command.Request) bool {
-	if f.countWaiting() >= min(f.allowance.QueueCount, f.maxCount) || f.size >= maxQueuedSize {
+	if f.countWaiting() >= min(f.allowance.QueueCount, f.maxCount) || f.size >= min(f.allowance.QueueSize, maxQueuedSize) {
 		f.hasRefused = true
 		return false
 	}

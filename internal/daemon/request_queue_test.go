@@ -38,7 +38,7 @@ func TestQueueRefusesOnlyOnArrival(t *testing.T) {
 		data, otherData := []byte{1}, []byte(nil)
 		setFreeCount := func(count int) (hasRefused, needsTake bool) {
 			var backlog overload.Backlog
-			if allowance := (overload.Allowance{StartCount: count, QueueCount: count}); isWrite {
+			if allowance := (overload.Allowance{StartCount: count, QueueCount: count, StartSize: overload.NoLimit, QueueSize: overload.NoLimit}); isWrite {
 				backlog, _, needsTake = queue.setAllowances(allowance, overload.Unlimited)
 			} else {
 				_, backlog, needsTake = queue.setAllowances(overload.Unlimited, allowance)
@@ -85,7 +85,9 @@ func TestWritesBeyondStartCountWaitInOrder(t *testing.T) {
 				addedCount++
 			}
 			startCount := rapid.IntRange(0, 20).Draw(t, "startCount")
-			backlog, _, _ := queue.setAllowances(overload.Allowance{StartCount: startCount, QueueCount: overload.NoLimit}, overload.Unlimited)
+			allowance := overload.Unlimited
+			allowance.StartCount = startCount
+			backlog, _, _ := queue.setAllowances(allowance, overload.Unlimited)
 			require.Equal(t, overload.Backlog{WaitingCount: addedCount - takenCount}, backlog)
 			taken, _ := queue.takeRequests(nil)
 			require.Len(t, taken, min(startCount, backlog.WaitingCount))

@@ -27,6 +27,7 @@ type engineState struct {
 	scheduler     maintenance.Scheduler
 	maintenance   *maintenance.EngineRunner
 	conditionsAt  env.Instant
+	viewLimit     engine.ViewLimit
 	drainingUntil env.Instant
 	// The oldest retained snapshot has been that of oldestEpoch since oldestEpochSince.
 	oldestEpoch      base.Epoch
@@ -34,10 +35,12 @@ type engineState struct {
 }
 
 func (n *Node) updateEngineConditions() {
-	if n.now < n.conditionsAt {
+	guard := n.partition.GetSpaceGuard()
+	viewLimit := guard.GetViewLimit()
+	if n.now < n.conditionsAt && viewLimit == n.viewLimit {
 		return
 	}
-	n.conditionsAt = n.now.Add(conditionsInterval)
+	n.conditionsAt, n.viewLimit = n.now.Add(conditionsInterval), viewLimit
 	if n.store.TakeArchiveReadSize() >= minDrainSize {
 		n.drainingUntil = n.now.Add(drainHoldDuration)
 	}
@@ -45,10 +48,12 @@ func (n *Node) updateEngineConditions() {
 		n.oldestEpoch, n.oldestEpochSince = epoch, n.now
 	}
 	n.maintainer.SetConditions(engine.Conditions{
-		Now:               n.environment.GetWallTime(),
-		LogRetention:      min(n.settings.HistoryRetention+logRetentionMargin, maxLogRetention),
-		ExpiryAge:         n.settings.HistoryRetention + n.now.Sub(n.oldestEpochSince), // An outage or a backup extends the history.
-		IsSpaceLow:        n.partition.GetStorageHealth().SpaceLevel >= space.LevelLow,
-		IsDrainingBacklog: n.now < n.drainingUntil,
+		Now:                n.environment.GetWallTime(),
+		LogRetention:       min(n.settings.HistoryRetention+logRetentionMargin, maxLogRetention),
+		ExpiryAge:          n.settings.HistoryRetention + n.now.Sub(n.oldestEpochSince), // An outage or a backup extends the history.
+		IsSpaceLow:         n.partition.GetStorageHealth().SpaceLevel >= space.LevelLow,
+		ViewLimit:          viewLimit,
+		MaxCleanOutputSize: guard.GetMaxCleanOutputSize(),
+		IsDrainingBacklog:  n.now < n.drainingUntil,
 	})
 }

@@ -175,6 +175,7 @@ func (s *server) planImage(owner *peer, planned *part, answer *result) {
 		if err != nil {
 			return fmt.Errorf("open image of shard=%d: %w", planned.shard, err)
 		}
+		reader.AllowRevocation()
 		planned.session, planned.isSessionNew = &session{shard: planned.shard, reader: reader}, true
 		if reader.GetMeta().Index == planned.imageIndex {
 			planned.session.cursor = bytes.Clone(planned.cursor)
@@ -281,7 +282,8 @@ func (p *part) readResult(readArchive archiveReader, answer *result, freeSize in
 	default:
 		size, err = p.readEntries(readArchive, answer, freeSize, isFirst)
 	}
-	if errors.Is(err, kv.ErrCorrupt) { // The store reports the damage to the node. The puller tries something else.
+	// The store reports any damage to the node. The puller tries something else.
+	if errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrImageRevoked) {
 		*answer = result{kind: resultTrimmed, term: answer.term, commit: answer.commit, retain: answer.retain}
 		if p.session != nil {
 			*answer = result{kind: resultAbsent}

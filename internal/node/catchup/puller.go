@@ -118,7 +118,7 @@ func newPuller(shared dependencies, inSiteBytesPerSecond int64) *puller {
 	}
 	// A random first ID keeps a response to an earlier process from matching a request of this one.
 	p.nextRequestID = shared.environment.GetRandom().Uint64() >> 1
-	p.basisCloseAt, p.spaceLimit = env.Never, NoSpaceLimit
+	p.basisCloseAt, p.spaceLimit, p.newReplicaLimit = env.Never, NoSpaceLimit, NoSpaceLimit
 	now := shared.environment.GetInstant()
 	p.remotePacer.setRate(now, MinBytesPerSecond)
 	p.inSitePacer.setRate(now, inSiteBytesPerSecond)

@@ -51,7 +51,8 @@ func (p *puller) selectSource(t *transfer) {
 	selected := p.getSource(best)
 	wasImage := t.isImage
 	t.isImage = view.Commit == 0 || view.RepairIndex != 0 || t.prefersImage || slices.Contains(t.trimmedNodes, best.ID)
-	if p.isSpaceLimited() && t.isImage != wasImage {
+	t.isNewReplica = view.Commit == 0 && !view.Applied.IsLogOnly
+	if p.needsAdmission(t) && t.isImage != wasImage {
 		t.isProbed = false
 		p.setPaused(t, true)
 	}

@@ -31,7 +31,7 @@ type SpaceShortage struct {
 
 // spaceAdmission is the part of a puller that keeps it within the space limit.
 type spaceAdmission struct {
-	spaceLimit int64
+	spaceLimit, newReplicaLimit int64
 	// storedSize counts the bytes of entries and images since Manager.TakeStoredSize.
 	storedSize int64
 	shortage   SpaceShortage
@@ -45,6 +45,8 @@ type spacePause struct {
 	pausedAt env.Instant
 	// prefersImage is set if the transfer asks for an image although its source has the entries.
 	prefersImage bool
+	// isNewReplica is set if the transfer fills an empty replica with data.
+	isNewReplica bool
 }
 
 // SetSpaceLimit sets the bytes that the node may still pull.
@@ -56,12 +58,25 @@ func (m *Manager) SetSpaceLimit(size int64) {
 	}
 	p.shortage, p.blockedAt = SpaceShortage{}, 0
 	for _, t := range p.transfers {
-		p.setPaused(t, p.isSpaceLimited())
+		p.setPaused(t, p.needsAdmission(t))
 		if t.prefersImage && t.state == statePulling && t.install == nil {
 			t.isProbed = false
 			p.postpone(t)
 		}
 		t.prefersImage = t.prefersImage && t.install != nil
+	}
+}
+
+// SetNewReplicaLimit sets the bytes that the node may still pull for empty replicas. Their shards work without them,
+// whereas a full disk refuses the puts of every shard on it.
+func (m *Manager) SetNewReplicaLimit(size int64) {
+	p := m.puller
+	wasLimited := p.newReplicaLimit != NoSpaceLimit
+	if p.newReplicaLimit = size; wasLimited && size == NoSpaceLimit && !p.isSpaceLimited() {
+		p.shortage, p.blockedAt = SpaceShortage{}, 0
+		for _, t := range p.transfers {
+			p.setPaused(t, false)
+		}
 	}
 }
 
@@ -75,6 +90,15 @@ func (m *Manager) TakeStoredSize() (size int64) {
 func (m *Manager) GetSpaceShortage() SpaceShortage { return m.puller.shortage }
 
 func (p *puller) isSpaceLimited() bool { return p.spaceLimit != NoSpaceLimit }
+
+func (p *puller) getSpaceLimit(t *transfer) int64 {
+	if t.isNewReplica {
+		return min(p.spaceLimit, p.newReplicaLimit)
+	}
+	return p.spaceLimit
+}
+
+func (p *puller) needsAdmission(t *transfer) bool { return p.getSpaceLimit(t) != NoSpaceLimit }
 
 // chargeSpace lowers the limit at once, because several sweeps may precede the next Manager.SetSpaceLimit.
 func (p *puller) chargeSpace(size int64) {
@@ -93,13 +117,15 @@ func (p *puller) setPaused(t *transfer, isPaused bool) {
 
 // admitTransfers runs in each sweep. It prefers the running transfers, and then the smallest.
 func (p *puller) admitTransfers(now env.Instant) {
-	if !p.isSpaceLimited() {
+	if !p.isSpaceLimited() && p.newReplicaLimit == NoSpaceLimit {
 		return
 	}
 	var running, paused []*transfer
 	var shortage SpaceShortage
 	for _, t := range p.transfers {
 		switch {
+		case !p.needsAdmission(t):
+			p.setPaused(t, false)
 		case t.state != statePulling:
 			p.setPaused(t, true)
 		case !t.isPaused:
@@ -109,15 +135,15 @@ func (p *puller) admitTransfers(now env.Instant) {
 		case t.isProbed:
 			paused = append(paused, t)
 		}
-		if t.remainingSize >= p.spaceLimit && t.remainingSize > 0 {
+		if t.remainingSize >= p.getSpaceLimit(t) && t.remainingSize > 0 {
 			shortage = SpaceShortage{shortage.ShardCount + 1, shortage.RemainingSize + t.remainingSize}
 		}
 	}
 	slices.SortStableFunc(paused, func(a, b *transfer) int { return cmp.Compare(a.remainingSize, b.remainingSize) })
-	freeSize := p.spaceLimit
+	var admittedSize int64
 	for _, t := range slices.Concat(running, paused) {
-		if p.setPaused(t, t.remainingSize >= freeSize); !t.isPaused {
-			freeSize, shortage = freeSize-t.remainingSize, SpaceShortage{}
+		if p.setPaused(t, t.remainingSize >= p.getSpaceLimit(t)-admittedSize); !t.isPaused {
+			admittedSize, shortage = admittedSize+t.remainingSize, SpaceShortage{}
 		}
 	}
 	p.shortage, p.blockedAt = SpaceShortage{}, cmp.Or(p.blockedAt, now)

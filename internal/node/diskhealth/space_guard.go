@@ -7,8 +7,12 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
+
+// From space.LevelLow on, views may retain 1/viewReserveDivisor of the reserve.
+const viewReserveDivisor = 4
 
 // SpaceGuard is a node's view of its own and its peers' free disk space. The zero value admits everything.
 type SpaceGuard struct {
@@ -40,6 +44,31 @@ func (g *SpaceGuard) ComputeCatchUpLimit(now env.Instant, storedSize int64) int6
 	return catchup.NoSpaceLimit
 }
 
+// GetNewReplicaLimit returns the argument of catchup.Manager.SetNewReplicaLimit.
+func (g *SpaceGuard) GetNewReplicaLimit() int64 {
+	if g.usage.Level == space.LevelNormal {
+		return catchup.NoSpaceLimit
+	}
+	return g.usage.GetSpareSize() / 2 // The measurement lacks what has been pulled but not flushed.
+}
+
+// GetViewLimit returns the limit for the images that backups, transfers and verifications hold open.
+func (g *SpaceGuard) GetViewLimit() engine.ViewLimit {
+	if g.usage.Level == space.LevelNormal {
+		return engine.ViewLimit{}
+	}
+	return engine.ViewLimit{MaxRetainedSize: g.usage.ReserveSize / viewReserveDivisor, MayRevoke: g.usage.GetSpareSize() == 0}
+}
+
+// GetMaxCleanOutputSize returns engine.Conditions.MaxCleanOutputSize. It leaves a third of the headroom to the log and the
+// flushes, whose failure stops the node.
+func (g *SpaceGuard) GetMaxCleanOutputSize() int64 {
+	if g.usage.Level < space.LevelExhausted {
+		return 0
+	}
+	return g.usage.HeadroomSize * 2 / 3
+}
+
 // NeedsSpace reports whether an encoded command does anything but delete keys. It is not safe for concurrent use.
 func (g *SpaceGuard) NeedsSpace(encoded []byte) bool {
 	if command.DecodeCommand(encoded, &g.command) != nil || len(g.command.Writes) == 0 {
@@ -51,6 +80,7 @@ func (g *SpaceGuard) NeedsSpace(encoded []byte) bool {
 
 // IsMemberFull reports whether a reachable member, whose node is at level, makes its leader refuse puts. It ignores one
 // whose catch-up may pause: the shard continues without it, as it does without a stopped node.
-func IsMemberFull(level space.Level, state raft.ProgressState) bool {
-	return level == space.LevelFull || level == space.LevelExhausted && state != raft.ProgressCatchUp
+func IsMemberFull(level space.Level, progress raft.Progress) bool {
+	mayPause := progress.State == raft.ProgressCatchUp && (level == space.LevelExhausted || progress.Match == 0)
+	return level >= space.LevelFull && !mayPause
 }

@@ -18,6 +18,7 @@ func (p *Partition) SetDiskUsage(usage space.Usage) catchup.SpaceShortage {
 	}
 	p.space.SetUsage(usage, maxPeerLevel)
 	p.catchUp.SetSpaceLimit(p.space.ComputeCatchUpLimit(p.now, p.catchUp.TakeStoredSize()))
+	p.catchUp.SetNewReplicaLimit(p.space.GetNewReplicaLimit())
 	p.archive.spaceLimit.ObserveDisk(p.now, usage, p.archive.size)
 	return p.catchUp.GetSpaceShortage()
 }
@@ -26,6 +27,9 @@ func (p *Partition) SetDiskUsage(usage space.Usage) catchup.SpaceShortage {
 func (p *Partition) GetStorageHealth() diskhealth.Report {
 	return diskhealth.Report{SpaceLevel: p.space.GetUsage().Level, DamagedShards: p.repair.GetDamagedShards()}
 }
+
+// GetSpaceGuard returns the limits that follow from the last SetDiskUsage. The caller must not change them.
+func (p *Partition) GetSpaceGuard() *diskhealth.SpaceGuard { return &p.space }
 
 // MeasureStorage returns a copy that any goroutine may read.
 func (p *Partition) MeasureStorage() diskhealth.Measurements {
@@ -47,5 +51,28 @@ func (r *replica) isMemberFull(member raft.Member) bool {
 		return p.space.GetUsage().Level >= space.LevelFull
 	}
 	progress, _ := r.group.GetProgress(member.ID)
-	return r.IsReachable(member.ID) && diskhealth.IsMemberFull(p.findPeer(member.ID.GetNode()).Storage.SpaceLevel, progress.State)
+	return r.IsReachable(member.ID) && diskhealth.IsMemberFull(p.findPeer(member.ID.GetNode()).Storage.SpaceLevel, progress)
+}
+
+// mayTrimLogOnlyMembers reports whether a log-only member is short of disk space, while two intact voters have the data.
+// Its archive is then not one of only two copies (I11), and only saves an absent learner an image.
+func (r *replica) mayTrimLogOnlyMembers() bool {
+	isShortOfSpace := func(member raft.Member) bool {
+		if !member.LogOnly {
+			return false
+		}
+		remote := r.partition.findPeer(member.ID.GetNode())
+		return remote != nil && remote.Storage.SpaceLevel >= space.LevelLow
+	}
+	if !slices.ContainsFunc(r.getMembers(), isShortOfSpace) {
+		return false
+	}
+	intactCount := 0
+	for _, member := range r.getMembers() {
+		isReachable := member.ID == r.group.GetID() || r.IsReachable(member.ID)
+		if member.Voter && !member.LogOnly && isReachable && !r.isDamaged(member.ID) {
+			intactCount++
+		}
+	}
+	return intactCount >= 2
 }

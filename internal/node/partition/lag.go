@@ -14,6 +14,8 @@ import (
 type shardLag struct {
 	entryCount uint64
 	isLagging  bool
+	// backlogSize is the result of measureLinkBacklog.
+	backlogSize int
 }
 
 // getLagEntryCount returns the number of committed entries that no replica in the other site is known to
@@ -49,6 +51,7 @@ func (r *replica) setLag(lag shardLag) {
 	p.runSerially(r.shard, func() {
 		p.lags = append(p.lags, make([]shardLag, max(int(r.shard)+1-len(p.lags), 0))...)
 		p.statistics.lagEntryCount += lag.entryCount - p.lags[r.shard].entryCount
+		p.linkBacklog.size += lag.backlogSize - p.lags[r.shard].backlogSize
 		p.lags[r.shard] = lag
 	})
 }

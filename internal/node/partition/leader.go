@@ -16,6 +16,7 @@ type leadership struct {
 	thirdVoterState
 	deletionWatch deletionWatch
 	commitSampler commitSampler
+	backlogSample backlogSample
 
 	// unconfirmedIndex is that of the term's first entry, or zero once each member in the other site is known to hold it.
 	unconfirmedIndex base.LogIndex
@@ -54,6 +55,7 @@ func (r *replica) visitLeader() bool {
 		r.updateLeadership()
 		return true
 	}
+	r.group.SetLogOnlyTrimming(r.mayTrimLogOnlyMembers())
 	hasRequests := r.expireRequests()
 	if !r.group.NeedsPromptRetry() {
 		l.retriedAt = now

@@ -26,7 +26,7 @@ func (r *replica) advanceMarker() bool {
 	if !p.markerGate.allowsMarker(stateID) || !r.hasCurrentRemoteVoter() {
 		return false
 	}
-	if p.takeStep(1, budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
+	if !p.linkBacklog.defersMarkers && p.takeStep(1, budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
 		r.markDirty()
 	}
 	return true
@@ -34,6 +34,7 @@ func (r *replica) advanceMarker() bool {
 
 // advanceMarkerGate follows the visits of a tick, which update the count that it reads.
 func (p *Partition) advanceMarkerGate() {
+	p.linkBacklog.observeTick(p.now, p.statusCounts[statusBacklogged])
 	if p.markerGate.observeCount(p.now, p.identity.StateID, p.statusCounts[statusPulled]) {
 		p.isWatchAllDue = true
 	}

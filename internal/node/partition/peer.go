@@ -70,7 +70,7 @@ func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 	remote.PeerState = state
 	hasContactChanged := remote.contact.updateState(p.now, &state)
 	if hasContactChanged || state.Health != previous.Health || !slices.Equal(state.SteadyPeers, previous.SteadyPeers) ||
-		!slices.Equal(state.Storage.DamagedShards, previous.Storage.DamagedShards) ||
+		!slices.Equal(state.Storage.DamagedShards, previous.Storage.DamagedShards) || state.Storage.SpaceLevel != previous.Storage.SpaceLevel ||
 		!slices.Equal(state.RetiringStores, previous.RetiringStores) || hadOlderTopology != p.hasOlderTopology(remote) {
 		p.invalidatePlans()
 	}

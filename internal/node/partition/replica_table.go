@@ -48,6 +48,7 @@ type replicaTable struct {
 	// recoveredShards have the marker of the active state ID in both sites.
 	recoveredShards []base.ShardID
 	markerGate      markerGate
+	linkBacklog     linkBacklog
 	lags            []shardLag // Indexed by shard.
 }
 

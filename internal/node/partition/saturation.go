@@ -14,6 +14,7 @@ func (p *Partition) DescribeLoad() (isSaturated, isShedding bool) {
 func (p *Partition) GetAllowances() (writes, reads overload.Allowance) {
 	reads = p.reads.getLoad.GetAllowance()
 	reads.StartCount = reads.QueueCount // Reads need no concurrency window, because each iteration starts only a few.
+	reads.StartSize, reads.QueueSize = overload.NoLimit, overload.NoLimit
 	return p.load.GetAllowance(), reads
 }
 

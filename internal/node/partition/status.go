@@ -25,6 +25,8 @@ const (
 	statusPulled
 	// statusSingleDisk is set while the leader acknowledges writes that only its own disk holds.
 	statusSingleDisk
+	// statusBacklogged is the result isOverdue of measureLinkBacklog.
+	statusBacklogged
 	statusCount
 )
 
@@ -74,7 +76,9 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	r.setStatus(statusBlocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))
 	r.setStatus(statusLagging, r.explainLag() != "")
 	r.setStatus(statusPulled, r.GetStateID().GetMode() != base.ModeSync && r.hasPullingRemoteMember())
-	lag := shardLag{isLagging: l.status.has(statusLagging)}
+	backlogSize, isOverdue := r.measureLinkBacklog()
+	r.setStatus(statusBacklogged, isOverdue)
+	lag := shardLag{backlogSize: backlogSize, isLagging: l.status.has(statusLagging)}
 	if isServing { // Otherwise a successor reports the lag, or the shard is unavailable and its lag unknown.
 		lag.entryCount = r.getLagEntryCount()
 	}
@@ -82,15 +86,20 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	return isWaiting
 }
 
+// minConnectionBytesPerSecond is the share of a saturated link that one connection is assumed to get.
+const minConnectionBytesPerSecond = 32 << 10
+
 func (r *replica) isBlocked(wait time.Duration) bool {
 	p := r.partition
 	if wait >= timing.CongestedAfter {
 		return true
 	}
+	// A peer acknowledges nothing while one large entry is crossing the link.
+	silenceTimeout := timing.BlockedAfter + time.Duration(p.load.GetLargestRequestSize())*time.Second/minConnectionBytesPerSecond
 	return wait >= timing.BlockedAfter && !slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
 		remote := p.findPeer(member.ID.GetNode())
 		return member.Voter && !member.LogOnly && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
-			remote != nil && p.now.Sub(remote.acknowledgedAt) < timing.BlockedAfter
+			remote != nil && p.now.Sub(remote.acknowledgedAt) < silenceTimeout
 	})
 }
 

@@ -44,10 +44,12 @@ type Allowance struct {
 	StartCount int
 	// QueueCount is the length from which the queue refuses arrivals. It is NoLimit while no load is shed.
 	QueueCount int
+	// StartSize and QueueSize are the same in bytes. The last request may exceed them.
+	StartSize, QueueSize int
 }
 
 // Unlimited is the Allowance of a queue before the first one from its Limiter.
-var Unlimited = Allowance{StartCount: NoLimit, QueueCount: NoLimit}
+var Unlimited = Allowance{StartCount: NoLimit, QueueCount: NoLimit, StartSize: NoLimit, QueueSize: NoLimit}
 
 // Backlog is the state of the queue in front of a Limiter.
 type Backlog struct {
@@ -67,6 +69,7 @@ type Limiter struct {
 	// waitingCount is that of the latest Backlog. "The queue" below means those requests and the accepted ones.
 	waitingCount int
 	concurrency  concurrencyWindow
+	bytes        byteWindow
 	// limit is zero unless load is being shed.
 	limit int
 	// refusedAt is when limit was set, or last refused a request.
@@ -112,11 +115,13 @@ func (l *Limiter) HasRoomAfter(count, size int) bool {
 
 // GetAllowance returns the current limits for the queue in front of the Limiter.
 func (l *Limiter) GetAllowance() Allowance {
-	if l.limit == 0 {
-		return Allowance{StartCount: max(l.concurrency.getSize(l.completedCount)-l.acceptedCount, 0), QueueCount: NoLimit}
+	allowance := Allowance{StartCount: max(l.concurrency.getSize(l.completedCount)-l.acceptedCount, 0), QueueCount: NoLimit}
+	if l.limit != 0 {
+		freeCount := max(l.limit-l.acceptedCount, 0)
+		allowance = Allowance{StartCount: freeCount, QueueCount: freeCount}
 	}
-	freeCount := max(l.limit-l.acceptedCount, 0)
-	return Allowance{StartCount: freeCount, QueueCount: freeCount}
+	allowance.StartSize, allowance.QueueSize = l.bytes.getAllowedSizes(l.acceptedSize)
+	return allowance
 }
 
 // ObserveBacklog takes the state of that queue. A refusal there keeps the limit in force.
@@ -131,6 +136,7 @@ func (l *Limiter) ObserveBacklog(now env.Instant, backlog Backlog) {
 func (l *Limiter) AcceptRequest(size int) {
 	l.acceptedCount++
 	l.acceptedSize += size
+	l.bytes.observeRequest(size)
 }
 
 // ReleaseRequest ends a request without counting it towards the throughput.
@@ -146,6 +152,7 @@ func (l *Limiter) ReleaseRequest(size int) {
 func (l *Limiter) CompleteRequest(size int, latency time.Duration) {
 	l.ReleaseRequest(size)
 	l.completedCount++
+	l.bytes.observeCompletion(size, latency)
 	l.hasFastRequest = l.hasFastRequest || latency <= loadWindow
 }
 
@@ -159,6 +166,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	}
 	l.concurrency.updateSize(now, l.throughput, l.acceptedCount, isFailingOver)
 	l.concurrency.updateBlockedCount(now, l.acceptedCount, l.completedCount, isFailingOver)
+	l.bytes.updateWindow(now, l.acceptedSize, l.waitingCount, isFailingOver, isStarved)
 	isFailingOver = isFailingOver && !isStarved
 	isStalled := isFailingOver && l.completedCount == 0
 	if !isStalled {
@@ -223,3 +231,6 @@ func (l *Limiter) GetThroughput() float64 { return l.throughput }
 
 // GetQueueLength returns the number of accepted requests plus that of the waiting ones.
 func (l *Limiter) GetQueueLength() int { return l.acceptedCount + l.waitingCount }
+
+// GetLargestRequestSize returns about the size of the largest request that was accepted within timing.CongestedAfter.
+func (l *Limiter) GetLargestRequestSize() int { return l.bytes.getLargestSize() }

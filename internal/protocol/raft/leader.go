@@ -20,6 +20,8 @@ type leadership struct {
 	// savedIndex is the last index passed to SaveEntries. Later entries are not sent.
 	savedIndex     base.LogIndex
 	transferTarget base.ReplicaID
+	// trimsLogOnlyMembers is the argument of SetLogOnlyTrimming.
+	trimsLogOnlyMembers bool
 	// isReadRequested is set if a read waits for the next Flush.
 	isReadRequested      bool
 	confirmedReadContext uint64

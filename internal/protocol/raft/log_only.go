@@ -37,6 +37,13 @@ func (g *Group) GetDiscardIndex() base.LogIndex {
 	return g.retain
 }
 
+// SetLogOnlyTrimming makes a leader let its log-only members free the entries that only learners lack, in either site.
+func (g *Group) SetLogOnlyTrimming(isEnabled bool) {
+	if g.role == RoleLeader {
+		g.leadership.trimsLogOnlyMembers = isEnabled
+	}
+}
+
 // getRetainFor returns the retain index that a leader sends to member.
 func (g *Group) getRetainFor(member *peer) base.LogIndex {
 	if !member.LogOnly {
@@ -44,7 +51,7 @@ func (g *Group) getRetainFor(member *peer) base.LogIndex {
 	}
 	lowest := g.state.Commit
 	for i := range g.leadership.peers {
-		if other := &g.leadership.peers[i]; !other.IsLearner() || other.Site == member.Site {
+		if other := &g.leadership.peers[i]; !other.IsLearner() || other.Site == member.Site && !g.leadership.trimsLogOnlyMembers {
 			lowest = min(lowest, other.Match)
 		}
 	}

@@ -127,6 +127,7 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 		return err
 	}
 	defer view.Close()
+	view.AllowRevocation()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	export := &shardExport{

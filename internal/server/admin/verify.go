@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ type captureQueue struct {
 }
 
 func (q *captureQueue) addSnapshot(shard base.ShardID, image *kv.Image) {
+	image.AllowRevocation()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
@@ -122,7 +124,9 @@ func (s *verifyService) hashCaptures(
 			count++
 			group.Go(func() (err error) {
 				defer workers.Release(weight)
-				if checksums[index], err = hashCapture(captured); err != nil {
+				if checksums[index], err = hashCapture(captured); errors.Is(err, kv.ErrImageRevoked) {
+					return status.Errorf(codes.ResourceExhausted, "read shard=%d: %v", captured.shard, err)
+				} else if err != nil {
 					return status.Errorf(codes.DataLoss, "read shard=%d: %v", captured.shard, err)
 				}
 				return nil

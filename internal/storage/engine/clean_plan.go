@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -155,6 +156,7 @@ func (p *planner) planCleaning() (plan cleanPlan) {
 			groups = p.addToGroups(groups, index)
 		}
 	}
+	groups = slices.DeleteFunc(groups, func(g extentGroup) bool { return g.liveSize > p.getMaxOutputSize() })
 	if len(groups) == 0 {
 		return plan
 	}
@@ -165,11 +167,15 @@ func (p *planner) planCleaning() (plan cleanPlan) {
 	return plan
 }
 
+func (p *planner) getMaxOutputSize() int64 {
+	return cmp.Or(p.conditions.MaxCleanOutputSize, math.MaxInt64)
+}
+
 // addToGroups leaves a damaged file in a group of its own, so that a failure to read it delays no other.
 func (p *planner) addToGroups(groups []extentGroup, index int) []extentGroup {
 	e, fileSize := &p.version.extents[index], p.options.getValueFileSize()
 	if p.conditions.IsSpaceLow {
-		fileSize /= 4 // The output needs its space before the inputs are removed.
+		fileSize = min(fileSize/4, p.getMaxOutputSize()) // The output needs its space before the inputs are removed.
 	}
 	added := extentGroup{start: e.start, end: e.end, size: e.info.size, liveSize: e.estimateLiveSize(), lastIndex: index, isDamaged: e.file.isDamaged.Load()}
 	if e.isLogSegment() {

@@ -49,6 +49,13 @@ type View interface {
 	Close() error
 }
 
+// ShardView is a View of one shard.
+type ShardView interface {
+	View
+	// AllowRevocation subjects the view to Conditions.ViewLimit. Any later read may fail with ErrViewRevoked.
+	AllowRevocation()
+}
+
 // Writer collects changes, which take effect in order. It copies its arguments.
 type Writer interface {
 	// Set stores the concatenation of header and body. If the Kind of key separates values, a large body is stored
@@ -94,7 +101,7 @@ type Engine interface {
 	// type that embeds the Engine.
 	NewHookedReader(beforeWait WaitHook) Base
 	// OpenView returns a View in which only the keys of shard may be read. It may stay open for a long time.
-	OpenView(shard base.ShardID) View
+	OpenView(shard base.ShardID) ShardView
 	// OpenReadSession returns a View of all shards, for one goroutine and a short time. Its gets may see later batches,
 	// and it may lack changes of a DeferredRecord. Its scans are cheaper if each range follows the previous one closely.
 	// A caller with many reads overlaps their waits for the disk by repeating those that fail with ErrNotCached.

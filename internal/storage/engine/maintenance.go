@@ -56,6 +56,9 @@ type Conditions struct {
 	ExpiryAge time.Duration
 	// IsSpaceLow makes the engine remove even small amounts of garbage, and soon.
 	IsSpaceLow bool
+	ViewLimit  ViewLimit
+	// MaxCleanOutputSize, unless zero, excludes the extents whose cleaning would write more before it frees anything.
+	MaxCleanOutputSize int64
 	// IsDrainingBacklog says that the keys with SeparateTemporary are being read and deleted. Work on them would be wasted.
 	IsDrainingBacklog bool
 }
@@ -102,6 +105,8 @@ type maintenanceState struct {
 	wasFlushBehind bool
 	// scrubbedAt is the timestamp of the end of the last scrub, or of the first SetConditions.
 	scrubbedAt atomic.Int64
+	// lastViewSequence is that of the newest shardView.
+	lastViewSequence atomic.Uint64
 	// plans is the result of the last updatePlans.
 	plans atomic.Pointer[planSummary]
 
@@ -185,6 +190,9 @@ func (d *database) updatePlans() {
 		if at != 0 && at.getAge(now) < d.options.CleanupDelay/8 {
 			summary.debts[work] = 0
 		}
+	}
+	if d.enforceViewLimit(current, d.conditions.ViewLimit) {
+		summary.debts[WorkClean], summary.debts[WorkLongMerge] = 0, 0
 	}
 	if d.conditions.IsDrainingBacklog && !d.conditions.IsSpaceLow && d.files.damagedCount.Load() == 0 {
 		summary.pauseDeferrableWork()

@@ -11,6 +11,10 @@ import (
 // flushed, it keeps only a copy of its shard's changes, so that open views do not multiply the buffer's memory.
 type shardView struct {
 	shard base.ShardID
+	// sequence orders the views by the time at which they were opened.
+	sequence               uint64
+	isRevocable, isRevoked atomic.Bool
+
 	mutex sync.Mutex
 	// state has no version once the view is closed.
 	state state
@@ -18,8 +22,8 @@ type shardView struct {
 	buffers atomic.Pointer[readBuffers]
 }
 
-func (d *database) OpenView(shard base.ShardID) View {
-	view := &shardView{shard: shard}
+func (d *database) OpenView(shard base.ShardID) ShardView {
+	view := &shardView{shard: shard, sequence: d.lastViewSequence.Add(1)}
 	view.mutex.Lock()
 	defer view.mutex.Unlock()
 	d.views.Store(view, nil)
@@ -63,33 +67,56 @@ func (l *changeLog) mayAffectShard(c *change, shard base.ShardID) bool {
 }
 
 // cloneState lets a read proceed without the mutex, which a flush needs.
-func (v *shardView) cloneState() state {
+func (v *shardView) cloneState() (state, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.state.cloneState()
+	if v.isRevoked.Load() {
+		return state{}, ErrViewRevoked
+	}
+	return v.state.cloneState(), nil
 }
 
 func (v *shardView) Get(key, buffer []byte) ([]byte, bool, error) {
-	s := v.cloneState()
+	s, err := v.cloneState()
+	if err != nil {
+		return nil, false, err
+	}
 	defer s.releaseState()
 	return s.Get(key, buffer)
 }
 
 func (v *shardView) GetRecord(key, buffer []byte) (Record, error) {
-	s := v.cloneState()
+	s, err := v.cloneState()
+	if err != nil {
+		return nil, err
+	}
 	defer s.releaseState()
 	return s.GetRecord(key, buffer)
 }
 
 func (v *shardView) ScanRecords(start, end []byte, visit func(Cursor) bool) error {
-	s := v.cloneState()
+	s, err := v.cloneState()
+	if err != nil {
+		return err
+	}
 	defer s.releaseState()
 	buffers := v.buffers.Swap(nil)
 	if buffers == nil {
 		buffers = takeReadBuffers()
 	}
 	defer v.replaceBuffers(buffers)
-	return s.scanWithBuffers(buffers, KeyRange{start, end}, visit)
+	if !v.isRevocable.Load() {
+		return s.scanWithBuffers(buffers, KeyRange{start, end}, visit)
+	}
+	isInterrupted := false
+	err = s.scanWithBuffers(buffers, KeyRange{start, end}, func(cursor Cursor) bool {
+		isInterrupted = v.isRevoked.Load()
+		return !isInterrupted && visit(cursor)
+	})
+	if isInterrupted {
+		return ErrViewRevoked
+	}
+	return err
 }
 
 func (v *shardView) replaceBuffers(next *readBuffers) {

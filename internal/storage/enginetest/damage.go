@@ -98,9 +98,18 @@ func (e *damagedEngine) ScanRecords(start, end []byte, visit func(engine.Cursor)
 	return damagedReader{e.Engine, e.damage}.ScanRecords(start, end, visit)
 }
 
-func (e *damagedEngine) OpenView(shard base.ShardID) engine.View {
-	return e.wrapView(e.Engine.OpenView(shard))
+func (e *damagedEngine) OpenView(shard base.ShardID) engine.ShardView {
+	intact := e.Engine.OpenView(shard)
+	return damagedShardView{e.wrapView(intact), intact}
 }
+
+type damagedShardView struct {
+	engine.View
+	intact engine.ShardView
+}
+
+func (v damagedShardView) AllowRevocation() { v.intact.AllowRevocation() }
+
 func (e *damagedEngine) OpenReadSession(mayWait engine.WaitPolicy) engine.View {
 	return e.wrapView(e.Engine.OpenReadSession(mayWait))
 }

@@ -12,13 +12,13 @@ import (
 
 // scanCountingView counts the calls of Scan.
 type scanCountingView struct {
-	engine.View
+	engine.ShardView
 	scanCount int
 }
 
 func (v *scanCountingView) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
 	v.scanCount++
-	return v.View.ScanRecords(start, end, visit)
+	return v.ShardView.ScanRecords(start, end, visit)
 }
 
 func TestUnchangedShardIsNotScanned(t *testing.T) {
@@ -27,7 +27,7 @@ func TestUnchangedShardIsNotScanned(t *testing.T) {
 	image, err := buildStore(t, newTestEngine(), Options{}, 0, []raft.Entry{put}).OpenView(0)
 	require.NoError(t, err)
 	defer image.Close()
-	view := &scanCountingView{View: image.view}
+	view := &scanCountingView{ShardView: image.view}
 	image.view = view
 	countItems := func(first base.Epoch) (itemCount int) {
 		for _, err := range image.IterateRevisions(first, base.MaxEpoch) {

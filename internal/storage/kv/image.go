@@ -23,7 +23,7 @@ import (
 // records (kind, key without the keyspace prefix, value), a zero byte, the next cursor, and an XXH64 of all
 // that. A cursor is the kind and key of a record. It is empty at the start and at the end.
 type Image struct {
-	view          engine.View
+	view          engine.ShardView
 	record        shardRecord
 	windowSeconds uint32
 	estimatedSize int64
@@ -41,6 +41,12 @@ func (s *Store) OpenImage(shard base.ShardID) (*Image, error) {
 	image.view = s.engine.OpenView(shard)
 	return image, nil
 }
+
+// ErrImageRevoked fails the reads of an Image after AllowRevocation, once the node needs the disk space that it retains.
+var ErrImageRevoked = engine.ErrViewRevoked
+
+// AllowRevocation must be called by a reader whose pace another process sets.
+func (s *Image) AllowRevocation() { s.view.AllowRevocation() }
 
 // GetMeta returns the Raft state at the image's index.
 func (s *Image) GetMeta() raft.ImageMeta { return s.record.Applied }

@@ -13,12 +13,12 @@ import (
 
 // recordCountingView counts the records that its scans visit.
 type recordCountingView struct {
-	engine.View
+	engine.ShardView
 	recordCount int
 }
 
 func (v *recordCountingView) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
-	return v.View.ScanRecords(start, end, func(cursor engine.Cursor) bool {
+	return v.ShardView.ScanRecords(start, end, func(cursor engine.Cursor) bool {
 		v.recordCount++
 		return visit(cursor)
 	})
@@ -35,7 +35,7 @@ func TestIterateRequestsSkipsEarlierPeriods(t *testing.T) {
 	image, err := buildStore(t, newTestEngine(), Options{}, 0, log).OpenView(0)
 	require.NoError(t, err)
 	defer image.Close()
-	view := &recordCountingView{View: image.view}
+	view := &recordCountingView{ShardView: image.view}
 	image.view = view
 	for first := base.Epoch(1); first <= commandCount+1; first++ {
 		var expected, actual []base.Epoch

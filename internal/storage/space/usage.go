@@ -49,6 +49,10 @@ func (u Usage) GetWritableSize() int64 {
 // GetMissingSize returns the free space that LevelNormal lacks.
 func (u Usage) GetMissingSize() int64 { return max(u.getThreshold(LevelLow)-u.FreeSize, 0) }
 
+// GetSpareSize returns the free space above the point halfway from LevelLow to LevelFull. Views and new replicas may use
+// only that, so that they yield before a put is refused.
+func (u Usage) GetSpareSize() int64 { return max(u.GetWritableSize()-u.ReserveSize/2, 0) }
+
 // getThreshold returns the FreeSize below which level starts.
 func (u Usage) getThreshold(level Level) int64 { return int64(LevelExhausted-level+1) * u.ReserveSize }
 

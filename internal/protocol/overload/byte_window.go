@@ -1,0 +1,116 @@
+package overload
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+const (
+	// minByteWindowSize is what a node without a measured throughput may run. One request may always exceed the rest.
+	minByteWindowSize = 512 << 10
+	// minCongestedWindowSize replaces that for timing.CongestedAfter after a request has taken rampTime.
+	minCongestedWindowSize = 96 << 10
+	// byteWindowDelay is the mean latency of the running requests on a saturated link. It must be far below
+	// timing.CongestedAfter, because connections differ, and the link may become narrower.
+	byteWindowDelay = 750 * time.Millisecond
+	// maxWaitingDelay bounds the queue in front of a window that has been full for rampTime.
+	maxWaitingDelay = 2 * time.Second
+)
+
+// byteWindow bounds the bytes of the requests that a node runs at once. A few large writes can hold many seconds of the
+// link's capacity, and a shard whose entries wait that long counts as blocked. So the excess waits in front of the
+// event loop, where it can still be refused.
+type byteWindow struct {
+	// throughput is in bytes per second. completedSize has completed since sampledAt, and fastSize of that within byteWindowDelay.
+	throughput              float64
+	completedSize, fastSize int
+	sampledAt               env.Instant
+	// blockedSize covers the running requests that were accepted before blockedAt. They may belong to blocked shards, so
+	// they do not count against the window.
+	blockedSize int
+	blockedAt   env.Instant
+	// progressAt is the last update at which a request had completed, or none was waiting for the window. Requests have been
+	// waiting for it since fullSince.
+	progressAt, fullSince, updatedAt env.Instant
+	isFailingOver                    bool
+	congestedUntil                   env.Instant
+	// largestSize is that of the largest recent request, which was accepted at about largestAt.
+	largestSize int
+	largestAt   env.Instant
+}
+
+func (w *byteWindow) observeRequest(size int) {
+	if size >= w.getLargestSize() {
+		w.largestSize = size
+	}
+	if size >= w.largestSize/2 {
+		w.largestAt = w.updatedAt
+	}
+}
+
+func (w *byteWindow) getLargestSize() int {
+	if w.updatedAt.Sub(w.largestAt) > timing.CongestedAfter {
+		return 0
+	}
+	return w.largestSize
+}
+
+func (w *byteWindow) observeCompletion(size int, latency time.Duration) {
+	w.completedSize += size
+	if latency < byteWindowDelay {
+		w.fastSize += size
+	}
+	if latency >= rampTime {
+		w.congestedUntil = w.updatedAt.Add(timing.CongestedAfter)
+	}
+	if latency >= w.updatedAt.Sub(w.blockedAt) {
+		w.blockedSize = max(w.blockedSize-size, 0)
+	}
+}
+
+// updateWindow runs once per loadWindow.
+func (w *byteWindow) updateWindow(now env.Instant, runningSize, waitingCount int, isFailingOver, isStarved bool) {
+	w.updatedAt, w.isFailingOver, w.blockedSize = now, isFailingOver, min(w.blockedSize, runningSize)
+	// Completions arrive in bursts, so a full window may just have got some room.
+	isFull := waitingCount > 0 && runningSize-w.blockedSize >= w.getSize()/2
+	if w.completedSize > 0 || !isFull {
+		w.progressAt = now
+	}
+	if w.completedSize > 0 || runningSize == 0 {
+		duration := now.Sub(w.sampledAt)
+		weight := min(float64(duration)/float64(throughputWindowCount*loadWindow), 1)
+		previous := w.throughput
+		w.throughput += weight * (float64(w.completedSize)/duration.Seconds() - previous)
+		isFull = isFull && w.throughput >= previous/2 // Otherwise a stall has ended, and its backlog must be kept.
+		w.completedSize, w.fastSize, w.sampledAt = 0, 0, now
+	}
+	if isFailingOver || now.Sub(w.progressAt) >= rampTime {
+		w.blockedSize, w.blockedAt, w.progressAt, isFull = runningSize, now, now, false
+	}
+	if !isFull || isStarved { // The bursts of a starved node say little about its capacity.
+		w.fullSince = now
+	}
+}
+
+// getSize counts the latest completions, so that a burst on an idle node does not wait for updateWindow.
+func (w *byteWindow) getSize() int {
+	minSize := minByteWindowSize
+	if w.updatedAt < w.congestedUntil {
+		minSize = minCongestedWindowSize
+	}
+	return max(int(w.throughput*byteWindowDelay.Seconds()), minSize+w.fastSize)
+}
+
+// getAllowedSizes returns Allowance.StartSize and Allowance.QueueSize.
+func (w *byteWindow) getAllowedSizes(runningSize int) (startSize, queueSize int) {
+	if w.isFailingOver {
+		return NoLimit, NoLimit
+	}
+	startSize = max(w.getSize()+w.blockedSize-runningSize, 0)
+	if w.updatedAt.Sub(w.fullSince) < rampTime {
+		return startSize, NoLimit
+	}
+	return startSize, max(int(w.throughput*maxWaitingDelay.Seconds()), minByteWindowSize)
+}
