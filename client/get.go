@@ -10,7 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
-// Item is a key with its value. Version increases with every write of the key and is never reused.
+// Item is a key with its value. Version increases with every write of the key and is never reused by its cluster.
 type Item struct {
 	Key     []byte
 	Value   []byte

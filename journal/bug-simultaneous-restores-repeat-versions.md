@@ -12,10 +12,10 @@ Without a shared record, the first term depended only on the backup and the time
 
 ## Fix
 
-The term also gains the target's random cluster ID modulo 3,600. Two such restores start at the same term with a probability of 1 in 3,600, instead of always.
+The term also gains the target's random cluster ID modulo 100. Two such restores start at the same term with a probability of 1 in 100, instead of always.
 
 No rule can exclude it: the two commands share nothing, and 2^64 cluster IDs do not fit into disjoint ranges below 2^53. A wider spread would make it rarer, but would give up
-that a restore has higher versions than one that is an hour older. `--known-version` remains the way to be certain.
+that a restore has higher versions than one that is 100 s older. `--known-version` remains the way to be certain.
 
 ## The same mistake elsewhere
 
@@ -23,8 +23,8 @@ Restores from one directory are separated by its record.
 
 ## Test
 
-`TestSimultaneousRestoresStartAtDifferentTerms` in internal/ops/backup.
+`TestSimultaneousRestoresStartAtDifferentTerms` in internal/ops/backup. `TestKnownIssueSimultaneousRestoresShareVersions` shows what remains.
 
 ## Cost
 
-The calculated certainty that two clusters share no version, after 3,000 elections, starts at two hours between their restores instead of one.
+Restores that are less than 100 s apart have no order. The first modulus was [too large](bug-later-restore-has-lower-versions.md).

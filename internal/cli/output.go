@@ -8,8 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 	"unicode"
 	"unicode/utf8"
@@ -46,6 +49,9 @@ func (g *globalFlags) printResult(command *cobra.Command, value any, fillTable f
 	var output bytes.Buffer
 	if err := g.writeResult(&output, value, fillTable); err != nil {
 		return err
+	}
+	if command.OutOrStdout() == os.Stdout { // A write to a closed pipe then fails instead of ending the process.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
 	_, err := output.WriteTo(command.OutOrStdout())
 	g.outputError = cmp.Or(g.outputError, err)

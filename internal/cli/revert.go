@@ -52,6 +52,10 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 			Options: options, AsOf: *asOf, Prefix: []byte(*prefix), IsDryRun: *isDryRun,
 			AllowPartialTransactions: allowsPartialTransactions,
 		})
+		if err != nil && report != nil && !report.IsDryRun {
+			return fmt.Errorf("%w; the revert is incomplete: run it again, or undo it with --as-of=%s",
+				err, report.ComparedAt.Format(time.RFC3339Nano))
+		}
 		if err != nil {
 			return explainPartialTransactions(err)
 		}

@@ -35,7 +35,8 @@ const (
 	maxExpirationKeyCount = 256
 
 	// The time between two stamped entries is at most that until the shard's next deadline divided by stampIntervalDivisor,
-	// within these bounds. A restart of all voters delays the shard's deadlines by up to that time.
+	// within these bounds. Without a deadline, the time since the last one takes its role.
+	// A restart of all voters delays the shard's deadlines by up to that time.
 	minStampInterval     = 5 * time.Second
 	maxStampInterval     = 5 * time.Minute
 	stampIntervalDivisor = 4
@@ -100,9 +101,15 @@ func (r *replica) maybeStartExpiryStep() (isStarted bool) {
 	}
 	schedule, hasDeadline := p.store.PollExpiry(r.shard, l.term, p.getMonotonicReading())
 	remainingTime := schedule.EarliestDeadline - schedule.Now
-	stampInterval := min(max(remainingTime/stampIntervalDivisor, minStampInterval.Milliseconds()), maxStampInterval.Milliseconds())
+	// A revert can bring back a value that has left the index, for the rest of its ttl. So the stamps continue.
+	isRevertible := schedule.HasRevertibleDeadline && schedule.EmptyIndexTime < p.settings.HistoryRetention.Milliseconds()
+	stampInterval := remainingTime / stampIntervalDivisor
+	if !hasDeadline {
+		stampInterval = schedule.EmptyIndexTime / stampIntervalDivisor
+	}
+	stampInterval = min(max(stampInterval, minStampInterval.Milliseconds()), maxStampInterval.Milliseconds())
 	needsStamp, isDue := schedule.UncountedTime >= stampInterval, remainingTime <= 0 && !p.keyExpiry.isPaused()
-	if !hasDeadline || !needsStamp && !isDue || !r.canProposeExpiration() {
+	if !hasDeadline && !isRevertible || !needsStamp && !isDue || !r.canProposeExpiration() {
 		return false
 	}
 	freeCount, creditCount := min(minExpiryStepKeyCount+2*schedule.AddedCount, maxExpiryStepKeyCount), p.keyExpiry.credit/2
@@ -119,7 +126,7 @@ func (r *replica) maybeStartExpiryStep() (isStarted bool) {
 			keys = nil
 		}
 		p.keyExpiry.credit += creditCount - max(len(keys)-freeCount, 0)
-		if (len(keys) > 0 || hasDeadline && needsStamp) && r.leadership == l && r.canProposeExpiration() {
+		if (len(keys) > 0 || (hasDeadline || isRevertible) && needsStamp) && r.leadership == l && r.canProposeExpiration() {
 			r.proposeExpirations(keys, schedule.StartReading)
 		}
 	})

@@ -40,7 +40,7 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 	if _, err := computeFloorTerm(whole.getNewest().manifest, 0); err != nil {
 		return nil, err
 	}
-	if err := checkRestoreRecord(whole.backups[0].path); err != nil {
+	if _, err := readSourceVersion(whole.backups[0].path, whole.getNewest().ClusterID); err != nil {
 		return nil, err
 	}
 	_, err = options.runShards(ctx, "verified", whole.getNewest().ShardCount, func(ctx context.Context, shard int) (Totals, error) {

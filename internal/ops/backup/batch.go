@@ -2,14 +2,19 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -78,6 +83,20 @@ func (b *writeBatch) commit(ctx context.Context) error {
 	return calls.Wait()
 }
 
+// findConflicts returns the indexes of the conditions that do not hold.
+func (b *writeBatch) findConflicts(ctx context.Context, conditions []command.Condition) (indexes []uint32, err error) {
+	for index, condition := range conditions {
+		item, err := b.nodes.Client.Get(ctx, condition.Key)
+		if err != nil && client.GetCode(err) != client.CodeNotFound {
+			return nil, err
+		}
+		if base.Version(item.Version) != condition.Version {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes, nil
+}
+
 // sendCommand removes the committed or the conflicting writes from pending.
 func (b *writeBatch) sendCommand(ctx context.Context, shard int, pending *command.Command) error {
 	// Every retry has the same request ID, so it gets the result of the attempt that committed.
@@ -89,6 +108,13 @@ func (b *writeBatch) sendCommand(ctx context.Context, shard int, pending *comman
 			&adminpb.ImportKeysRequest{Target: attempt.target, Command: encoded, SnapshotEpoch: uint64(b.snapshotEpoch)})
 		return err
 	})
+	if status.Code(err) == codes.Aborted && b.nodes.Version < version.V4 { // An earlier binary lists no conflicts.
+		if indexes, readError := b.findConflicts(ctx, pending.Conditions); len(indexes) > 0 {
+			response, err = &adminpb.ImportKeysResponse{ConflictIndexes: indexes}, nil
+		} else {
+			err = errors.Join(err, readError)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -43,11 +43,11 @@ func reserveTerm(directory string, minTerm uint32, target base.ClusterID) (uint3
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
 		return 0, fmt.Errorf("lock %s: %w", file.Name(), err)
 	}
-	usedTerms, floorTerm, err := readUsedTerms(file)
+	usedTerms, _, err := readUsedTerms(file)
 	if err != nil {
 		return 0, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
-	term := max(int64(minTerm), floorTerm)
+	term := int64(minTerm)
 	for term <= adminpb.MaxRestoreTerm && isTermReserved(term, usedTerms) {
 		term += reservedTermCount
 	}
@@ -61,38 +61,42 @@ func reserveTerm(directory string, minTerm uint32, target base.ClusterID) (uint3
 	return uint32(term), errors.Join(file.Sync(), disk.SyncPath(directory))
 }
 
-// checkRestoreRecord fails if directory has a record that reserveTerm cannot read.
-func checkRestoreRecord(directory string) error {
+// readSourceVersion returns the first version after the recorded restores whose target may be the cluster sourceID, or zero.
+func readSourceVersion(directory, sourceID string) (version base.Version, err error) {
 	file, err := os.Open(filepath.Join(directory, restoreRecordName))
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return 0, nil
 	} else if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
-	if _, _, err := readUsedTerms(file); err != nil {
-		return fmt.Errorf("%s: %w: %w", file.Name(), ErrDamaged, err)
+	terms, targetIDs, err := readUsedTerms(file)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w: %w", file.Name(), ErrDamaged, err)
 	}
-	return nil
+	for index, targetID := range targetIDs {
+		if targetID == "" || targetID == sourceID {
+			version = max(version, base.ComputeVersion(base.Term(terms[index]), 0))
+		}
+	}
+	return version, nil
 }
 
-// readUsedTerms also returns a floorTerm that passes the later promotions of each target that may be the source cluster.
-func readUsedTerms(record io.Reader) (terms []int64, floorTerm int64, err error) {
+// readUsedTerms also returns the target of each term, which is empty if the record omits it.
+func readUsedTerms(record io.Reader) (terms []int64, targetIDs []string, err error) {
 	data, err := io.ReadAll(record)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	for field := range strings.FieldsSeq(string(data)) {
-		number, _, hasTarget := strings.Cut(field, ":")
+		number, targetID, _ := strings.Cut(field, ":")
 		term, err := strconv.ParseUint(number, 10, 32)
 		if err != nil {
-			return nil, 0, fmt.Errorf("term=%.20q is not a 32-bit number", field)
+			return nil, nil, fmt.Errorf("term=%.20q is not a 32-bit number", field)
 		}
-		if terms = append(terms, int64(term)); !hasTarget {
-			floorTerm = max(floorTerm, int64(term+skippedTermCount))
-		}
+		terms, targetIDs = append(terms, int64(term)), append(targetIDs, targetID)
 	}
-	return terms, floorTerm, nil
+	return terms, targetIDs, nil
 }
 
 // isTermReserved reports whether the versions from term on may overlap those from one of usedTerms, oldest first.

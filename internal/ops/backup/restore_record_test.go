@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -58,11 +60,27 @@ func TestMalformedRestoreRecordIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, `term="x" is not a 32-bit number`)
 }
 
+// planRestoreTerm returns the term of target after a restore of a backup of cluster 1 whose record has content.
+func planRestoreTerm(t *testing.T, content string, target base.ClusterID) base.Term {
+	full := &Backup{path: t.TempDir(), manifest: &manifest{Summary: Summary{ClusterID: formatClusterID(1), Generation: 1}}}
+	require.NoError(t, os.WriteFile(filepath.Join(full.path, restoreRecordName), []byte(content), 0o600))
+	r := restorer{replaced: base.Snapshot{Cluster: target}}
+	require.NoError(t, r.planVersions(t.Context(), &chain{backups: []*Backup{full}}))
+	return base.Term(r.minTerm)
+}
+
 func TestRestorePassesPromotionsOfRecordedRestoreWithoutTarget(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, restoreRecordName), []byte("\n80000000"), 0o600))
-	term, err := reserveTerm(directory, 80_000_001, 1)
-	require.NoError(t, err)
 	promotedTerm := base.MakeRecoveryTerm(laterPromotionCount*base.RecoveriesPerGeneration) + 80_000_000
-	require.Greater(t, base.ComputeVersion(base.Term(term), 1), base.ComputeVersion(promotedTerm, 1<<39))
+	for _, content := range []string{"\n80000000", "\n80000000:" + formatClusterID(1)} {
+		require.Greater(t, base.ComputeVersion(planRestoreTerm(t, content, 2), 1), base.ComputeVersion(promotedTerm, 1<<39))
+	}
+}
+
+func TestCopiesOfRecordWithoutTargetGetDifferentTerms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		earlier := planRestoreTerm(t, "\n80000000", 2)
+		require.NotEqual(t, earlier, planRestoreTerm(t, "\n80000000", 3))
+		time.Sleep(time.Hour)
+		require.Equal(t, earlier+3600, planRestoreTerm(t, "\n80000000", 2))
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -17,8 +18,9 @@ const (
 	termsPerGeneration  = uint64(base.VersionsPerGeneration/base.VersionsPerTerm) + 1
 	// skippedTermCount passes the versions that a cluster issues through laterPromotionCount promotions.
 	skippedTermCount = (laterPromotionCount + 1) * termsPerGeneration
-	// targetOffsetCount is the number of terms over which the targets of simultaneous restores are spread.
-	targetOffsetCount = 3600
+	// targetOffsetCount is the number of terms over which the targets of simultaneous restores are spread. Restores that
+	// are fewer seconds apart have no order.
+	targetOffsetCount = 100
 )
 
 // ErrNotInSync refuses to raise the versions of a cluster that holds keys, while a promotion could lower them again.
@@ -29,10 +31,18 @@ var ErrNotInSync = errors.New("the backup of another cluster raises the versions
 func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 	newest := whole.getNewest().manifest
 	if newest.ClusterID == formatClusterID(r.replaced.Cluster) && newest.Generation <= uint32(r.replaced.Generation) && r.KnownVersion == 0 {
-		return nil // The source cluster itself continues above all its versions.
+		if isBehind, err := r.isTargetBehind(ctx, newest); err != nil || !isBehind {
+			return err // The source cluster itself continues above all its versions.
+		}
 	}
+	var recordedVersion base.Version
 	var err error
-	if r.floorTerm, err = computeFloorTerm(newest, r.KnownVersion); err != nil {
+	if !r.IsUnrecorded {
+		if recordedVersion, err = readSourceVersion(whole.backups[0].path, newest.ClusterID); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnrecordedRestore, err)
+		}
+	}
+	if r.floorTerm, err = computeFloorTerm(newest, max(r.KnownVersion, recordedVersion)); err != nil {
 		return err
 	}
 	if !r.AllowAsync && r.comparesTarget() {
@@ -49,6 +59,23 @@ func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 		return fmt.Errorf("%w: %w", ErrUnrecordedRestore, err)
 	}
 	return nil
+}
+
+// isTargetBehind reports whether a shard of the target issues lower versions than it had in m, which has the target's
+// cluster ID. A cluster that starts from copies of all its disks keeps that ID.
+func (r *restorer) isTargetBehind(ctx context.Context, m *manifest) (bool, error) {
+	if len(m.Shards) != len(r.plans) {
+		return true, nil
+	}
+	var isBehind atomic.Bool
+	err := r.runTargetShards(ctx, "compared the versions of", func(ctx context.Context, shard int) (Totals, error) {
+		response, err := r.nodes.importRequests(ctx, shard, &adminpb.ImportRequestsRequest{})
+		if version := response.GetVersion(); version != 0 && version <= m.Shards[shard].Version {
+			isBehind.Store(true)
+		}
+		return Totals{}, err
+	})
+	return isBehind.Load(), err
 }
 
 // raiseVersions includes the shards that get no key: the lost cluster may have written to them after the backup.

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func drawClusterID(t *rapid.T) base.ClusterID {
@@ -19,10 +21,17 @@ func drawClusterID(t *rapid.T) base.ClusterID {
 
 func TestSimultaneousRestoresStartAtDifferentTerms(t *testing.T) {
 	terms := map[uint32]bool{}
-	for target := range base.ClusterID(3600) {
+	for target := range base.ClusterID(100) {
 		terms[computeMinTerm(1, target, time.Unix(1_800_000_000, 0))] = true
 	}
-	require.Len(t, terms, 3600)
+	require.Len(t, terms, 100)
+}
+
+func TestKnownIssueSimultaneousRestoresShareVersions(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.NotEqual(t, computeMinTerm(1, 1, now), computeMinTerm(1, 1+targetOffsetCount, now))
+	})
 }
 
 func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
@@ -53,7 +62,7 @@ func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
 	floorTerm, _ := computeFloorTerm(m, 0)
 	earlier := computeMinTerm(floorTerm, targetOffsetCount-1, now)
 	require.Equal(t, earlier+3600, computeMinTerm(floorTerm, targetOffsetCount-1, now.Add(time.Hour)))
-	require.Greater(t, computeMinTerm(floorTerm, 0, now.Add(time.Hour)), earlier)
+	require.Greater(t, computeMinTerm(floorTerm, 0, now.Add(100*time.Second)), earlier)
 
 	promotedVersion := base.ComputeVersion(base.MakeRecoveryTerm(9*base.RecoveriesPerGeneration)+base.Term(earlier), 1)
 	informed, _ := computeFloorTerm(m, promotedVersion)
@@ -75,7 +84,7 @@ func TestRestoresOfOneBackupWithinTwelveDaysShareNoVersion(t *testing.T) {
 		}
 		unixSeconds := rapid.Int64Range(0, 1<<33).Draw(t, "unixSeconds")
 		earlierFirst, earlierLast := computeRange(unixSeconds)
-		laterFirst, laterLast := computeRange(unixSeconds + rapid.Int64Range(2*3600, 12*24*3600).Draw(t, "intervalSeconds"))
+		laterFirst, laterLast := computeRange(unixSeconds + rapid.Int64Range(3600, 12*24*3600).Draw(t, "intervalSeconds"))
 		require.Greater(t, max(earlierFirst, laterFirst), min(earlierLast, laterLast))
 	})
 }

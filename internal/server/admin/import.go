@@ -183,6 +183,7 @@ func (s *backupService) ImportRequests(
 		}
 		return &adminpb.ImportRequestsResponse{
 			StateId: uint64(responder.stateID), ExpiryClockMs: expiryClock, Term: headroom.Term, MaxSafeTerm: headroom.MaxTerm,
+			Version: uint64(result.Version),
 		}, nil
 	case command.StatusConditionFailed:
 		return nil, status.Errorf(codes.Aborted, "a client repeated request ID=%q during the restore", records[result.FailedCondition].RequestID)

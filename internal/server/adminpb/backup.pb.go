@@ -1249,7 +1249,9 @@ type ImportRequestsResponse struct {
 	// The lower 32 bits of the leader's term.
 	Term uint32 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The highest min_term whose loss in a promotion would lower no version.
-	MaxSafeTerm   uint32 `protobuf:"varint,4,opt,name=max_safe_term,json=maxSafeTerm,proto3" json:"max_safe_term,omitempty"`
+	MaxSafeTerm uint32 `protobuf:"varint,4,opt,name=max_safe_term,json=maxSafeTerm,proto3" json:"max_safe_term,omitempty"`
+	// The version of the committed entry. A binary of cluster version 3 leaves it zero.
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1310,13 @@ func (x *ImportRequestsResponse) GetTerm() uint32 {
 func (x *ImportRequestsResponse) GetMaxSafeTerm() uint32 {
 	if x != nil {
 		return x.MaxSafeTerm
+	}
+	return 0
+}
+
+func (x *ImportRequestsResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -1401,12 +1410,13 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\bmin_term\x18\x02 \x01(\rR\aminTerm\x122\n" +
 	"\brequests\x18\x03 \x03(\v2\x16.twinkv.backup.RequestR\brequests\x12\x1f\n" +
 	"\vstart_epoch\x18\x04 \x01(\x04R\n" +
-	"startEpoch\"\x93\x01\n" +
+	"startEpoch\"\xad\x01\n" +
 	"\x16ImportRequestsResponse\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12&\n" +
 	"\x0fexpiry_clock_ms\x18\x02 \x01(\x03R\rexpiryClockMs\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\rR\x04term\x12\"\n" +
-	"\rmax_safe_term\x18\x04 \x01(\rR\vmaxSafeTerm*W\n" +
+	"\rmax_safe_term\x18\x04 \x01(\rR\vmaxSafeTerm\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion*W\n" +
 	"\vCopyContent\x12\x15\n" +
 	"\x11COPY_CONTENT_FULL\x10\x00\x12\x15\n" +
 	"\x11COPY_CONTENT_KEYS\x10\x01\x12\x1a\n" +

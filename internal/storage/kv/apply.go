@@ -80,6 +80,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	b.entry = *entry
 	b.recordEpochStart(handle, version)
 	if b.command.Stamp.Monotonic != 0 {
+		if !handle.clock.expiry.isStarted() {
+			handle.expiry.isLatestKnown.Store(true)
+		}
 		handle.clock.expiry = handle.clock.expiry.advanceTo(entry.Term, b.command.Stamp.Monotonic)
 	}
 	if b.command.IsExpiration {

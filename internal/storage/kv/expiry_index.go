@@ -25,9 +25,12 @@ type expirySummary struct {
 	// earliestDeadline is at most that of the first record. Only the shard's goroutine writes it.
 	earliestDeadline atomic.Int64
 	addedCount       atomic.Int64
-	// PollExpiry first saw observedClock at observedReading. Only its caller uses them.
-	observedClock   expiryClock
-	observedReading int64
+	// latestDeadline is the highest of all added records. With isLatestKnown, it bounds the values in the history too.
+	latestDeadline atomic.Int64
+	isLatestKnown  atomic.Bool
+	// PollExpiry first saw observedClock at observedReading, and last saw a record at indexedReading. Only its caller uses them.
+	observedClock                   expiryClock
+	observedReading, indexedReading int64
 }
 
 func appendExpiryKey(buffer []byte, shard base.ShardID, keyspace keyspaceID, due command.DueKey) []byte {
@@ -43,6 +46,7 @@ func (b *Batch) addExpiryRecord(handle *shardHandle, keyspace keyspaceID, due co
 	b.expiryKey = appendExpiryKey(b.expiryKey[:0], handle.Shard, keyspace, due)
 	b.writes.Set(b.expiryKey, nil, nil)
 	handle.expiry.addedCount.Add(1)
+	handle.expiry.latestDeadline.Store(max(handle.expiry.latestDeadline.Load(), due.Deadline))
 	if due.Deadline < handle.expiry.earliestDeadline.Load() {
 		handle.expiry.earliestDeadline.Store(due.Deadline)
 	}
@@ -62,6 +66,7 @@ func (b *Batch) indexValue(handle *shardHandle, key, header []byte) {
 // restoreRecord is SetStoredRecord for a record of either keyspace of the shard. It maintains the expiry index.
 func (b *Batch) restoreRecord(handle *shardHandle, key, value []byte) {
 	SetStoredRecord(b.writes, key, value)
+	handle.expiry.isLatestKnown.Store(false)
 	if keyKind(key[0]) == kindData {
 		b.indexValue(handle, key, value)
 	}
@@ -105,6 +110,11 @@ type ExpirySchedule struct {
 	EarliestDeadline int64
 	// AddedCount is the number of deadlines that were set since the previous call.
 	AddedCount int
+	// HasRevertibleDeadline is set if a current, deleted or replaced value may have a deadline after the last stamp, and the
+	// shard has applied an entry of the leader's term.
+	HasRevertibleDeadline bool
+	// EmptyIndexTime is the time since a key last may have had a deadline.
+	EmptyIndexTime int64
 }
 
 // PollExpiry returns false if no key of shard has a deadline. It also does so until the shard has applied an entry of
@@ -128,7 +138,13 @@ func (s *Store) PollExpiry(shard base.ShardID, term base.Term, reading int64) (s
 		clock = clock.advanceTo(term, schedule.StartReading)
 	}
 	schedule.Now = clock.advanceTo(term, reading).now
-	return schedule, record.Applied.Term == term && clock.isStarted() && schedule.EarliestDeadline != noDeadline
+	if hasDeadline = schedule.EarliestDeadline != noDeadline; hasDeadline {
+		summary.indexedReading = reading
+	}
+	schedule.EmptyIndexTime = reading - summary.indexedReading
+	schedule.HasRevertibleDeadline = record.Applied.Term == term && record.clock.expiry.isStarted() &&
+		(!summary.isLatestKnown.Load() || summary.latestDeadline.Load() > record.clock.expiry.now)
+	return schedule, record.Applied.Term == term && clock.isStarted() && hasDeadline
 }
 
 // ListDueKeys returns up to limit records of the expiry index with a deadline of at most now, in key order, and whether the

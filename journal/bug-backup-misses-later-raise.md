@@ -1,0 +1,28 @@
+# A backup misses a later raise of its cluster's versions
+
+Found by a model-run independent test of the fixes to restore and revert.
+
+## Symptom
+
+A cluster was backed up, and then received a prefix from another cluster's backup. A restore of the first backup elsewhere had lower versions than that cluster.
+
+## Cause
+
+The second backup raised all versions of the cluster, and the first cannot record that.
+
+## Fix
+
+None. The raise has no bound but 2^53, and the last restore sees the same files and the same target with or without it. Omitting the raise would lower the versions of the
+restored prefix instead. `--known-version`, or a backup after the raise, supplies the missing fact.
+
+## The same mistake elsewhere
+
+A raise from the same directory is in its record, and is passed.
+
+## Test
+
+`TestKnownIssueBackupMissesLaterRaiseOfVersions` in test/e2e/snapshots is expected to fail.
+
+## Cost
+
+None.

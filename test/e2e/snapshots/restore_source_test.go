@@ -1,0 +1,46 @@
+package snapshots_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+)
+
+// restartServers calls changeDisk for each node and controller while all are down.
+func (f *fixture) restartServers(changeDisk func(name string) error) {
+	servers, err := f.Cluster.ListProcesses(devcluster.TargetAll)
+	require.NoError(f.T, err)
+	require.NoError(f.T, f.Cluster.KillProcesses(f.Context, devcluster.TargetAll))
+	for _, server := range servers {
+		require.NoError(f.T, changeDisk(server.Name))
+	}
+	require.NoError(f.T, f.Cluster.EraseWatermarks())
+	require.NoError(f.T, f.Cluster.StartProcesses(f.Context, devcluster.TargetAll))
+	f.WaitUntilSettled()
+	f.store = f.ConnectClient()
+}
+
+func TestRestoreRaisesVersionsOfClusterFromCopiedDisks(t *testing.T) {
+	f := startSmallFixture(t, 1)
+	f.restartServers(func(name string) error { return f.Cluster.SaveDisk(f.Context, name) })
+	f.RunCommand("restore", f.backUpKeys(), "--known-version=1") // It stands for the elections since the copy.
+	lostVersion, path := f.issueVersion("lease"), f.backUpKeys()
+	f.restartServers(func(name string) error { return f.Cluster.RestoreDisk(f.Context, name) })
+	f.RunCommand("restore", path)
+	require.Greater(t, f.issueVersion("lease"), lostVersion)
+}
+
+func TestKnownIssueBackupMissesLaterRaiseOfVersions(t *testing.T) {
+	source, target := startSmallFixture(t, 1), startSmallFixture(t, 1)
+	path := source.backUpKeys()
+	target.RunCommand("restore", path)
+	source.RunCommand("restore", target.backUpKeys())
+	lostVersion := source.issueVersion("lease")
+	target.RunCommand("restore", path)
+	restoredVersion := target.issueVersion("lease")
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, restoredVersion, lostVersion) })
+}
