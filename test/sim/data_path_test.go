@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // maxDataPathStall is well below async_after.
@@ -46,5 +49,61 @@ func TestNodeWithCongestedPortLosesItsRoles(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 		}
 		c.Network.GetExtraDelay = nil
+	})
+}
+
+// Each leader keeps a majority with its secondary voter.
+func TestSlowPathsWithinSiteFailNoNode(t *testing.T) {
+	for name, site := range map[string]base.SiteID{"primary": east, "secondary": west} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 16}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				c.RunFor(timing.StableAfter)
+				c.Network.Filter = func(frame *Frame) bool {
+					return frame.From.Spec.Site != site || frame.To.Spec.Site != site || frame.Lane == env.LaneControl
+				}
+				for range 100 {
+					require.Less(t, c.measureWriteLatency(), maxDataPathStall)
+					c.RunFor(100 * time.Millisecond)
+				}
+				require.Equal(t, base.InitialStateID, c.GetStateID())
+				c.Network.Filter = nil
+				c.Converge()
+			})
+		})
+	}
+}
+
+// A link that is shared by connection delays only the busy connections.
+func TestUnequalBacklogsOnLinkChangeNoRole(t *testing.T) {
+	runScenario(t, Options{Seed: *firstSeed, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(timing.StableAfter)
+		leader, voter, roles, startedAt := c.FindLeader(0), c.GetLayout(0)[topology.SlotSecondaryVoter], c.describeRoles(), c.now
+		c.Network.GetExtraDelay = func(frame *Frame) time.Duration {
+			if frame.From != leader || frame.To != voter || frame.Lane == env.LaneControl {
+				return 0
+			}
+			return min((c.now-startedAt)/2, time.Second)
+		}
+		for range 10 {
+			require.Less(t, c.measureWriteLatency(), maxDataPathStall)
+			c.RunFor(300 * time.Millisecond)
+			require.Equal(t, roles, c.describeRoles())
+		}
+	})
+}
+
+func TestSecondaryVoterWithBlockedPathAcrossLinkIsReplaced(t *testing.T) {
+	runScenario(t, Options{Seed: *firstSeed, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(timing.StableAfter)
+		voter := c.GetLayout(0)[topology.SlotSecondaryVoter]
+		c.Network.Filter = func(frame *Frame) bool {
+			return frame.From.Spec.Site == west || frame.To != voter || frame.Lane == env.LaneControl
+		}
+		require.Less(t, c.measureWriteLatency(), maxDataPathStall)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
 	})
 }

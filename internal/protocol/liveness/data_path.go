@@ -47,7 +47,11 @@ type dataPath struct {
 }
 
 func (p *dataPath) getDelay(now env.Instant) time.Duration {
-	return max(p.roundTrip, now.Sub(cmp.Or(p.pendingSince, now)))
+	return max(p.roundTrip, p.getSilence(now))
+}
+
+func (p *dataPath) getSilence(now env.Instant) time.Duration {
+	return now.Sub(cmp.Or(p.pendingSince, now))
 }
 
 // PrepareProbe returns the request that the caller must send to p at now, if one is due.
@@ -85,8 +89,11 @@ func (p *Peer) ReceiveProbeResponse(now env.Instant, response Probe) {
 // IsNetworkStalled runs at every tick. It reports whether this node exchanges no large frame with any of its reachable
 // neighbors, or several find it slow. Two such neighbors have only this node in common, and one in its own site rules out the link.
 func (d *Detector) IsNetworkStalled(now env.Instant) bool {
-	if slices.ContainsFunc(d.peers, func(p *Peer) bool { return p.dataPath.getDelay(now) > timing.LateProbeAfter }) {
-		d.lateProbe.RecordMessage(now)
+	for _, p := range d.peers {
+		if p.dataPath.getDelay(now) > timing.LateProbeAfter {
+			d.lateProbe.RecordMessage(now)
+			p.lateProbe.RecordMessage(now)
+		}
 	}
 	timeout := timing.SuspectTimeout + d.extension
 	if d.isOverloadNearby(now) { // An overloaded node stops reading Raft messages while its inbox is full.
@@ -102,14 +109,19 @@ func (d *Detector) IsNetworkStalled(now env.Instant) bool {
 		d.countSilentPaths(now, timeout, false) > 0 && d.countSilentPaths(now, timeout, true) > 1
 }
 
+// isReportedSlow needs a report from each site, or two from peers in this site that reach its other nodes in time. Otherwise
+// the fault may be in the site's network. Every node would then fail itself, although each still commits across the link.
 func (d *Detector) isReportedSlow(now env.Instant) bool {
-	reportCount, hasSiteReport := 0, false
+	exclusiveCount, hasReport := 0, [2]bool{}
 	for _, p := range d.peers {
 		if p.slowProbeReport.IsLive(now, timing.FailoverInterval) {
-			reportCount, hasSiteReport = reportCount+1, hasSiteReport || p.Site == d.site
+			hasReport[p.Site] = true
+		}
+		if p.Site == d.site && p.exclusiveReport.IsLive(now, timing.FailoverInterval) {
+			exclusiveCount++
 		}
 	}
-	return reportCount > 1 && hasSiteReport
+	return hasReport[0] && hasReport[1] || exclusiveCount > 1
 }
 
 // countSilentPaths returns the number of probed peers in this site, or in both. It is zero unless each of them has left
@@ -125,6 +137,29 @@ func (d *Detector) countSilentPaths(now env.Instant, timeout time.Duration, incl
 		count++
 	}
 	return count
+}
+
+// isOnlyLatePeer reports whether the probes of all other peers in the site of p have lately been in time.
+func (d *Detector) isOnlyLatePeer(now env.Instant, p *Peer) bool {
+	return !slices.ContainsFunc(d.peers, func(other *Peer) bool {
+		return other != p && other.Site == p.Site && other.isProbed() && other.lateProbe.IsLive(now, timing.SlownessWindow)
+	})
+}
+
+// checkDataPath records a slow probe of p, and whether that degrades p. A saturated link delays only its busy connections, and
+// a change of voters would only move the backlog. A peer in the other site is therefore degraded only while no response arrives.
+func (d *Detector) checkDataPath(now env.Instant, p *Peer) {
+	if !d.isDataPathSlow(now, p) {
+		return
+	}
+	p.slowProbe.RecordMessage(now)
+	timeout := timing.DegradedAfter
+	if d.isOnlyLatePeer(now, p) {
+		timeout = timing.SuspectTimeout + d.getExtension(p)
+	}
+	if p.Site == d.site || p.dataPath.getSilence(now) > timeout {
+		p.dataPathFault.RecordMessage(now)
+	}
 }
 
 // isDataPathSlow compares the probes of p with those of the other peers of its site, like isOutlier. No link

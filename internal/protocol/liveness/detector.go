@@ -186,16 +186,14 @@ func (d *Detector) markReachable(now env.Instant, p *Peer) {
 	if isInContact && now.Sub(p.reachableSince) >= timing.SteadyAfter {
 		p.health |= membership.Steady
 	}
-	if d.isDataPathSlow(now, p) {
-		p.slowProbe.RecordMessage(now)
-	}
+	d.checkDataPath(now, p)
 	if d.isSlow(p) {
 		p.outlierSince = cmp.Or(p.outlierSince, now)
 	} else {
 		p.outlierSince = 0
 	}
 	p.isSlow = p.outlierSince != 0 && now.Sub(p.outlierSince) >= timing.DegradedAfter
-	if p.isSlow || p.slowProbe.IsLive(now, timing.SlownessWindow) || p.declaresSlowness || p.isStopping {
+	if p.isSlow || p.dataPathFault.IsLive(now, timing.SlownessWindow) || p.declaresSlowness || p.isStopping {
 		p.degradedAt = now
 		p.health |= membership.Degraded
 		if !p.isStopping {

@@ -16,10 +16,11 @@ const (
 	roundTripSampleCount = 8
 )
 
-// The bits of the flags byte of a Heartbeat. Like every Probe, slowProbeFlag needs version.V4.
+// The bits of the flags byte of a Heartbeat. Like every Probe, those after slowFlag need version.V4.
 const (
 	slowFlag = 1 << iota
 	slowProbeFlag
+	onlyLatePeerFlag
 )
 
 // Heartbeat is the periodic message between storage nodes. The sender sets the exported fields except Witness,
@@ -54,6 +55,8 @@ type Heartbeat struct {
 	peakCount int
 	// hasSlowProbe is set if the sender's probes of the receiver have been slow since its previous heartbeat.
 	hasSlowProbe bool
+	// isOnlyLatePeer is set with hasSlowProbe if those of all other nodes in the receiver's site have been in time.
+	isOnlyLatePeer bool
 	// steadyPeers are the nodes in the other site that the sender is in contact with.
 	steadyPeers []base.NodeID
 }
@@ -71,6 +74,9 @@ func AppendHeartbeat(buffer []byte, h *Heartbeat) []byte {
 	}
 	if h.hasSlowProbe {
 		flags |= slowProbeFlag
+	}
+	if h.isOnlyLatePeer {
+		flags |= onlyLatePeerFlag
 	}
 	buffer = codec.AppendUvarint(append(codec.AppendUvarint(buffer, h.lateDelay), flags), h.peakCount)
 	buffer = codec.AppendUvarint(buffer, len(h.steadyPeers))
@@ -97,7 +103,8 @@ func ReadHeartbeat(reader *codec.Reader) Heartbeat {
 		lateDelay:        time.Duration(reader.ReadUvarint()),
 	}
 	flags := reader.ReadUint8()
-	h.isSlow, h.hasSlowProbe, h.peakCount = flags&slowFlag != 0, flags&slowProbeFlag != 0, int(reader.ReadUvarint())
+	h.isSlow, h.hasSlowProbe, h.isOnlyLatePeer = flags&slowFlag != 0, flags&slowProbeFlag != 0, flags&onlyLatePeerFlag != 0
+	h.peakCount = int(reader.ReadUvarint())
 	for range reader.ReadCount() {
 		h.steadyPeers = append(h.steadyPeers, base.NodeID(reader.ReadUvarint()))
 	}
@@ -120,6 +127,7 @@ func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 		}
 	}
 	h.hasSlowProbe = to.slowProbe.GetInstant() > to.sentAt
+	h.isOnlyLatePeer = h.hasSlowProbe && d.isOnlyLatePeer(now, to)
 	to.sentAt, to.lateDelay = now, 0
 }
 
@@ -189,6 +197,9 @@ func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, is
 	p.declaresSlowness, p.peakCount = h.isSlow, h.peakCount
 	if h.hasSlowProbe {
 		p.slowProbeReport.RecordMessage(now)
+	}
+	if h.isOnlyLatePeer {
+		p.exclusiveReport.RecordMessage(now)
 	}
 	return result
 }

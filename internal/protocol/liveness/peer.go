@@ -51,6 +51,10 @@ type Peer struct {
 	dataPath  dataPath
 	// slowProbe is when the delay of dataPath last was an outlier, and slowProbeReport when the peer last said that of its own.
 	slowProbe, slowProbeReport Contact
+	// exclusiveReport is the last slowProbeReport with Heartbeat.isOnlyLatePeer.
+	exclusiveReport Contact
+	// lateProbe is when that delay last exceeded timing.LateProbeAfter, and dataPathFault the last slowProbe that degraded the peer.
+	lateProbe, dataPathFault Contact
 	// lateDelay is the value for the next Heartbeat to the peer.
 	lateDelay time.Duration
 	// fastDetectionAt is the instant from which timing.FastSuspectTimeout may apply. A peer that has just started, or
