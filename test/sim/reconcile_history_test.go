@@ -106,6 +106,8 @@ func (s *reconciledShard) recoverFromLaggingReplica() shardContents {
 	}
 	layout[0].holdDown()
 	layout[1].release()
+	s.RunFor(time.Second)
+	s.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: ClusterName}) // Both primary nodes were down together.
 	s.recoverWithout(layout[0].Spec.Name, SiteNames[west])
 	for _, p := range s.GetSite(west) {
 		p.Resume()

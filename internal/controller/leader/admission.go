@@ -114,7 +114,7 @@ func (l *Leader) decideAdmissions() *controlpb.Change {
 		if s.isAdmitted || !l.isFresh(s) || s.report.Challenge != l.getChallenge(record) || l.hasAdmission(node, s) {
 			continue
 		}
-		if refusal, rebuildReason := l.evaluateDisk(node, s); refusal == "" && rebuildReason == "" {
+		if refusal, rebuildReason := l.evaluateDisk(node, s); refusal == "" && rebuildReason == "" && !l.needsLaterReport(node, s) {
 			next := l.admitProcess(change, record, s.report.DiskId, s.header.From.GetStoreSerial(), s.header.Incarnation)
 			// This exposes every copy of the disk that lacks the process, and withdraws the evidence of the last one.
 			next.Witness = controlpb.EncodeWitness(&s.header, s.report.DiskId)

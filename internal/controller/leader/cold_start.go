@@ -1,6 +1,10 @@
 package leader
 
-import "github.com/puvela/twinkv/internal/core/base"
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
 
 // A site has stopped if most of its controllers, or all of its storage nodes, were down together. An operator can then have
 // promoted the other site behind a cut link. So the site admits no storage node until that is ruled out.
@@ -9,18 +13,31 @@ const coldStartRefusal = "most controllers or all storage nodes of this site wer
 	"secondary site's storage nodes to report that no promotion took place; if that site is lost, run `twinkv dr confirm-no-promotion`"
 
 // isPromotionRuledOut reports whether storage nodes may be admitted.
-func (l *Leader) isPromotionRuledOut() bool {
-	return l.group.IsGenerationConfirmed() && (l.hasOperatorConfirmation || !l.haveAllNodesStopped() || l.isOtherSiteUnfenced())
+func (l *Leader) isPromotionRuledOut() bool { return l.isPromotionRuledOutAt(0) }
+
+// needsLaterReport reports whether a restarted node of this site waits for evidence from after its start. The last report of
+// a killed process stays fresh for timing.ReportTimeout, and a promotion can take less.
+func (l *Leader) needsLaterReport(node *topology.Node, s *session) bool {
+	return node.Site == l.options.Self.Site && l.state.FindRecord(node.ID).AdmissionCount > 0 && !l.isPromotionRuledOutAt(s.startedAt)
+}
+
+// isPromotionRuledOutAt ignores the reports from before since.
+func (l *Leader) isPromotionRuledOutAt(since env.Instant) bool {
+	return l.group.IsGenerationConfirmed() && (l.hasOperatorConfirmation || !l.haveAllNodesStopped(since) || l.isOtherSiteUnfenced(since))
+}
+
+func (l *Leader) hasReportedSince(s *session, since env.Instant) bool {
+	return l.isFresh(s) && s.contact.GetInstant() >= since
 }
 
 // haveAllNodesStopped reports whether this site has had admitted storage processes, and none of them still runs.
-func (l *Leader) haveAllNodesStopped() bool {
+func (l *Leader) haveAllNodesStopped(since env.Instant) bool {
 	wasAdmitted := false
 	for node, s := range l.iterateStorageNodes {
 		if node.Site != l.options.Self.Site {
 			continue
 		}
-		if l.isFresh(s) && l.hasAdmission(node, s) {
+		if l.hasReportedSince(s, since) && l.hasAdmission(node, s) {
 			return false
 		}
 		wasAdmitted = wasAdmitted || l.state.FindRecord(node.ID).AdmissionCount > 0
@@ -30,19 +47,19 @@ func (l *Leader) haveAllNodesStopped() bool {
 
 // isOtherSiteUnfenced reports whether a majority of the other site's node set, on intact disks, reports no fence. A
 // promotion needs a fence on such a majority.
-func (l *Leader) isOtherSiteUnfenced() bool {
+func (l *Leader) isOtherSiteUnfenced(since env.Instant) bool {
 	set := l.state.Mode.Sets[l.options.Self.Site.GetOther()]
 	return len(set.Nodes) == 0 || set.HasMajority(func(id base.NodeID) bool {
 		s, record := l.getSession(id), l.state.FindRecord(id)
 		isIntact := record.DiskId == s.report.DiskId && (s.isAdmitted || s.report.Challenge == l.getChallenge(record))
-		return l.isFresh(s) && !s.report.Fenced && (isIntact || record.AdmissionCount == 0)
+		return l.hasReportedSince(s, since) && !s.report.Fenced && (isIntact || record.AdmissionCount == 0)
 	})
 }
 
 // tryConfirmGeneration also ends an operator's confirmation once it has started a node, because it covers no later stop.
 func (l *Leader) tryConfirmGeneration() {
-	if !l.group.IsGenerationConfirmed() && !l.state.IsFenced() && l.isOtherSiteUnfenced() {
+	if !l.group.IsGenerationConfirmed() && !l.state.IsFenced() && l.isOtherSiteUnfenced(0) {
 		l.group.ConfirmGeneration()
 	}
-	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveAllNodesStopped()
+	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveAllNodesStopped(0)
 }

@@ -20,6 +20,8 @@ type session struct {
 	report  *controlpb.Report
 	header  wire.Header
 	contact liveness.Contact
+	// startedAt is the arrival of the first report of that process.
+	startedAt env.Instant
 	// isAdmitted is set if the report comes from the last admitted process, on the current disk.
 	isAdmitted bool
 	// replacedAt is when areShardsIndependentOf first held for a removed node, or zero.
@@ -97,7 +99,7 @@ func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wir
 	}
 	if header.Incarnation != s.header.Incarnation {
 		s.recoveredID, s.topologySentAt, s.summarySentAt = 0, 0, 0
-		s.conditions = nil
+		s.conditions, s.startedAt = nil, now
 	}
 	if conditions := report.Load.GetConditions(); conditions.GetVersion() > s.conditions.GetVersion() {
 		s.conditions = conditions
