@@ -88,6 +88,35 @@ func TestImageYieldsDiskSpaceBeforePutsAreRefused(t *testing.T) {
 	})
 }
 
+func TestTransferFinishesAfterItsImageIsRevoked(t *testing.T) {
+	t.Parallel()
+	settings := topology.MakeDefaultSettings()
+	settings.LinkBitsPerSecond, settings.RecoverAfter = 1_000_000, time.Second
+	options := Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, Settings: settings, CheckpointSize: 8 << 10}
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		for range 100 {
+			c.RunOperations(time.Second, c.newIncompressiblePut(10_000))
+		}
+		for _, p := range c.GetSiteNodes(west) {
+			p.Kill()
+			p.WipeDisk()
+		}
+		c.waitForState(2)
+		for _, p := range c.GetSiteNodes(east) {
+			p.DiskUsage = space.Usage{ReserveSize: 1024}
+			p.DiskUsage.SetFreeSize(2100)
+		}
+		c.startAllExcept()
+		for range 30 {
+			c.RunOperations(10*time.Second, c.newLargePut(4000))
+			c.RunFor(500 * time.Millisecond)
+		}
+		c.PollUntil("sync", 5*time.Minute, c.IsSettled)
+		c.CheckReplicas()
+	})
+}
+
 func TestKnownIssueOneFullDiskRefusesPuts(t *testing.T) {
 	runStorageTest(t, "learner", func(t *testing.T, c *Cluster, layout shardLayout) {
 		learner := layout[topology.SlotLearner]
