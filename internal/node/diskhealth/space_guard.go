@@ -14,11 +14,17 @@ import (
 // From space.LevelLow on, views may retain 1/viewReserveDivisor of the reserve.
 const viewReserveDivisor = 4
 
+// maxReceivedSize exceeds the pulled bytes that can wait for the storage engine.
+const maxReceivedSize = 64 << 20
+
 // SpaceGuard is a node's view of its own and its peers' free disk space. The zero value admits everything.
 type SpaceGuard struct {
 	usage         space.Usage
 	isAnyDiskFull bool
 	catchUpBudget space.CatchUpBudget
+	// Catch-up has stored pulledSize since periodStart, and previousPulledSize in the period before.
+	pulledSize, previousPulledSize int64
+	periodStart                    env.Instant
 	// command is scratch space.
 	command command.Command
 }
@@ -44,12 +50,19 @@ func (g *SpaceGuard) ComputeCatchUpLimit(now env.Instant, storedSize int64) int6
 	return catchup.NoSpaceLimit
 }
 
-// GetNewReplicaLimit returns the argument of catchup.Manager.SetNewReplicaLimit.
-func (g *SpaceGuard) GetNewReplicaLimit() int64 {
-	if g.usage.Level == space.LevelNormal {
+// ComputeNewReplicaLimit is ComputeCatchUpLimit for catchup.Manager.SetNewReplicaLimit. The limit starts as soon as the
+// recent pulls, which the usage may still lack, would cause space.LevelLow.
+func (g *SpaceGuard) ComputeNewReplicaLimit(now env.Instant, storedSize int64) int64 {
+	if now.Sub(g.periodStart) >= space.FlushDelay/2 {
+		g.periodStart, g.previousPulledSize, g.pulledSize = now, g.pulledSize, 0
+	}
+	g.pulledSize += storedSize
+	unflushedSize := min(g.previousPulledSize+g.pulledSize, maxReceivedSize+g.usage.ReserveSize/2)
+	spareSize := max(g.usage.GetSpareSize()-unflushedSize, 0)
+	if g.usage.Level == space.LevelNormal && spareSize >= g.usage.ReserveSize/2 {
 		return catchup.NoSpaceLimit
 	}
-	return g.usage.GetSpareSize() / 2 // The measurement lacks what has been pulled but not flushed.
+	return spareSize / 2 // The estimate of an image omits the source's unflushed data.
 }
 
 // GetViewLimit returns the limit for the images that backups, transfers and verifications hold open.

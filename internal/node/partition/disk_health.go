@@ -17,8 +17,9 @@ func (p *Partition) SetDiskUsage(usage space.Usage) catchup.SpaceShortage {
 		maxPeerLevel = max(maxPeerLevel, remote.Storage.SpaceLevel)
 	}
 	p.space.SetUsage(usage, maxPeerLevel)
-	p.catchUp.SetSpaceLimit(p.space.ComputeCatchUpLimit(p.now, p.catchUp.TakeStoredSize()))
-	p.catchUp.SetNewReplicaLimit(p.space.GetNewReplicaLimit())
+	storedSize := p.catchUp.TakeStoredSize()
+	p.catchUp.SetSpaceLimit(p.space.ComputeCatchUpLimit(p.now, storedSize))
+	p.catchUp.SetNewReplicaLimit(p.space.ComputeNewReplicaLimit(p.now, storedSize))
 	p.archive.spaceLimit.ObserveDisk(p.now, usage, p.archive.size)
 	return p.catchUp.GetSpaceShortage()
 }
