@@ -162,6 +162,11 @@ func AddStamp(data []byte, stamp Stamp) []byte {
 	return append(stamp.appendTo(append(make([]byte, 0, maxPrefixSize+len(data)), stampedFormat)), data...)
 }
 
+// HasStamp reports whether the encoded command in data advances the expiry clock.
+func HasStamp(data []byte) bool {
+	return len(data) > 0 && (data[0] == stampedFormat || data[0] == expirationFormat)
+}
+
 // cutStamp is the inverse of AddStamp. It returns any other data unchanged.
 func cutStamp(data []byte) (Stamp, []byte) {
 	if len(data) == 0 || data[0] != stampedFormat {

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -89,9 +91,11 @@ func (e *keyExpirer) advanceExpiry() {
 	}
 }
 
-// canProposeExpiration ignores overload and full disks, which expiry relieves.
+// canProposeExpiration ignores overload and full disks, which expiry relieves. It is false while the two-site rule blocks
+// every commit, because an uncommitted command would keep the next leader from serving reads.
 func (r *replica) canProposeExpiration() bool {
-	return r.partition.checkLeader(r) == command.CodeOK && r.checkAppend() == command.CodeOK && !r.partition.isBackpressured()
+	return r.partition.checkLeader(r) == command.CodeOK && r.checkAppend() == command.CodeOK && !r.partition.isBackpressured() &&
+		(!r.group.IsTwoSiteRuleActive() || r.reachesRemoteMember())
 }
 
 func (r *replica) maybeStartExpiryStep() (isStarted bool) {
@@ -127,24 +131,39 @@ func (r *replica) maybeStartExpiryStep() (isStarted bool) {
 		}
 		p.keyExpiry.credit += creditCount - max(len(keys)-freeCount, 0)
 		if (len(keys) > 0 || (hasDeadline || isRevertible) && needsStamp) && r.leadership == l && r.canProposeExpiration() {
-			r.proposeExpirations(keys, schedule.StartReading)
+			r.proposeExpirations(keys)
 		}
 	})
 	return true
 }
 
-// proposeExpirations proposes at least one command. startReading is that of the kv.ExpirySchedule.
-func (r *replica) proposeExpirations(keys []command.DueKey, startReading int64) {
+// startExpiryClock must precede each proposal with a stamp. Before the first one of the term, it proposes a stamp with the
+// reading at which this node saw the previous stamp applied, so that the time since then counts.
+func (r *replica) startExpiryClock() {
+	p, l := r.partition, r.leadership
+	if l.isExpiryClockStarted {
+		return
+	}
+	l.isExpiryClockStarted = true
+	startReading, appliedIndex := p.store.FindStartReading(r.shard, p.proposalStamp.Monotonic)
+	hasStamp := func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal && command.HasStamp(entry.Data) }
+	if startReading == 0 || appliedIndex+1 < r.group.GetFirstIndex() ||
+		slices.ContainsFunc(r.group.GetEntries(appliedIndex+1, r.group.GetLastID().Index, math.MaxInt), hasStamp) {
+		return
+	}
+	_, err := r.proposeCommand(command.AppendExpiration(nil, command.Stamp{Monotonic: startReading, WallTime: p.proposalStamp.WallTime}, nil))
+	l.isExpiryClockStarted = err == nil // The next proposal fails likewise.
+}
+
+// proposeExpirations proposes at least one command.
+func (r *replica) proposeExpirations(keys []command.DueKey) {
 	p := r.partition
 	p.readProposalClocks()
 	parts := slices.Collect(slices.Chunk(keys, maxExpirationKeyCount))
 	if len(parts) == 0 {
 		parts = append(parts, nil)
 	}
-	if startReading != 0 {
-		// The next proposal fails likewise.
-		_, _ = r.proposeCommand(command.AppendExpiration(nil, command.Stamp{Monotonic: startReading, WallTime: p.proposalStamp.WallTime}, nil))
-	}
+	r.startExpiryClock()
 	for _, part := range parts {
 		index, err := r.proposeCommand(command.AppendExpiration(nil, p.proposalStamp, part))
 		if err != nil {

@@ -44,6 +44,8 @@ type leadership struct {
 	// An expiry step lasts while isListingDueKeys is set, and then until expirationIndex is applied.
 	isListingDueKeys bool
 	expirationIndex  base.LogIndex
+	// isExpiryClockStarted is set by startExpiryClock.
+	isExpiryClockStarted bool
 }
 
 // visitLeader runs a leader's timers, and reports whether it still has any.

@@ -169,6 +169,7 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 // proposeCommand must follow readProposalClocks.
 func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 	if command.NeedsStamp(data) {
+		r.startExpiryClock()
 		data = command.AddStamp(data, r.partition.proposalStamp)
 	}
 	index, err := r.group.Propose(data, r.partition.proposalTime)

@@ -98,14 +98,11 @@ func (b *Batch) rebuildExpiryIndex(handle *shardHandle) error {
 
 // ExpirySchedule tells a leader whether a shard needs an expiration command. Times are in milliseconds.
 type ExpirySchedule struct {
-	// Now is the expiry clock after an entry that the leader would stamp now.
+	// Now is the expiry clock after an entry that the leader would stamp now, and the stamp of FindStartReading.
 	Now int64
 	// UncountedTime is the part of Now that no entry records. It is math.MaxInt64 while the clock is stopped, because no
 	// entry of the leader's term has a stamp.
 	UncountedTime int64
-	// StartReading is zero unless the clock is stopped. The last stamp was made before that reading, so a leader may give
-	// it to its first stamp. Now assumes that.
-	StartReading int64
 	// EarliestDeadline is a lower bound.
 	EarliestDeadline int64
 	// AddedCount is the number of deadlines that were set since the previous call.
@@ -133,9 +130,8 @@ func (s *Store) PollExpiry(shard base.ShardID, term base.Term, reading int64) (s
 	schedule = ExpirySchedule{
 		UncountedTime: reading - clock.lastReading, EarliestDeadline: summary.earliestDeadline.Load(), AddedCount: int(summary.addedCount.Swap(0)),
 	}
-	if clock.lastTerm != term { // Readings are rounded down, in both terms.
-		schedule.UncountedTime, schedule.StartReading = math.MaxInt64, min(summary.observedReading+1, reading)
-		clock = clock.advanceTo(term, schedule.StartReading)
+	if clock.lastTerm != term {
+		schedule.UncountedTime, clock = math.MaxInt64, clock.advanceTo(term, summary.computeStartReading(reading))
 	}
 	schedule.Now = clock.advanceTo(term, reading).now
 	if hasDeadline = schedule.EarliestDeadline != noDeadline; hasDeadline {
@@ -145,6 +141,26 @@ func (s *Store) PollExpiry(shard base.ShardID, term base.Term, reading int64) (s
 	schedule.HasRevertibleDeadline = record.Applied.Term == term && record.clock.expiry.isStarted() &&
 		(!summary.isLatestKnown.Load() || summary.latestDeadline.Load() > record.clock.expiry.now)
 	return schedule, record.Applied.Term == term && clock.isStarted() && hasDeadline
+}
+
+// computeStartReading allows for readings that are rounded down, in both terms.
+func (s *expirySummary) computeStartReading(reading int64) int64 {
+	return min(s.observedReading+1, reading)
+}
+
+// FindStartReading returns a reading, up to the current one, that follows every stamp of shard through appliedIndex. A leader
+// may give it to its first stamp unless a later entry has one. It is zero if PollExpiry has not seen the last applied stamp.
+// It must not overlap with PollExpiry.
+func (s *Store) FindStartReading(shard base.ShardID, reading int64) (startReading int64, appliedIndex base.LogIndex) {
+	handle := s.findHandle(shard)
+	if handle == nil {
+		return 0, 0
+	}
+	record := handle.getCommitted()
+	if clock := record.clock.expiry; !clock.isStarted() || clock != handle.expiry.observedClock {
+		return 0, 0
+	}
+	return handle.expiry.computeStartReading(reading), record.Applied.Index
 }
 
 // ListDueKeys returns up to limit records of the expiry index with a deadline of at most now, in key order, and whether the
