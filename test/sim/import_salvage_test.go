@@ -13,7 +13,12 @@ import (
 
 // The only replica that can read key 0 lacks the last write, which is to key 1.
 func TestImportCombinesCorruptStoreWithShorterLog(t *testing.T) {
-	runLateNodeTest(t, func(c *Cluster, _, learner *Process) {
+	flushStates := func(c *Cluster) { // The power cut could otherwise leave key 0 only in the logs.
+		for _, p := range c.GetLayout(0) {
+			require.NoError(t, p.Storage.State.GetEngine().Flush())
+		}
+	}
+	runPreparedLateNodeTest(t, flushStates, func(c *Cluster, _, learner *Process) {
 		for _, store := range c.MakeImportOptions().Stores {
 			hasShard := slices.ContainsFunc(store.Logs, func(log failover.ReplicaLog) bool { return log.Shard == 0 })
 			if p := c.GetProcess(store.ID.GetNode()); hasShard && p != learner {

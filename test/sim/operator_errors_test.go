@@ -25,12 +25,18 @@ func TestRandomOperatorErrors(t *testing.T) {
 
 // runLateNodeTest promotes without the two secondary nodes of shard 0. Only the voter has its last write.
 func runLateNodeTest(t *testing.T, script func(c *Cluster, voter, learner *Process), expectedLostCount int) {
+	runPreparedLateNodeTest(t, func(*Cluster) {}, script, expectedLostCount)
+}
+
+// runPreparedLateNodeTest is runLateNodeTest that calls prepareNodes before the first fault.
+func runPreparedLateNodeTest(t *testing.T, prepareNodes func(*Cluster), script func(c *Cluster, voter, learner *Process), expectedLostCount int) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 8}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		layout := c.GetLayout(0)
 		c.RunOperations(time.Second, c.NewPut(0, 0))
 		c.RunFor(time.Second)
+		prepareNodes(c)
 		layout[3].holdDown()
 		c.RunOperations(time.Second, c.NewPut(0, 1))
 		layout[2].holdDown()

@@ -96,7 +96,8 @@ func TestDamagedReplicaIsRepaired(t *testing.T) {
 		state := layout[0].Storage.State
 		c.WaitUntil("the discarded range", time.Second, func() bool {
 			return !slices.ContainsFunc(state.GetEngine().TakeDamage().Ranges, func(keys engine.KeyRange) bool {
-				return !keys.Contains([]byte("a")) && !keys.Contains([]byte("n")) // The prefixes of an archive.
+				hasArchive := keys.Contains([]byte("a")) || keys.Contains([]byte("n"))
+				return !hasArchive || keys.Contains([]byte("d")) || keys.Contains([]byte("s"))
 			})
 		})
 		// No copy restores an archive, so its part is read again for 15 s.
