@@ -10,8 +10,7 @@
 ID and no record fails as `partly_reverted` with an unknown outcome. The writes of `restore` and `revert` are exempt.
 
 **The same mistake elsewhere.** `dr import` merges damaged replicas without a leader, and now stores the ranges too. So does the second execution after a
-revert, whose own record may be the lost one. A backup does not carry the ranges: one that is taken within those 11 minutes and restored into another cluster
-lacks the lost IDs.
+revert, whose own record may be the lost one. A backup does not carry the ranges, so it [is refused](bug-backup-after-salvage.md) meanwhile.
 
 **Test.** kv: `TestRetryOfLostRequestIDFails`.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"time"
 
@@ -27,6 +28,9 @@ const filePageSize = 512 << 10
 
 // errExpiryDropped refuses a caller that may be of cluster version 2, which would make each key with a ttl permanent.
 var errExpiryDropped = errors.New("the shard has keys with a ttl, which an earlier twinkv binary may drop: use one of cluster version 4")
+
+// errRequestsLost refuses a backup that has writes without their request IDs, so that a retry would apply again after its restore.
+var errRequestsLost = errors.New("a salvage has dropped request IDs that clients may still retry")
 
 type exportStream = grpc.ServerStreamingServer[adminpb.CopyShardResponse]
 
@@ -137,7 +141,7 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 	}
 	defer adminpb.ReleasePageEncoder(export.encoder)
 	switch err := run(export); {
-	case errors.Is(err, errExpiryDropped):
+	case errors.Is(err, errExpiryDropped), errors.Is(err, errRequestsLost):
 		return status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, kv.ErrHistoryExpired):
 		return status.Error(codes.OutOfRange, err.Error())
@@ -228,6 +232,9 @@ func encodeItem(item command.Item) *adminpb.Item {
 }
 
 func (e *shardExport) copyShard() (err error) {
+	if end := e.view.GetLostRequestsEnd(); e.last.GetTime().Before(end) {
+		return fmt.Errorf("%w: start the backup after %s", errRequestsLost, end.UTC().Format(time.RFC3339))
+	}
 	state := e.view.GetState()
 	e.summary.Version = uint64(base.ComputeVersion(state.Applied.Term, state.Applied.Index))
 	firstEpoch := e.first.Epoch

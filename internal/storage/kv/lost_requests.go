@@ -2,6 +2,7 @@ package kv
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -41,6 +42,12 @@ func (l lostRequests) decodeRanges() Loss {
 // containsSlot exempts the writes of a restore or a revert, which repair the shard and are idempotent.
 func (l lostRequests) containsSlot(slotID []byte) bool {
 	return l.ranges != "" && !command.IsRewindRequestID(slotID) && l.decodeRanges().containsRecord(makeRequestLossKey(0, slotID))
+}
+
+// GetLostRequestsEnd returns the end of the deduplication window of the request IDs that a salvage has dropped. It is in the
+// past if there are none.
+func (s *Image) GetLostRequestsEnd() time.Time {
+	return time.Unix(int64(s.record.clock.lost.endTime), 0)
 }
 
 // computeLostRequests returns the lostRequests of the shard after p.
