@@ -103,3 +103,25 @@ func TestDelayedRefusalDoesNotHideRemoval(t *testing.T) {
 		require.Equal(t, []error{nil}, results)
 	})
 }
+
+func TestRemovedControllerIsListedAsVoterWhileItVotes(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, c *sim.Cluster) {
+		leader := c.GetControllerLeader()
+		followers := c.SelectProcesses(func(p *sim.Process) bool {
+			return p != leader && p.Spec.Role == topology.RoleController && p.Spec.Site == east
+		})
+		request := &twinkvv1.RemoveNodeRequest{Name: followers[0].Spec.Name}
+		fetchRole := func() string { return findNodeStatus(fetchStatus(t, c, c.GetNodes()[0]), followers[0]).ControllerRole }
+		followers[1].Pause() // The leader refuses the removal only once it has noticed this.
+		c.GetNodes()[0].SubmitAdmin(request, func(proto.Message, error) {})
+		c.RunFor(2 * time.Second)
+		require.Equal(t, topology.NodeRemoved, c.GetTopology().FindNode(followers[0].Spec.ID).State)
+		require.Equal(t, "voter", fetchRole())
+
+		followers[1].Resume()
+		_, err := callAdmin(c, c.GetNodes()[0], request)
+		require.NoError(t, err)
+		c.RunFor(2 * time.Second)
+		require.Equal(t, "none", fetchRole())
+	})
+}

@@ -51,7 +51,7 @@ func (l *Leadership) GetPeer(id base.NodeID) PeerView {
 		HeardAt: other.contact.GetInstant(),
 		IsLive:  l.replica.isLive(other), IsParticipating: l.replica.isParticipating(other),
 	}
-	if member == nil || !l.isValidMember(member.ID) {
+	if member == nil || member.ID.GetStore() != l.state.Topology.FindNode(id).GetStore() {
 		view.Role = RoleNone
 	} else if member.IsLearner() {
 		view.Role = RoleLearner
