@@ -45,7 +45,7 @@ func (t *itemTable) addItemRows(rows *table, items ...client.Item) {
 // addBothSitesFlag adds --require-both-sites to a read command, and returns the function that applies it.
 func addBothSitesFlag(command *cobra.Command) (selectView func(*client.Client) *client.Client) {
 	isRequired := command.Flags().Bool("require-both-sites", false,
-		"succeed only once a voter in each site holds the result, so that it survives a promotion")
+		"succeed only once a replica in each site holds the result, so that it survives a promotion")
 	return func(connected *client.Client) *client.Client {
 		if *isRequired {
 			return connected.WithBothSites()

@@ -25,7 +25,7 @@ type writeSession struct {
 func newWriteSession(globals *globalFlags, command *cobra.Command) *writeSession {
 	session := &writeSession{clientSession: newClientSession(globals, command)}
 	command.Flags().StringVar(&session.requestID, "request-id", "", "a repetition with the same ID applies once and returns the first result")
-	command.Flags().BoolVar(&session.requireBothSites, "require-both-sites", false, "succeed only once a voter in each site holds the write, in any mode")
+	command.Flags().BoolVar(&session.requireBothSites, "require-both-sites", false, "succeed only once a replica in each site holds the write, in any mode")
 	return session
 }
 

@@ -185,6 +185,11 @@ func checkEveryProcessReturnsToOldBinary(t *testing.T, oldVersion version.Versio
 	writeRound(t, c.Fixture, 1)
 
 	c.restartProcesses(c.oldRelease, controllerNames...)
+	if oldVersion >= version.V3 { // These stores need no rebuild.
+		c.restartProcesses(c.oldRelease, nodeNames[1:]...)
+		nodeNames = nodeNames[:1]
+		c.WaitUntilSettled()
+	}
 	for _, name := range nodeNames {
 		require.NoError(t, c.Cluster.TerminateProcesses(c.Context, name))
 		c.RunWithClusterFile("node", "rebuild", name)
