@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -44,9 +43,6 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 	if err == nil && len(logs) != 1 {
 		err = fmt.Errorf("the chunk has log count=%d, expected 1", len(logs))
 	}
-	if err == nil && chunk.MinRecoveryNumber != 0 { // A late node sets neither: its shard has prevented every snapshot.
-		err = checkMinEpoch(state, chunk.MinEpoch)
-	}
 	if err := errors.Join(err, checkServing(state)); err != nil {
 		done(err)
 		return
@@ -80,19 +76,6 @@ func checkServing(state *failoverpb.NodeState) error {
 		return fmt.Errorf("the node does not serve: fenced=%t, admitted=%t", state.Fenced, state.Admitted)
 	}
 	return nil
-}
-
-// checkMinEpoch refuses to continue a shard in the epoch of its log. Snapshots and backups would then keep the dropped
-// writes, and lack later ones.
-func checkMinEpoch(state *failoverpb.NodeState, minEpoch uint64) error {
-	if minEpoch != 0 {
-		return nil
-	}
-	cluster, err := failoverpb.DecodeTopology(state.Membership)
-	if err == nil && cluster.ClusterVersion >= version.V4 {
-		return fmt.Errorf("the command is of an earlier release than cluster version=%d; run it again with the binary of the nodes", cluster.ClusterVersion)
-	}
-	return err
 }
 
 // EncodeLogs returns the encoding that messages use for logs.

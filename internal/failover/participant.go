@@ -374,7 +374,7 @@ func (p *Participant) forceShards(state *failoverpb.NodeState, message *failover
 		return
 	}
 	choices, err := DecodeChoices(message, int(state.Membership.GetTopology().GetShardCount()))
-	if err := errors.Join(err, checkMinEpoch(state, message.GetMinEpoch())); err != nil {
+	if err != nil {
 		done(err)
 		return
 	}

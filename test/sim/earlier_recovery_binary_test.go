@@ -23,28 +23,6 @@ func removeMinEpoch(request *failoverpb.Request) bool {
 	return false
 }
 
-func TestNodesRefuseRecoveryByEarlierCommand(t *testing.T) {
-	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
-		deadNodes := holdDownNodes(layout[:2]...)
-		_, err := c.NewCoordinator(removeMinEpoch).RecoverShards(c.MakeRecoverOptions(deadNodes...))
-		require.ErrorContains(t, err, "earlier release")
-		require.Zero(t, layout[2].GetGroup(0).GetLastID().Term.GetRecoveryNumber())
-		c.recoverShards(t, deadNodes)
-		c.waitForRecoveryNumber(1)
-	})
-}
-
-func TestNodesRefuseImportByEarlierCommand(t *testing.T) {
-	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
-		options := c.makeImportOptionsWithout(layout[:]...)
-		_, err := c.NewCoordinator(removeMinEpoch).ImportShards(options)
-		require.ErrorContains(t, err, "earlier release")
-		_, err = c.NewCoordinator(nil).ImportShards(options)
-		require.NoError(t, err)
-		c.waitForRecoveryNumber(1)
-	})
-}
-
 func TestKnownIssueEarlierBinaryForcesShardBelowPublishedSnapshot(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: version.Range{Min: version.V3, Max: version.V3}}, func(c *Cluster) {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/clientfile"
 	"github.com/puvela/twinkv/internal/net/security"
 )
@@ -72,6 +73,7 @@ func (e Endpoints) Dial(address string) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(e.TLS.GetGRPCCredentials()),
 		grpc.WithNoProxy(),
+		grpc.WithUserAgent(fmt.Sprintf(userAgentFormat, version.Latest)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
 	}
 	return grpc.NewClient("passthrough:///"+address, append(options, e.DialOptions...)...)

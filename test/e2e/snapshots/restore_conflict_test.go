@@ -8,19 +8,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/ops/backup"
 )
 
 // connectBackupCluster lets a test call package backup, and so act between the phases of a command. It omits the audit log.
 func (f *fixture) connectBackupCluster() backup.Cluster {
-	dial := func(address string) (*grpc.ClientConn, error) {
-		return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	}
+	dial := rpc.Endpoints{}.Dial
 	connection, err := dial(f.FindServer("west-1").GRPCAddress)
 	require.NoError(f.T, err)
 	f.T.Cleanup(func() { _ = connection.Close() })

@@ -45,12 +45,19 @@ func runOldBinary(t *testing.T, directory string, arguments ...string) []byte {
 
 // runBinary returns the standard output of a command that must succeed on the local cluster in directory.
 func runBinary(t *testing.T, binaryPath, directory string, arguments ...string) []byte {
-	command := exec.Command(binaryPath, arguments...)
+	command := makeCommand(binaryPath, directory, arguments...)
 	var stderr strings.Builder
-	command.Env, command.Stderr = append(command.Environ(), "TWINKV_CONFIG="+filepath.Join(directory, "client.toml")), &stderr
+	command.Stderr = &stderr
 	output, err := command.Output()
 	require.NoError(t, err, "%v: %s", arguments, &stderr)
 	return output
+}
+
+// makeCommand returns a command for the cluster in directory.
+func makeCommand(binaryPath, directory string, arguments ...string) *exec.Cmd {
+	command := exec.Command(binaryPath, arguments...)
+	command.Env = append(command.Environ(), "TWINKV_CONFIG="+filepath.Join(directory, "client.toml"))
+	return command
 }
 
 // putWithOldClient uses key as the request ID, and returns the version.
