@@ -140,13 +140,6 @@ func TestRefusalsAreNotApplied(t *testing.T) {
 	}
 }
 
-func TestBlockedShardIsRetried(t *testing.T) {
-	cluster, connected := startCluster(t, client.Options{})
-	cluster.Nodes[0].RefuseAll(command.CodeSecondaryUnavailable)
-	requireFailure(t, <-submitPut(connected, time.Second), client.CodeSecondaryUnavailable, client.OutcomeNotApplied)
-	require.Greater(t, int(cluster.Nodes[0].RequestCount.Load()), 1)
-}
-
 func TestUnsentRequestIsNotApplied(t *testing.T) {
 	cluster, connected := startCluster(t, client.Options{})
 	cluster.Nodes[0].Proxy.Silent.Store(true)
@@ -154,35 +147,6 @@ func TestUnsentRequestIsNotApplied(t *testing.T) {
 		node.Proxy.Kill()
 	}
 	requireFailure(t, <-submitPut(connected, 3*time.Second), client.CodeUnavailable, client.OutcomeNotApplied)
-}
-
-func TestAppendedAttemptMakesLaterFailureUnknown(t *testing.T) {
-	rejection := command.Response{Result: command.Result{Status: command.StatusConditionFailed}}
-	replicatedRejection := rejection
-	replicatedRejection.BothSites = true
-	for name, test := range map[string]struct {
-		later   command.Response
-		code    client.Code
-		outcome client.Outcome
-	}{
-		"no majority":             {command.Response{Code: command.CodeNoMajority}, client.CodeNoMajority, client.OutcomeUnknown},
-		"overloaded":              {command.Response{Code: command.CodeOverloaded}, client.CodeUnavailable, client.OutcomeUnknown},
-		"secondary unavailable":   {command.Response{Code: command.CodeSecondaryUnavailable}, client.CodeSecondaryUnavailable, client.OutcomeUnknown},
-		"rejection in one site":   {rejection, client.CodeConditionFailed, client.OutcomeUnknown},
-		"rejection in both sites": {replicatedRejection, client.CodeConditionFailed, client.OutcomeNotApplied},
-	} {
-		t.Run(name, func(t *testing.T) {
-			cluster, connected := startCluster(t, client.Options{})
-			cluster.Nodes[0].Intercept(func(*command.Request, executeFunc) *command.Response {
-				if cluster.Nodes[0].RequestCount.Load() == 1 {
-					return &command.Response{Code: command.CodeLeadershipLost}
-				}
-				return new(test.later)
-			})
-			failure := requireFailure(t, <-submitPut(connected, time.Second, client.WithRequestID([]byte("id"))), test.code, test.outcome)
-			require.Equal(t, "id", string(failure.RequestID))
-		})
-	}
 }
 
 func TestClientFollowsPromotion(t *testing.T) {
@@ -208,7 +172,8 @@ func TestClientFollowsPromotion(t *testing.T) {
 	// The old primary answers again, and every other node points to it.
 	cluster.Nodes[0].Intercept(nil)
 	cluster.Nodes[2].Intercept(nil)
-	requireFailure(t, <-submitPut(connected, time.Second), client.CodeUnavailable, client.OutcomeUnknown)
+	// The code depends on whether a retry is in flight at the deadline. TestOldGenerationCannotAcknowledge checks it.
+	require.True(t, client.IsOutcomeUnknown(<-submitPut(connected, time.Second)))
 	_, err = connected.Get(withTimeout(t, time.Second), key)
 	require.Error(t, err)
 	require.Equal(t, uint64(5), connected.GetHighestStateID())

@@ -1,0 +1,16 @@
+# A test of retries raced with its deadline
+
+**Found by** a model-run `go test -race ./client` on a loaded machine.
+
+**Symptom.** `TestBlockedShardIsRetried` once got `timeout` instead of `secondary_unavailable`.
+
+**Cause.** The test was wrong. The client retries a blocked shard until the deadline. If the process is delayed during the last retry, that retry is unanswered at the deadline, and only
+`timeout` with an unknown outcome is true.
+
+**Fix.** The test runs on a simulated clock with in-memory connections, with the same assertions.
+
+**Elsewhere.** `TestAppendedAttemptMakesLaterFailureUnknown` had the same race, and moved likewise. So did one code in `TestClientFollowsPromotion`, which `TestOldGenerationCannotAcknowledge` checks.
+
+**Test.** `TestUnansweredRetryOfBlockedShardIsUnknown` produces the observed result deterministically.
+
+**Cost.** None.
