@@ -1,6 +1,11 @@
 package checker
 
-import "github.com/puvela/twinkv/test/independent/record"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/puvela/twinkv/test/independent/record"
+)
 
 // checkBasis checks that the report distinguishes the cluster's own records from an operator's statement.
 func (c *checker) checkBasis(report *promotion) {
@@ -17,9 +22,11 @@ func (c *checker) applyAmendments(report *promotion) {
 	final := c.findEvent(record.EventFinalReport, func(event *record.Event) bool {
 		return event.Promotion.Generation == report.Generation && len(event.Promotion.Amendments) > 0
 	})
-	// Any state above highest_acked_state_id amends a report, even if no write used it. The original is still true.
+	// The verdict follows the last persisted state, which can be above the highest one that any client received. The
+	// later checks then still judge the original report, so the amendment excuses no loss.
 	if final != nil && report.MayHaveUnusedState && final.Promotion.HighestAckedStateID > report.HighestAckedStateID {
 		c.result.Figures["amendments_by_unused_states"]++
+		c.checkAddedStates(report.Promotion, final.Promotion)
 		return
 	}
 	if c.fails(PromiseAmendments, (final != nil) == report.HasFalseEvidence) {
@@ -30,6 +37,20 @@ func (c *checker) applyAmendments(report *promotion) {
 		amended := *final.Promotion
 		amended.FencedAt, amended.ExpectedVerdict = report.FencedAt, record.VerdictPossibleDataLoss
 		report.Promotion, report.reportedAt = &amended, final.End
+	}
+}
+
+// checkAddedStates requires that amended adds exactly the states after the last one that original accounts for.
+func (c *checker) checkAddedStates(original, amended *record.Promotion) {
+	expected := slices.Clone(original.PossiblyMissingStateIDs)
+	for id := cmp.Or(original.HighestFencedSiteStateID, original.HighestAckedStateID); id < amended.HighestAckedStateID; id++ {
+		expected = append(expected, id+1)
+	}
+	slices.Sort(expected)
+	expected = slices.Compact(expected)
+	if c.fails(PromiseAmendments, amended.HighestAckedStateID < original.StateID && slices.Equal(expected, amended.PossiblyMissingStateIDs)) {
+		c.addExample(PromiseAmendments, "generation=%d is amended to possibly_missing_state_ids=%v, expected %v and all below state_id=%d",
+			original.Generation, amended.PossiblyMissingStateIDs, expected, original.StateID)
 	}
 }
 

@@ -24,10 +24,11 @@ func (f *fixture) restoreExport() {
 }
 
 // amendByUnusedState adds an amendment although the evidence was true.
-func (f *fixture) amendByUnusedState() {
-	final := &record.Promotion{Generation: 2, HighestAckedStateID: 3, Amendments: []record.Amendment{{}}}
+func (f *fixture) amendByUnusedState() *record.Promotion {
+	final := &record.Promotion{Generation: 2, HighestAckedStateID: 3, PossiblyMissingStateIDs: []uint64{2, 3}, Amendments: []record.Amendment{{}}}
 	f.addEvent(62, 63, record.Event{Kind: record.EventFinalReport, Promotion: final})
-	f.promotion.MayHaveUnusedState = true
+	f.promotion.MayHaveUnusedState, f.promotion.HighestAckedStateID = true, 2
+	return final
 }
 
 func TestVerdicts(t *testing.T) {
@@ -43,7 +44,7 @@ func TestVerdicts(t *testing.T) {
 			f.restoreExport()
 			f.lateGet.RequireBothSites, f.asyncWrite.Attempts = true, append(f.asyncWrite.Attempts, makeReplay(72, 16, 7))
 		},
-		"an amendment by an unused state": (*fixture).amendByUnusedState,
+		"an amendment by an unused state": func(f *fixture) { f.amendByUnusedState() },
 		"a site lost in a switchover": func(f *fixture) {
 			f.promotion.HighestFencedSiteStateID = 2
 			f.addEvent(49, 61, record.Event{Kind: record.EventSwitchover})
@@ -55,6 +56,9 @@ func TestVerdicts(t *testing.T) {
 		{PromiseLinearizable, "a loss that only an amendment by an unused state covers", func(f *fixture) {
 			f.amendByUnusedState()
 			f.promotion.Shards = nil
+		}},
+		{PromiseAmendments, "an unused state that adds an earlier one", func(f *fixture) {
+			f.amendByUnusedState().PossiblyMissingStateIDs = []uint64{1, 2, 3}
 		}},
 		{PromiseReport, "an amendment without the lost state", func(f *fixture) { f.amendReport().Shards[0].PossiblyMissingStateIDs = nil }},
 		{PromiseReport, "a proof from a statement", func(f *fixture) {
