@@ -43,7 +43,7 @@ func addCoordinatorFlags(command *cobra.Command, globals *globalFlags) *coordina
 
 // addOperatorFlag is for the commands that leave an audit record.
 func (f *coordinatorFlags) addOperatorFlag(command *cobra.Command) {
-	command.Flags().StringVar(&f.operator, "operator", "", "name for the report and the audit log (default: user@host)")
+	command.Flags().StringVar(&f.operator, "operator", "", "unverified name for the report and the audit log; with TLS, both add the certificate's name (default: user@host)")
 }
 
 // addDataLossFlag adds the typed confirmation that overrides a refusal to abandon data.
