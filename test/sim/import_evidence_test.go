@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
 // selectStores returns options with only the stores of p.
@@ -117,5 +119,77 @@ func TestEmptyDisksDoNotLetOutdatedReplicasResumeShard(t *testing.T) {
 		c.RestoreSite(west)
 		c.RunResumers(20*time.Second, nil)
 		require.Nil(t, c.FindLeader(0))
+	})
+}
+
+func TestRolledBackLateStoresDoNotResumeShard(t *testing.T) {
+	for name, rolledBackCount := range map[string]int{"one": 1, "both": 2} {
+		t.Run(name, func(t *testing.T) {
+			runOutdatedReplicaTest(t, func(c *Cluster, outdated []*Process, successorNames []string) {
+				current := c.GetLayout(0)
+				c.promoteAfterRefusal(west, c.DestroySite(east))
+				c.RestoreSite(west)
+				c.RunFor(10 * time.Second)
+				for range 10 {
+					for index, p := range slices.Concat(current[2:], outdated) {
+						resumer := p.newResumer(nil)
+						resumer.Source.IsRolledBack = index < rolledBackCount
+						_, err := resumer.RunRound(p.GetNode().GetTopology())
+						require.NoError(t, err)
+					}
+					c.RunFor(time.Second)
+				}
+				require.Nil(t, c.FindLeader(0))
+				c.RunAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: successorNames})
+				c.RunResumers(10*time.Second, nil)
+				require.NotNil(t, c.FindLeader(0))
+				require.Empty(t, c.CheckPromotion(c.ReadPlan().Report))
+			})
+		})
+	}
+}
+
+func TestInterruptedImportKeepsEarlierStoresSuperseded(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 6, ShardCount: 1}, func(c *Cluster) {
+		c.HasChangedNodes = true
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		first := c.makeImportOptionsWithout(layout[:]...)
+		_, err := c.NewCoordinator(nil).ImportShards(first)
+		require.NoError(t, err)
+		c.PollUntil("the repair", time.Minute, func() bool {
+			layout = c.GetLayout(0)
+			return !slices.ContainsFunc(layout[:], func(p *Process) bool { return !p.IsRunning() })
+		})
+		c.WaitUntilSettled()
+		c.runPuts(3)
+
+		second := c.makeImportOptionsWithout(layout[:]...)
+		_, err = c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetImport() == nil {
+				return false
+			}
+			request.GetImport().Last = false // A request of a killed command may still arrive.
+			return true
+		}).ImportShards(second)
+		require.ErrorContains(t, err, "not imported yet")
+		first.DeadNodes = second.DeadNodes
+		_, err = c.NewCoordinator(nil).ImportShards(first)
+		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+		_, err = c.NewCoordinator(nil).ImportShards(second)
+		require.NoError(t, err)
+		c.RunOperations(time.Minute, c.NewScan(0))
+	})
+}
+
+func TestPromotionEventListsCurrentStores(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		store := layout[0].GetNode().GetIdentity().Store
+		c.CheckPromotion(c.promoteAfterRefusal(west, c.DestroySite(east)))
+		c.RunFor(recordDelay)
+		events := c.RunAdmin(&twinkvv1.GetHistoryRequest{}).(*twinkvv1.GetHistoryResponse).Events
+		index := slices.IndexFunc(events, func(event *twinkvv1.AuditEvent) bool { return event.Kind == controlpb.EventPromotion })
+		require.Contains(t, events[index].CurrentStores, uint32(store)+uint32(base.StoreSerialGap))
 	})
 }

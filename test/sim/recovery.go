@@ -117,6 +117,21 @@ func (c *Cluster) isServingNewest(p *Process) bool {
 	return p.IsRunning() && p.GetNode().IsServing() && p.GetNode().GetIdentity().Generation == c.generation
 }
 
+func (p *Process) newResumer(beforeStep func(*failoverpb.Request) bool) *reconcile.Resumer {
+	caller := &recoveryCaller{cluster: p.cluster, beforeStep: beforeStep}
+	return &reconcile.Resumer{
+		Source: p.makeSource(p.Quarantined[len(p.Quarantined)-1]),
+		CallNode: func(request *failoverpb.Request) failover.Reply {
+			return caller.CallNodes([]topology.Node{p.Spec}, request, time.Minute)[0]
+		},
+		SubmitOffer: func(offer *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
+			response, err := p.CallAdmin(offer)
+			grant, _ := response.(*controlpb.ImportGrant)
+			return grant, err
+		},
+	}
+}
+
 // RunResumers does for duration what the daemon of each serving node does with its latest quarantined store.
 // beforeStep may be nil; see recoveryCaller.
 func (c *Cluster) RunResumers(duration time.Duration, beforeStep func(*failoverpb.Request) bool) {
@@ -125,19 +140,7 @@ func (c *Cluster) RunResumers(duration time.Duration, beforeStep func(*failoverp
 			if len(p.Quarantined) == 0 || !c.isServingNewest(p) {
 				continue
 			}
-			caller := &recoveryCaller{cluster: c, beforeStep: beforeStep}
-			resumer := reconcile.Resumer{
-				Source: p.makeSource(p.Quarantined[len(p.Quarantined)-1]),
-				CallNode: func(request *failoverpb.Request) failover.Reply {
-					return caller.CallNodes([]topology.Node{p.Spec}, request, time.Minute)[0]
-				},
-				SubmitOffer: func(offer *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
-					response, err := p.CallAdmin(offer)
-					grant, _ := response.(*controlpb.ImportGrant)
-					return grant, err
-				},
-			}
-			isFinished, err := resumer.RunRound(p.GetNode().GetTopology())
+			isFinished, err := p.newResumer(beforeStep).RunRound(p.GetNode().GetTopology())
 			c.Logf("RESUMER %s finished=%t error=%v", p, isFinished, err)
 		}
 	}

@@ -141,6 +141,8 @@ type ShardOffer struct {
 	ImportedShards []uint32 `protobuf:"varint,3,rep,packed,name=imported_shards,json=importedShards,proto3" json:"imported_shards,omitempty"`
 	// The granted shards that the store does not import, because their state in the earlier store is corrupt.
 	CorruptShards []uint32 `protobuf:"varint,4,rep,packed,name=corrupt_shards,json=corruptShards,proto3" json:"corrupt_shards,omitempty"`
+	// Set if the node may have had later logs than these: the store is damaged, rolled back or not of the fenced generation.
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *ShardOffer) GetCorruptShards() []uint32 {
 		return x.CorruptShards
 	}
 	return nil
+}
+
+func (x *ShardOffer) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // ImportGrant lets one store import shards that have no replica. It is the answer to a ShardOffer.
@@ -270,8 +279,10 @@ type PromotionState struct {
 	ImportRecoveryNumbers []uint32 `protobuf:"varint,5,rep,packed,name=import_recovery_numbers,json=importRecoveryNumbers,proto3" json:"import_recovery_numbers,omitempty"`
 	// The sorted shards that were placed for an import, and are not known to have been imported since.
 	UnimportedShards []uint32 `protobuf:"varint,6,rep,packed,name=unimported_shards,json=unimportedShards,proto3" json:"unimported_shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Indexed by shard, or empty. For each of unimported_shards, its recovery number from before it was placed.
+	PreviousRecoveryNumbers []uint32 `protobuf:"varint,7,rep,packed,name=previous_recovery_numbers,json=previousRecoveryNumbers,proto3" json:"previous_recovery_numbers,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *PromotionState) Reset() {
@@ -346,6 +357,13 @@ func (x *PromotionState) GetUnimportedShards() []uint32 {
 	return nil
 }
 
+func (x *PromotionState) GetPreviousRecoveryNumbers() []uint32 {
+	if x != nil {
+		return x.PreviousRecoveryNumbers
+	}
+	return nil
+}
+
 var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
@@ -361,23 +379,27 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x13resumed_shard_count\x18\x05 \x01(\rR\x11resumedShardCount\x124\n" +
 	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\x12!\n" +
 	"\fpiped_stores\x18\a \x03(\rR\vpipedStores\x12#\n" +
-	"\rsynced_stores\x18\b \x03(\rR\fsyncedStores\"\x86\x01\n" +
+	"\rsynced_stores\x18\b \x03(\rR\fsyncedStores\"\xa6\x01\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x12'\n" +
 	"\x0fimported_shards\x18\x03 \x03(\rR\x0eimportedShards\x12%\n" +
-	"\x0ecorrupt_shards\x18\x04 \x03(\rR\rcorruptShards\";\n" +
+	"\x0ecorrupt_shards\x18\x04 \x03(\rR\rcorruptShards\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\";\n" +
 	"\vImportGrant\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xad\x02\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xe9\x02\n" +
 	"\x0ePromotionState\x127\n" +
 	"\x06record\x18\x01 \x01(\v2\x1f.twinkv.control.PromotionRecordR\x06record\x123\n" +
 	"\x06grants\x18\x02 \x03(\v2\x1b.twinkv.control.ImportGrantR\x06grants\x12#\n" +
 	"\rexport_waived\x18\x03 \x01(\bR\fexportWaived\x12#\n" +
 	"\rimport_stores\x18\x04 \x03(\rR\fimportStores\x126\n" +
 	"\x17import_recovery_numbers\x18\x05 \x03(\rR\x15importRecoveryNumbers\x12+\n" +
-	"\x11unimported_shards\x18\x06 \x03(\rR\x10unimportedShardsB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
+	"\x11unimported_shards\x18\x06 \x03(\rR\x10unimportedShards\x12:\n" +
+	"\x19previous_recovery_numbers\x18\a \x03(\rR\x17previousRecoveryNumbersB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
 
 var (
 	file_internal_controller_controlpb_promotion_proto_rawDescOnce sync.Once

@@ -8,6 +8,9 @@ func (s *PromotionState) ListServedNumbers() []uint32 {
 	numbers := slices.Clone(s.GetImportRecoveryNumbers())
 	for _, shard := range s.GetUnimportedShards() {
 		numbers[shard] = 0
+		if len(s.PreviousRecoveryNumbers) > 0 {
+			numbers[shard] = s.PreviousRecoveryNumbers[shard]
+		}
 	}
 	return numbers
 }

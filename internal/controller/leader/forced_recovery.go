@@ -9,6 +9,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
@@ -78,18 +79,13 @@ func (l *Leader) listReservedNumbers(request *twinkvv1.PlaceShardsRequest) (reco
 }
 
 // listCurrentStores returns the twinkvv1.AuditEvent.CurrentStores of an event in change.
-func (l *Leader) listCurrentStores(change *controlpb.Change) (stores []uint32) {
-	for _, node := range l.state.Topology.Nodes {
+func (l *Leader) listCurrentStores(change *controlpb.Change) []uint32 {
+	nodes := slices.Clone(l.state.Topology.Nodes)
+	for nodeIndex, node := range nodes {
 		isChanged := func(record *controlpb.NodeRecord) bool { return record.Node.Spec.Id == uint32(node.ID) }
 		if index := slices.IndexFunc(change.Nodes, isChanged); index >= 0 {
-			node = controlpb.DecodeNode(change.Nodes[index].Node)
-		}
-		if node.State == topology.NodeRemoved {
-			node.StoreSerial++
-		}
-		if node.Role == topology.RoleStorage {
-			stores = append(stores, uint32(node.GetStore()))
+			nodes[nodeIndex] = controlpb.DecodeNode(change.Nodes[index].Node)
 		}
 	}
-	return stores
+	return metadata.ListCurrentStores(nodes)
 }

@@ -28,6 +28,7 @@ type shardOffer struct {
 	logs           []failover.ReplicaLog
 	importedShards []uint32
 	corruptShards  []uint32
+	isIncomplete   bool
 }
 
 // offerTable is the leader's volatile knowledge of the late nodes' stores.
@@ -68,7 +69,9 @@ func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (
 	if l.lateNodes.offers == nil {
 		l.lateNodes.offers = map[base.NodeID]*shardOffer{}
 	}
-	l.lateNodes.offers[from] = &shardOffer{store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards}
+	l.lateNodes.offers[from] = &shardOffer{
+		store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards, isIncomplete: message.Incomplete,
+	}
 	l.lateNodes.isChanged = true
 	return &controlpb.ImportGrant{Store: message.Store,
 		Shards: findGrant(l.state.Stored.Promotion, store).GetShards()}, nil
@@ -84,7 +87,7 @@ func (l *Leader) findOffer(node *topology.Node) *shardOffer {
 }
 
 // decideImports ends the grants of finished imports, or grants shards once every late node has offered its store,
-// except for at most one that runs without an earlier store.
+// except for at most one that runs without a complete earlier store.
 func (l *Leader) decideImports() *controlpb.Change {
 	if change := l.endServedImports(); change != nil || !l.lateNodes.isChanged {
 		return change
@@ -94,16 +97,18 @@ func (l *Leader) decideImports() *controlpb.Change {
 		return change
 	}
 	// An offered log may be that of a replica which was replaced long ago. Only the other late stores can show that.
-	emptyDiskCount := 0
+	missingStoreCount := 0
 	for node, s := range l.iterateStorageNodes {
-		if l.isLate(node) && l.findOffer(node) == nil {
+		if offer := l.findOffer(node); offer != nil && offer.isIncomplete {
+			missingStoreCount++
+		} else if offer == nil && l.isLate(node) {
 			if !l.isUp(s) || s.report.Disk == nil || s.report.Disk.HasQuarantinedStore {
 				return nil
 			}
-			emptyDiskCount++
+			missingStoreCount++
 		}
 	}
-	if emptyDiskCount > 1 { // Both current replicas of a shard may be on volumes that are only unmounted.
+	if missingStoreCount > 1 { // Those stores may have both current replicas of a shard.
 		return nil
 	}
 	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
@@ -111,9 +116,9 @@ func (l *Leader) decideImports() *controlpb.Change {
 		return !slices.ContainsFunc(ranked[0].ListMemberNodes(l.state.Topology.PrimarySite), func(id base.NodeID) bool {
 			node := l.state.Topology.FindNode(id)
 			hasReturned := slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {
-				return log.ID.GetNode() == id
+				return log.ID.GetNode() == id && !l.lateNodes.offers[id].isIncomplete
 			})
-			return !hasReturned && (node == nil || l.isLate(node) || emptyDiskCount > 0)
+			return !hasReturned && (node == nil || l.isLate(node) || missingStoreCount > 0)
 		})
 	})
 	if change == nil {

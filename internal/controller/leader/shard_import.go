@@ -96,6 +96,10 @@ func (l *Leader) recordImport(next *controlpb.PromotionState, log *failover.Repl
 	index, isPending := slices.BinarySearch(next.UnimportedShards, uint32(log.Shard))
 	if !isPending && len(next.ImportStores) > 0 {
 		next.ImportStores[log.Shard] = 0 // The shard may have served on target and left it, so this is no rerun.
+		if len(next.PreviousRecoveryNumbers) == 0 {
+			next.PreviousRecoveryNumbers = make([]uint32, len(next.ImportStores))
+		}
+		next.PreviousRecoveryNumbers[log.Shard] = next.ImportRecoveryNumbers[log.Shard]
 	}
 	if err := l.reserveRecoveryNumber(next, log, target); err != nil {
 		return err

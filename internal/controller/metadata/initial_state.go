@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -63,9 +64,24 @@ func (s *Spec) MakeBootstrapState(
 // MakePromotedState returns the first state of the generation of promotion, whose decoded topology is promoted.
 func (s *Spec) MakePromotedState(promoted *topology.Topology, promotion *controlpb.Promotion) *controlpb.ClusterState {
 	modeState := &mode.State{ActiveID: base.StateID(promotion.Event.StateId)}
-	state := s.makeState(promoted, promotion.Settings, modeState, promotion.Event)
+	event := proto.CloneOf(promotion.Event)
+	event.CurrentStores = ListCurrentStores(promoted.Nodes)
+	state := s.makeState(promoted, promotion.Settings, modeState, event)
 	state.Roles.AwaitingRejoin, state.FormerLayouts = true, promotion.FormerLayouts
 	return state
+}
+
+// ListCurrentStores returns the twinkvv1.AuditEvent.CurrentStores of an event that results in nodes.
+func ListCurrentStores(nodes []topology.Node) (stores []uint32) {
+	for _, node := range nodes {
+		if node.State == topology.NodeRemoved {
+			node.StoreSerial++
+		}
+		if node.Role == topology.RoleStorage {
+			stores = append(stores, uint32(node.GetStore()))
+		}
+	}
+	return stores
 }
 
 func (s *Spec) makeState(

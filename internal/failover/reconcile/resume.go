@@ -87,7 +87,9 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 		}
 		r.stopped = &stopped
 	}
-	if !r.stopped.IsDamaged && r.stopped.ClusterID == cluster.ClusterID && r.stopped.Generation+1 == cluster.Generation {
+	isUsable := !r.stopped.IsDamaged && r.stopped.ClusterID == cluster.ClusterID && r.stopped.Generation+1 == cluster.Generation
+	offer.Incomplete = !isUsable || r.stopped.IsRolledBack
+	if isUsable {
 		isPlaced := func(log failover.ReplicaLog) bool { return cluster.Layouts[log.Shard] != topology.Layout{} }
 		offer.Logs = failover.EncodeLogs(slices.DeleteFunc(slices.Clone(r.stopped.Logs), isPlaced)...)
 	}

@@ -36,6 +36,8 @@ type creator struct {
 	limiter       *rate.Limiter
 	isUnthrottled bool
 	snapshot      base.Snapshot
+	// verifiedBase is the token of the snapshot of previous if the cluster has had it. Otherwise every shard is copied whole.
+	verifiedBase string
 	// createdAt is the local time of the snapshot.
 	createdAt         time.Time
 	primaryShardCount atomic.Int64
@@ -121,6 +123,11 @@ func (c *creator) copySnapshot(ctx context.Context) (err error) {
 	c.createdAt = time.Now()
 	releaseHold := c.nodes.holdHistory(ctx, cmp.Or(baseSnapshot, snapshot))
 	defer releaseHold()
+	if c.previous != nil {
+		if err := c.nodes.callReplica(ctx, int(command.CoordinatorShard), time.Time{}, c.listEarlierSnapshots); err != nil {
+			return err
+		}
+	}
 	m.Totals, err = c.nodes.options.runShards(ctx, "copied", m.ShardCount, func(ctx context.Context, shard int) (Totals, error) {
 		err := c.nodes.callReplica(ctx, shard, c.createdAt, c.copyShard)
 		return m.Shards[shard].Totals, err
@@ -128,13 +135,14 @@ func (c *creator) copySnapshot(ctx context.Context) (err error) {
 	if err != nil || c.previous == nil {
 		return err
 	}
-	return c.recordCoverage(ctx)
+	c.recordCoverage()
+	return nil
 }
 
 func (c *creator) makeRequest(attempt *nodeAttempt) *adminpb.CopyShardRequest {
 	return &adminpb.CopyShardRequest{
 		KeepsExpiry: true,
-		Target:      attempt.target, Snapshot: c.manifest.Snapshot, BaseSnapshot: c.manifest.BaseSnapshot,
+		Target:      attempt.target, Snapshot: c.manifest.Snapshot, BaseSnapshot: c.verifiedBase,
 		Unthrottled: c.isUnthrottled,
 	}
 }
@@ -156,20 +164,24 @@ func (c *creator) copyShard(attempt *nodeAttempt) error {
 	return nil
 }
 
-// recordCoverage lists the earlier snapshots that an incremental backup can restore.
-func (c *creator) recordCoverage(ctx context.Context) error {
+// listEarlierSnapshots records the snapshots since the base of an incremental backup, and sets c.verifiedBase.
+func (c *creator) listEarlierSnapshots(attempt *nodeAttempt) error {
+	request := c.makeRequest(attempt)
+	request.BaseSnapshot = c.manifest.BaseSnapshot
+	response, err := attempt.client.ListSnapshots(attempt.ctx, request)
+	if err == nil && !response.BaseUnknown {
+		c.verifiedBase, c.manifest.EarlierSnapshots = request.BaseSnapshot, response.Snapshots
+	}
+	return err
+}
+
+// recordCoverage keeps the earlier snapshots only if an incremental backup can restore them.
+func (c *creator) recordCoverage() {
 	m := c.manifest
 	for _, entry := range m.Shards {
 		if entry.Content != adminpb.CopyContent_COPY_CONTENT_REVISIONS {
 			m.ScannedShardCount++
+			m.EarlierSnapshots = nil
 		}
 	}
-	// The call also checks the base snapshot, so it is made even if its list is of no use.
-	return c.nodes.callReplica(ctx, int(command.CoordinatorShard), time.Time{}, func(attempt *nodeAttempt) error {
-		response, err := attempt.client.ListSnapshots(attempt.ctx, c.makeRequest(attempt))
-		if m.ScannedShardCount == 0 {
-			m.EarlierSnapshots = response.GetSnapshots()
-		}
-		return err
-	})
 }

@@ -7,6 +7,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -76,4 +77,13 @@ func TestRebuildIgnoresRemovedNodeWithSameName(t *testing.T) {
 	require.ErrorContains(t, cluster.CheckRebuild("a"), "does not show a as down")
 	cluster.Status.Nodes[0].Health = controlpb.HealthDown
 	require.NoError(t, cluster.CheckRebuild("a"))
+}
+
+func TestPurgeKeepsStoreThatWasReplacedBeforePromotion(t *testing.T) {
+	cluster, stored := makeHealthyCluster(), raftlog.Identity{ClusterID: 7, Generation: 2, Store: 5, StateID: 4}
+	promotion := &twinkvv1.AuditEvent{Kind: controlpb.EventPromotion, Generation: 3, CurrentStores: []uint32{5 + uint32(base.StoreSerialGap)}}
+	cluster.Events = append(cluster.Events, promotion)
+	require.NoError(t, cluster.checkPurge(stored))
+	promotion.CurrentStores[0]++
+	require.ErrorContains(t, cluster.checkPurge(stored), "audit log may lack a loss")
 }

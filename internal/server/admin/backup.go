@@ -91,6 +91,7 @@ func (s *backupService) ListSnapshots(
 			done(status.Errorf(codes.FailedPrecondition, "the cluster has lost base snapshot=%s", interval.first))
 			return
 		}
+		response.BaseUnknown = found != interval.first
 		done(nil)
 	})
 	if err != nil {

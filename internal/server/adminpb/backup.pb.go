@@ -517,7 +517,9 @@ func (x *CopySummary) GetHistoryStartEpoch() uint64 {
 type ListSnapshotsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Tokens, in the order of their epochs.
-	Snapshots     []string `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots []string `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// Set if the catalog lacks base_snapshot. The cluster may then have started from copies of its disks that precede it.
+	BaseUnknown   bool `protobuf:"varint,2,opt,name=base_unknown,json=baseUnknown,proto3" json:"base_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *ListSnapshotsResponse) GetSnapshots() []string {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *ListSnapshotsResponse) GetBaseUnknown() bool {
+	if x != nil {
+		return x.BaseUnknown
+	}
+	return false
 }
 
 type FindRetainedSnapshotRequest struct {
@@ -1358,9 +1367,10 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x15newest_request_period\x18\x04 \x01(\rR\x13newestRequestPeriod\x12\x1b\n" +
 	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\x122\n" +
 	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\x12.\n" +
-	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"5\n" +
+	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"X\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
-	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"t\n" +
+	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\x12!\n" +
+	"\fbase_unknown\x18\x02 \x01(\bR\vbaseUnknown\"t\n" +
 	"\x1bFindRetainedSnapshotRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +

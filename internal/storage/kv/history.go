@@ -109,6 +109,8 @@ type change struct {
 	hasUndo bool
 	key     []byte
 	kind    changeKind
+	// isReapplied is set, only by scanChanges, if key got a lower version than an earlier command has.
+	isReapplied bool
 	// The remaining fields are set only if key is empty.
 	version base.Version
 	// listsAllWrites is set from cluster version 3 on. An older binary lists only the first command of an epoch, and only

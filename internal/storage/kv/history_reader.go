@@ -176,12 +176,16 @@ func (p pastReader) scanChanges(first, end base.Epoch, visit func(change)) error
 	if p.record.lastChangeEpoch < first {
 		return nil
 	}
+	var listedVersion, highestVersion base.Version
 	for changes := makeChangeScanner(p.reader, p.record, first); ; {
 		next, found, err := changes.readNext()
 		if !found || next.epoch >= end {
 			return err
 		}
-		if len(next.key) > 0 {
+		if len(next.key) == 0 {
+			listedVersion, highestVersion = next.version, max(highestVersion, next.version)
+		} else {
+			next.isReapplied = listedVersion < highestVersion
 			visit(next)
 		}
 	}

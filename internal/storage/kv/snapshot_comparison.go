@@ -89,8 +89,9 @@ func (f splitFinder) addKey(key, prefix []byte) []byte {
 // FindSplitKey returns a key without prefix that one transaction may have changed together with a key with prefix, in
 // the epochs from first up to but excluding end. It returns nil if there is none.
 //
-// The history has no transactions. But the keys of one share their routing key and their epoch. A restore or a revert
-// removes or brings back a transaction over many epochs, so all changes that such commands may have made count as one.
+// The history has no transactions. But the keys of one share their routing key and their epoch. A restore, a revert or a
+// reapplication removes or brings back a transaction over many epochs, so all changes that such commands may have made count
+// as one.
 func (s *Image) FindSplitKey(first, end base.Epoch, prefix []byte) (splitKey []byte, err error) {
 	if len(prefix) == 0 {
 		return nil, nil
@@ -107,7 +108,7 @@ func (s *Image) FindSplitKey(first, end base.Epoch, prefix []byte) (splitKey []b
 		if splitKey == nil {
 			splitKey = inEpoch.addKey(c.key, prefix)
 		}
-		if splitKey == nil && mayBeRewound(c) {
+		if splitKey == nil && (c.isReapplied || mayBeRewound(c)) {
 			splitKey = inRewinds.addKey(c.key, prefix)
 		}
 	})

@@ -44,3 +44,24 @@ func TestKnownIssueBackupMissesLaterRaiseOfVersions(t *testing.T) {
 	restoredVersion := target.issueVersion("lease")
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, restoredVersion, lostVersion) })
 }
+
+func TestIncrementalBackupOfClusterFromCopiedDisks(t *testing.T) {
+	f := startSmallFixture(t, 1)
+	f.backUpKeys() // The copies get an earlier snapshot.
+	f.restartServers(func(name string) error { return f.Cluster.SaveDisk(f.Context, name) })
+	f.putWithTTL("lost", 0)
+	for range 30 { // The cluster from the copies then skips the epoch of the full backup.
+		f.RunCommand("snapshot", "create")
+	}
+	fullPath, incrementalPath := f.backUpKeys(), t.TempDir()
+	f.restartServers(func(name string) error { return f.Cluster.RestoreDisk(f.Context, name) })
+	f.putWithTTL("current", 0)
+	f.RunCommand("maintenance", "start")
+	f.RunCommand("backup", incrementalPath, "--incremental-from", fullPath)
+
+	target := startSmallFixture(t, 1)
+	target.RunCommand("restore", fullPath, incrementalPath)
+	restored := target.RunCommand("export")
+	assert.Contains(t, restored, "current")
+	assert.NotContains(t, restored, "lost")
+}
