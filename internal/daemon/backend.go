@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/daemon/loop"
-	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/stream"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/server"
@@ -48,7 +47,7 @@ func (p *Process) newBackend(ctx context.Context, machineLoop *loop.Loop, machin
 	b := &backend{Node: machine, loop: machineLoop, queue: newRequestQueue(), sampler: hotspot.StartSampler(ctx)}
 	b.drain = b.drainRequests
 	b.admin = admin.NewService(nodeThread{machineLoop}, machine, admin.Options{
-		Self: p.Self.Node, Peers: rpc.Endpoints{TLS: p.Credentials.GetConfigSource()}, Sampler: b.sampler,
+		Self: p.Self.Node, Peers: p.getEndpoints(), Sampler: b.sampler,
 	})
 	return b
 }

@@ -24,6 +24,8 @@ var (
 	ErrUnreachable = errors.New("no storage node of the cluster answered")
 	// ErrForbidden is a Caller's error for a node that refuses the operator's certificate.
 	ErrForbidden = errors.New("permission denied")
+	// ErrAddressRefused is a Caller's error for a node that it may not dial. That node does not count as absent.
+	ErrAddressRefused = errors.New("cannot dial a node of the cluster")
 	// ErrNoMajority reports that too few nodes of the secondary site took part in a step.
 	ErrNoMajority = errors.New("no majority of the secondary site's storage nodes")
 )
@@ -98,7 +100,7 @@ func (c *Coordinator) probeCluster() (*clusterView, error) {
 		isSeedRound, sentAt := view.Topology == nil, c.GetWallTime()
 		for _, reply := range c.Caller.CallNodes(targets, &failoverpb.Request{},
 			cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
-			if errors.Is(reply.Err, ErrForbidden) && isSeedRound {
+			if errors.Is(reply.Err, ErrAddressRefused) || errors.Is(reply.Err, ErrForbidden) && isSeedRound {
 				return nil, reply.Err
 			}
 			lastError = cmp.Or(reply.Err, lastError)

@@ -53,7 +53,7 @@ func (p *Pool) SelectInterface(name string, proxyAddresses []string) error {
 	}
 	targets := rpc.Endpoints{Addresses: proxyAddresses}
 	if len(proxyAddresses) == 0 {
-		targets.TLS = p.endpoints.TLS
+		targets.TLS, targets.AllowPlaintext = p.endpoints.TLS, p.endpoints.AllowPlaintext
 		for _, node := range p.primaryNodes {
 			address := node.GrpcAddress
 			if name == InterfaceHTTP {
@@ -64,6 +64,9 @@ func (p *Pool) SelectInterface(name string, proxyAddresses []string) error {
 	}
 	if len(targets.Addresses) == 0 {
 		return errors.New("the status lists no active storage node in the primary site")
+	}
+	if err := targets.Validate(); err != nil {
+		return err
 	}
 	callLimit := (cmp.Or(p.requestedConnectionCount, defaultHTTPConnectionCount)-1)/len(targets.Addresses) + 1
 	connect := func(endpoints rpc.Endpoints, address string) (caller, error) {

@@ -61,15 +61,25 @@ func (e Endpoints) Validate() error {
 		if err := topology.ValidateAddress(address); err != nil {
 			return fmt.Errorf("endpoint=%q: %w", address, err)
 		}
-		if e.TLS == nil && !e.AllowPlaintext && !topology.IsLoopbackAddress(address) {
-			return fmt.Errorf("endpoint=%s is not a loopback address, so it needs TLS unless plaintext is explicitly allowed", address)
+		if err := e.checkPlaintext(address); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (e Endpoints) checkPlaintext(address string) error {
+	if e.TLS == nil && !e.AllowPlaintext && !topology.IsLoopbackAddress(address) {
+		return fmt.Errorf("endpoint=%s is not a loopback address, so it needs TLS unless plaintext is explicitly allowed", address)
 	}
 	return nil
 }
 
 // Dial returns a connection to address, which is established on first use. It need not be one of e.Addresses.
 func (e Endpoints) Dial(address string) (*grpc.ClientConn, error) {
+	if err := e.checkPlaintext(address); err != nil {
+		return nil, err
+	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(e.TLS.GetGRPCCredentials()),
 		grpc.WithNoProxy(),

@@ -57,7 +57,7 @@ func (c grpcCaller) CallNodes(
 func (c grpcCaller) callNode(ctx context.Context, address string, request *failoverpb.Request) failover.Reply {
 	connection, err := c.endpoints.Dial(address)
 	if err != nil {
-		return failover.Reply{Err: err}
+		return failover.Reply{Err: fmt.Errorf("%w: %w", failover.ErrAddressRefused, err)}
 	}
 	defer connection.Close()
 	response, err := failoverpb.NewRecoveryClient(connection).Execute(ctx, request)
