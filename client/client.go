@@ -61,6 +61,8 @@ type Options struct {
 	// Timeout applies to requests without a deadline of their own. Zero means
 	// [Client.GetMaxTimeout], which also caps every deadline.
 	Timeout time.Duration
+	// ConnectTimeout bounds [Connect]. Zero means 10 seconds.
+	ConnectTimeout time.Duration
 	// ConnectionsPerNode is the number of connections over which requests to one node are spread. The
 	// default, 1, batches best.
 	ConnectionsPerNode int
@@ -93,14 +95,14 @@ func NewEmbedded(requestRouter *router.Router) *Client {
 	}
 }
 
-// Connect fetches the shard map from any endpoint. It retries until ctx ends, or for 10 seconds if ctx has no deadline.
+// Connect fetches the shard map from any endpoint. It retries until ctx ends, for at most Options.ConnectTimeout.
 func Connect(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, newError(CodeInvalid, "Options.Endpoints is empty")
 	}
-	if options.Timeout < 0 || options.ConnectionsPerNode < 0 || options.MaxPendingSize < 0 {
-		return nil, newError(CodeInvalid, fmt.Sprintf("Timeout=%s, ConnectionsPerNode=%d and MaxPendingSize=%d must not be negative",
-			options.Timeout, options.ConnectionsPerNode, options.MaxPendingSize))
+	if options.Timeout < 0 || options.ConnectTimeout < 0 || options.ConnectionsPerNode < 0 || options.MaxPendingSize < 0 {
+		return nil, newError(CodeInvalid, fmt.Sprintf("Timeout=%s, ConnectTimeout=%s, ConnectionsPerNode=%d and MaxPendingSize=%d must not be negative",
+			options.Timeout, options.ConnectTimeout, options.ConnectionsPerNode, options.MaxPendingSize))
 	}
 	endpoints := rpc.Endpoints{Addresses: slices.Clone(options.Endpoints), TLS: options.GetTLSConfig, AllowPlaintext: options.AllowPlaintext}
 	if err := endpoints.Validate(); err != nil {
@@ -116,11 +118,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		MaxPendingSize:      int64(cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)),
 		AdoptsMaxWriteStall: true,
 	})
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, connectTimeout)
-		defer cancel()
-	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(options.ConnectTimeout, connectTimeout))
+	defer cancel()
 	if err := refresher.start(ctx); err != nil {
 		return nil, &Error{Code: CodeUnavailable, Outcome: OutcomeNotApplied, Message: err.Error(), cause: err}
 	}

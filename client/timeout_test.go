@@ -30,14 +30,23 @@ func TestRunningClientFollowsMaxWriteStall(t *testing.T) {
 	require.Less(t, time.Since(start), 30*time.Second)
 }
 
-func TestConnectRetriesUntilDeadlineOfContext(t *testing.T) {
+func TestConnectRetriesUntilConnectTimeout(t *testing.T) {
 	t.Parallel()
 	node := servertest.Start(t).Nodes[0]
 	admitted := node.Topology.Swap(nil)
 	defer time.AfterFunc(10500*time.Millisecond, func() { node.Topology.Store(admitted) }).Stop()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	connected, err := client.Connect(ctx, client.Options{Endpoints: []string{node.Addresses.GRPC}})
+	connected, err := client.Connect(t.Context(), client.Options{Endpoints: []string{node.Addresses.GRPC}, ConnectTimeout: time.Minute})
 	require.NoError(t, err)
 	connected.Close()
+}
+
+func TestLongContextDoesNotExtendConnect(t *testing.T) {
+	t.Parallel()
+	node := servertest.Start(t).Nodes[0]
+	node.Topology.Store(nil)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := client.Connect(ctx, client.Options{Endpoints: []string{node.Addresses.GRPC}})
+	require.Equal(t, client.CodeUnavailable, client.GetCode(err))
+	require.NoError(t, ctx.Err())
 }

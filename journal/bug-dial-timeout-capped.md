@@ -6,10 +6,10 @@
 
 **Cause.** `client.Connect` applied its default also to a context with a deadline.
 
-**Fix.** The default applies only without one.
+**Fix.** The commands pass the flag as `Options.ConnectTimeout`. A [first attempt](bug-connect-exceeds-10-s.md) dropped the limit for every context with a deadline.
 
 **The same mistake elsewhere.** The operator commands connect with the flag's context alone.
 
-**Tests.** client: `TestConnectRetriesUntilDeadlineOfContext`.
+**Tests.** client: `TestConnectRetriesUntilConnectTimeout`.
 
-**Cost.** A program whose context has a long deadline waits that long for a cluster that is down.
+**Cost.** One option.

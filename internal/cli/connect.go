@@ -75,6 +75,7 @@ func (g *globalFlags) connectClientWithOptions(ctx context.Context, options clie
 	ctx, cancel := context.WithTimeout(ctx, g.dialTimeout)
 	defer cancel()
 	options.Endpoints, options.GetTLSConfig, options.AllowPlaintext = endpoints.Addresses, endpoints.TLS, endpoints.AllowPlaintext
+	options.ConnectTimeout = g.dialTimeout
 	connected, err := g.environment.ConnectClient(ctx, options)
 	if err != nil {
 		return nil, attachExitCode(exitUnreachable, err)

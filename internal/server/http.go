@@ -146,6 +146,27 @@ func writeJSON(writer http.ResponseWriter, status int, document any) {
 	writeBody(writer, status, "application/json", append(body, '\n'))
 }
 
+// expiringWriter writes a response to a connection that discards its input after expiry.
+type expiringWriter struct {
+	http.ResponseWriter
+	expiry time.Time
+}
+
+// limitKeepAlive makes the response the connection's last if the next request could arrive after w.expiry.
+func (w expiringWriter) limitKeepAlive() {
+	if time.Until(w.expiry) < transferTimeout+idleTimeout {
+		w.Header().Set("Connection", "close")
+	}
+}
+
+func (w expiringWriter) WriteHeader(status int) {
+	w.limitKeepAlive()
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// Unwrap is for http.ResponseController.
+func (w expiringWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
 // writeBody ignores errors, which mean that the client has gone.
 func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))

@@ -62,6 +62,9 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		ctx := context.WithoutCancel(request.Context())
 		ctx, cancel := inputage.LimitContext(ctx, ctx.Value(http.LocalAddrContextKey).(net.Addr))
 		defer cancel()
+		expiry, _ := ctx.Deadline()
+		expiring := expiringWriter{writer, expiry}
+		defer expiring.limitKeepAlive() // The caller writes an error.
 		if text := request.Header.Get(headerTimeout); text != "" {
 			timeout, err := time.ParseDuration(text)
 			if err != nil || timeout <= 0 {
@@ -81,7 +84,7 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		}
 		memory := &reservation{memory: f.memory}
 		defer memory.releaseAll()
-		return handle(&exchange{writer: writer, request: request, client: embedded, ctx: ctx, memory: memory, refusals: f.refusals})
+		return handle(&exchange{writer: expiring, request: request, client: embedded, ctx: ctx, memory: memory, refusals: f.refusals})
 	}
 }
 

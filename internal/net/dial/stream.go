@@ -78,5 +78,5 @@ func RequestConnection(conn net.Conn, preface Preface, source security.ConfigSou
 	if err := ReadVerdict(conn); err != nil {
 		return conn, err
 	}
-	return conn, security.GetConnectionCaller(conn).CheckRole(security.RoleNode)
+	return conn, security.CheckServerRole(conn, security.RoleNode)
 }

@@ -35,7 +35,7 @@ type Options struct {
 	MaxPendingSize int64
 	// LocalSite is the site whose replicas are asked first for a snapshot. Nil means the secondary site.
 	LocalSite *base.SiteID
-	// AdoptsMaxWriteStall lets each Response.MaxWriteStall replace the value of SetTopology.
+	// AdoptsMaxWriteStall lets a Response.MaxWriteStall replace the value of SetTopology.
 	AdoptsMaxWriteStall bool
 }
 
@@ -179,10 +179,7 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 func (r *Router) handleResponse(call *Call, source base.NodeID, response *command.Response) {
 	isCurrent := r.observeResponse(source, response)
 	if isCurrent && r.options.AdoptsMaxWriteStall && response.MaxWriteStall > 0 {
-		if reported := int64(response.MaxWriteStall); reported != r.maxWriteStall.Load() {
-			r.maxWriteStall.Store(reported)
-		}
-		call.deadline = min(call.deadline, call.submittedAt+r.GetMaxTimeout())
+		r.adoptMaxWriteStall(call, response)
 	}
 	if call.bypassedPeer != nil {
 		r.observeBypass(call, source, response.Code)
@@ -235,6 +232,19 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 		return
 	}
 	r.retryCall(call, source, response.Leader, cause)
+}
+
+// adoptMaxWriteStall allows for a node that is cut off from the controllers, and so has an outdated setting. Such a node
+// still refuses requests and serves snapshots, so only a leader's success raises the value.
+func (r *Router) adoptMaxWriteStall(call *Call, response *command.Response) {
+	if response.StateID != 0 && response.StateID < r.GetHighestStateID() {
+		return
+	}
+	reported, known := int64(response.MaxWriteStall), r.maxWriteStall.Load()
+	if reported < known || reported > known && response.Code == command.CodeOK && !call.isReplicaRead() {
+		r.maxWriteStall.Store(reported)
+	}
+	call.deadline = min(call.deadline, call.submittedAt+r.GetMaxTimeout())
 }
 
 // handleGenerationRefusal repeats call in the generation of response if that is older than call, and otherwise ends it.

@@ -27,6 +27,8 @@ type testCluster struct {
 	topology *topology.Topology
 	// answer runs under mutex. It returns nil to lose the response.
 	answer func(*command.Request) *command.Response
+	// announcedStall, unless zero, is the max_write_stall of the nodes.
+	announcedStall time.Duration
 
 	mutex        sync.Mutex
 	attemptCount int
@@ -60,6 +62,7 @@ func (c *testCluster) startRouter(maxWriteStall time.Duration) (*router.Router, 
 		c.topology.Nodes = append(c.topology.Nodes, topology.Node{ID: id, Role: topology.RoleStorage})
 	}
 	server := stream.NewServer(c, semaphore.NewWeighted(1<<30))
+	server.GetMaxWriteStall = func() time.Duration { return c.announcedStall }
 	requestRouter := router.New(router.Options{
 		Environment: streamdriver.New(func(context.Context, topology.Node) (net.Conn, error) {
 			clientEnd, serverEnd := net.Pipe()
@@ -69,7 +72,7 @@ func (c *testCluster) startRouter(maxWriteStall time.Duration) (*router.Router, 
 			server.AddConnection(serverEnd)
 			return clientEnd, nil
 		}),
-		RequestRefresh: func(base.NodeID) {}, ConnectionsPerNode: 2, MaxPendingSize: 1 << 30,
+		RequestRefresh: func(base.NodeID) {}, ConnectionsPerNode: 2, MaxPendingSize: 1 << 30, AdoptsMaxWriteStall: true,
 	})
 	requestRouter.SetTopology(c.topology, maxWriteStall)
 	return requestRouter, func() {

@@ -41,6 +41,16 @@ func (m *material) verifyServer(state tls.ConnectionState) error {
 	return nil
 }
 
+// CheckServerRole checks the certificate that the completed handshake of a dialed conn has accepted. A tls.Config that
+// verifies it in VerifyConnection, with InsecureSkipVerify, leaves VerifiedChains empty.
+func CheckServerRole(conn net.Conn, required Role) error {
+	server := GetConnectionCaller(conn)
+	if server.state != nil {
+		server.state.VerifiedChains = [][]*x509.Certificate{server.state.PeerCertificates}
+	}
+	return server.CheckRole(required)
+}
+
 // MakeConfig returns a configuration that expects the server's certificate to cover the host of address.
 func (source ConfigSource) MakeConfig(address string) *tls.Config {
 	tlsConfig := source().Clone()

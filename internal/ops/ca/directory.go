@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -137,6 +138,11 @@ func createFirstAuthority(cluster *config.Cluster, expiresAt time.Time) error {
 		}
 	} else if _, err := os.Lstat(markerPath); errors.Is(err, os.ErrNotExist) {
 		return nil
+	} else if summaries, err := ListCertificates(directory); err != nil {
+		return err
+	} else if slices.ContainsFunc(summaries, func(summary Summary) bool { return !summary.IsAuthority }) {
+		// The marker has outlived its run, because the authority is in use.
+		return cmp.Or(os.Remove(markerPath), disk.SyncPath(directory))
 	}
 	authority, err := OpenClusterAuthority(cluster)
 	if errors.Is(err, os.ErrNotExist) { // An authority whose key was never written has signed nothing.

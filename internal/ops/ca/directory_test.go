@@ -34,3 +34,20 @@ func TestInterruptedCreationIsCompleted(t *testing.T) {
 		require.Equal(t, created, remaining)
 	}
 }
+
+func TestMarkerOfFailedCreationReplacesNoAuthorityInUse(t *testing.T) {
+	directory, expiresAt := t.TempDir(), time.Now().Add(DefaultLifetime)
+	cluster := &config.Cluster{Name: "payments", Security: config.Security{CertificateDirectory: directory}}
+	require.ErrorContains(t, CreateMissingCertificates(cluster, expiresAt.Add(authorityLifetime)), "after its authority")
+	authority, err := OpenAuthority(directory)
+	require.NoError(t, err)
+	require.NoError(t, authority.IssueCertificate("ledger", security.RoleWrite, nil, expiresAt))
+	expected, err := ListCertificates(directory)
+	require.NoError(t, err)
+
+	require.NoError(t, os.Remove(security.LocateFiles(directory, security.AuthorityName).Key))
+	require.ErrorIs(t, CreateMissingCertificates(cluster, expiresAt), os.ErrNotExist)
+	actual, err := ListCertificates(directory)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
