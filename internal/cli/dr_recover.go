@@ -20,7 +20,6 @@ import (
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
-	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // offerTimeout is how long readmit waits for a node that has just started to offer its earlier store.
@@ -106,7 +105,7 @@ func newImportCommand(globals *globalFlags) *cobra.Command {
 	addDataLossFlag(command, &options.ConfirmDataLoss, "import shards of which only a minority of the voters was found")
 	command.Flags().StringVar(&options.ConfirmLoss, "confirm-loss", "", "the token of an earlier run whose listed records may be deleted")
 	command.RunE = func(command *cobra.Command, directories []string) (err error) {
-		if options.Stores, err = readStoppedStores(command, directories); err != nil {
+		if options.Stores, err = readStoppedStores(globals, command, directories); err != nil {
 			return err
 		}
 		coordinator, err := flags.newCoordinator(command)
@@ -154,8 +153,8 @@ func (s *replicaSurveyor) closeConnections() {
 }
 
 // readStoppedStores warns about what it cannot read. A missing log cannot make an import look complete.
-func readStoppedStores(command *cobra.Command, directories []string) ([]failover.StoppedStore, error) {
-	sources, err := offline.FindSources(directories)
+func readStoppedStores(globals *globalFlags, command *cobra.Command, directories []string) ([]failover.StoppedStore, error) {
+	sources, err := globals.environment.FindSources(directories)
 	if err != nil {
 		return nil, attachExitCode(exitUsage, err)
 	}

@@ -15,7 +15,7 @@ type Environment struct {
 	// DialOptions are added to every gRPC connection.
 	DialOptions   []grpc.DialOption
 	ConnectClient func(context.Context, client.Options) (*client.Client, error)
-	// FindSources locates the stores that `dr reconcile` exports.
+	// FindSources locates the stores that `dr reconcile` and `dr import` read.
 	FindSources func(directories []string) ([]offline.Source, error)
 }
 

@@ -191,7 +191,7 @@ func (c *Cluster) GetProcess(id base.NodeID) *Process { return c.Processes[id-1]
 
 // SelectProcesses returns the processes that satisfy isSelected.
 func (c *Cluster) SelectProcesses(isSelected func(*Process) bool) []*Process {
-	return slices.DeleteFunc(slices.Clone(c.Processes), func(p *Process) bool { return !isSelected(p) })
+	return slices.DeleteFunc(slices.Clone(c.Processes), func(p *Process) bool { return p.isDecommissioned || !isSelected(p) })
 }
 
 // GetSite returns the storage nodes and controllers of site.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -146,4 +147,18 @@ func (p *Process) damageDisk(fault string, losesPromises bool) {
 func (c *Cluster) recordFault(fault string, target any) {
 	c.counts[fault]++
 	c.Logf("FAULT %s: %v", fault, target)
+}
+
+// FailTableReads makes each read of the applied state call onFailure and return EIO, until endFailure.
+func (p *Process) FailTableReads(onFailure func()) (endFailure func()) {
+	p.cluster.recordFault("read errors", p)
+	tables := p.Storage.State.Tables
+	tables.SetFault(func(operation disk.Operation) error {
+		if operation != disk.OperationRead {
+			return nil
+		}
+		onFailure()
+		return syscall.EIO
+	})
+	return func() { tables.SetFault(nil) }
 }

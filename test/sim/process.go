@@ -86,6 +86,8 @@ type Process struct {
 	isPowerOff bool
 	// isHeldDown makes Start do nothing.
 	isHeldDown bool
+	// isDecommissioned is set by Decommission.
+	isDecommissioned bool
 	// isSiteOrderCorrected makes the next start ignore HasReversedSites.
 	isSiteOrderCorrected bool
 }

@@ -87,7 +87,7 @@ func fillShardMap(p *sim.Process, response *twinkvv1.ShardMap) error {
 func (b *bridge) makeDialOptions() []grpc.DialOption {
 	newStream := func(ctx context.Context, connection *grpc.ClientConn, method string) *clientStream {
 		isTarget := func(p *sim.Process) bool { return connection.Target() == "passthrough:///"+p.Spec.Addresses.GRPC }
-		return &clientStream{bridge: b, ctx: ctx, process: b.cluster.SelectProcesses(isTarget)[0], method: method}
+		return &clientStream{bridge: b, ctx: ctx, process: b.cluster.Processes[slices.IndexFunc(b.cluster.Processes, isTarget)], method: method}
 	}
 	return []grpc.DialOption{
 		grpc.WithUnaryInterceptor(func(

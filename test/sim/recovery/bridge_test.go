@@ -129,7 +129,7 @@ func (b *bridge) runCommand(arguments ...string) commandResult {
 	b.interruptCommand = cancel
 	exitCodes := make(chan int, 1)
 	go func() {
-		exitCodes <- environment.RunCommand(ctx, slices.Concat(arguments, flags), strings.NewReader(""), &stdout, &stderr)
+		exitCodes <- environment.RunCommand(ctx, slices.Concat(flags, arguments), strings.NewReader(""), &stdout, &stderr)
 	}()
 	deadline := c.GetTime() + commandTimeout
 	for b.runReadyCalls(); len(exitCodes) == 0; b.runReadyCalls() {

@@ -21,10 +21,15 @@ type outage struct {
 	hasWipedDisk bool
 }
 
-// runOutage returns at the instant of the disaster, with calls in progress.
-func (s *scenario) runOutage() *outage {
+func (s *scenario) startOutage() *outage {
 	o := &outage{scenario: s, primarySite: s.getPrimarySite(), stopTraffic: s.startTraffic(), healLink: func() {}}
 	s.RunFor(s.DrawDuration(0, 2*time.Second))
+	return o
+}
+
+// runOutage returns at the instant of the disaster, with calls in progress.
+func (s *scenario) runOutage() *outage {
+	o := s.startOutage()
 	sim.DrawItem(s.Cluster, []func(){
 		func() {}, o.cutLinkBriefly, o.runInOneSite, o.runInOneSite, o.runInOneSite, o.startCatchUp, o.startCatchUp,
 		o.cutSomeNodes, o.replicateUnevenly, o.replicateUnevenly,
@@ -48,16 +53,20 @@ func (o *outage) runInOneSite() {
 	o.enterAsync()
 	for _, runStep := range []func(){o.takeFullBackup, o.skipTime} {
 		if o.DrawChance(0.15) {
-			o.stopTraffic()
-			o.waitForCalls()
-			runStep()
-			o.stopTraffic = o.startTraffic()
-			o.RunFor(o.DrawDuration(0, 2*time.Second))
+			o.runWithoutTraffic(runStep)
 		}
 	}
 	if o.Options.NodeCount > 2 && o.DrawChance(0.5) {
 		o.failPrimaryNode()
 	}
+}
+
+func (o *outage) runWithoutTraffic(runStep func()) {
+	o.stopTraffic()
+	o.waitForCalls()
+	runStep()
+	o.stopTraffic = o.startTraffic()
+	o.RunFor(o.DrawDuration(0, 2*time.Second))
 }
 
 // failPrimaryNode leaves writes whose only other copy is in a third voter's log, or in a rebuilt replica without a log.

@@ -26,6 +26,7 @@ type affectedShard struct {
 	Shard                   base.ShardID
 	PossiblyMissingStateIDs []base.StateID `json:"possibly_missing_state_ids"`
 	MissingMembers          []string       `json:"missing_members"`
+	LastRetainedVersion     base.Version   `json:"last_retained_version"`
 	RetainedVersions        []versionRange `json:"retained_versions"`
 	RemovedVersions         versionRange   `json:"removed_versions"`
 }
@@ -68,13 +69,8 @@ func (s *scenario) runDisaster() {
 	o := s.runOutage()
 	s.DestroySite(o.primarySite)
 	stoppedAt := s.GetTime()
-	for _, a := range s.accounts {
-		// The write may have been executed, and the model keeps it only if its keys appear.
-		if c := a.call; c != nil && c.transaction != nil && !s.mustReplay(a, c.transaction) {
-			s.addExecution(a, a.getState().evaluateTransaction(c.transaction), c.startedAt)
-		}
-		a.call = nil
-	}
+	s.abandonCalls()
+	s.recordOutdatedStores()
 	p := &promotion{fencedSite: o.primarySite, reconciliation: makeReconciliation()}
 	if s.Options.NodeCount > 2 && s.DrawChance(0.2) {
 		p.missingNode = sim.DrawItem(s.Cluster, s.GetSiteNodes(o.primarySite.GetOther()))
@@ -94,6 +90,16 @@ func (s *scenario) runDisaster() {
 	}
 	s.checkPromotion(p, stoppedAt)
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
+}
+
+func (s *scenario) abandonCalls() {
+	for _, a := range s.accounts {
+		// The write may have been executed, and the model keeps it only if its keys appear.
+		if c := a.call; c != nil && c.transaction != nil && !s.mustReplay(a, c.transaction) {
+			s.addExecution(a, a.getState().evaluateTransaction(c.transaction), c.startedAt)
+		}
+		a.call = nil
+	}
 }
 
 func (s *scenario) mustReplay(a *account, t *transaction) bool {

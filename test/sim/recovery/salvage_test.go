@@ -71,6 +71,7 @@ func (s *scenario) salvageShard() {
 	s.RunFor(time.Second) // The followers apply the last writes.
 	s.Random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	startedAt, expected, unreadable := s.GetTime(), a.getState().cloneState(), s.damageReplicas(s.computeShard(a), keys[:3])
+	s.recordConfirmedLoss()
 	s.PollUntil("the detection of the damage", time.Minute, s.hasDamagedReplica)
 	s.PollUntil("the end of the salvage", 2*time.Minute, func() bool {
 		s.RunFor(2 * time.Second)
@@ -96,4 +97,32 @@ func (s *scenario) salvageShard() {
 	if s.historyStartedAt, s.changedAt = s.GetTime(), s.GetTime(); s.promotion != nil {
 		s.promotion.salvagedShards[s.computeShard(a)] = true
 	}
+}
+
+// failReadsBriefly makes table reads fail on some or all nodes while clients write. That is no damage, so nothing may be lost.
+func (s *scenario) failReadsBriefly() {
+	stopTraffic, failureRate := s.startTraffic(), sim.DrawItem(s.Cluster, []float64{0.4, 1})
+	for _, p := range s.GetNodes() {
+		if p.IsRunning() && s.DrawChance(failureRate) {
+			s.Schedule(s.DrawDuration(0, time.Second), p.FailTableReads(func() { s.counts["failed read"]++ }))
+			if s.DrawChance(0.5) {
+				p.Storage.State.StartScrub()
+			}
+		}
+	}
+	allowedRebuilds := s.AllowsRebuilds
+	s.AllowsRebuilds = false
+	s.RunFor(s.DrawDuration(time.Second, 3*time.Second))
+	stopTraffic()
+	var report salvageReport
+	s.requireSuccess(s.runCommand("salvage"), &report)
+	for _, shard := range report.Shards {
+		if len(shard.Lost) > 0 {
+			s.Failf("I11: every record is readable, but a salvage would discard %q", shard.Lost)
+		}
+	}
+	s.waitForCalls()
+	s.PollUntil("the end of every damage alarm", 2*time.Minute, func() bool { return !s.hasDamagedReplica() })
+	s.AllowsRebuilds = allowedRebuilds
+	s.checkAccounts("transient read errors", s.GetTime(), nil)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -42,6 +43,11 @@ type scenario struct {
 	promotion     *promotion
 	areWritesHeld bool
 	isClusterLost bool
+	// nextSteps precede the next random step.
+	nextSteps []func()
+	// forcedLogEnds has the last retained version of each forced recovery of a shard.
+	forcedLogEnds map[unitID]bool
+	storeModel
 }
 
 // step is an action of the operator or of the clients. No call is in progress before or after it.
@@ -59,6 +65,10 @@ func runScenario(seed uint64) seedResult {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	s.bothSitesRate = []float64{0, 0.1, 0.3, 0.3}[random.IntN(4)]
+	s.nextSteps = [][]func(){nil, {s.takeFullBackup, s.loseCluster}, {s.runDisaster, s.finishRecovery}}[random.IntN(3)]
+	if random.IntN(2) == 0 {
+		s.nextSteps = append(s.nextSteps, s.switchSites)
+	}
 	for s.Cluster == nil || s.isClusterLost {
 		options := sim.DrawOptions(random.Uint64())
 		options.Settings.HistoryRetention = []time.Duration{10 * time.Second, time.Hour, time.Hour}[random.IntN(3)]
@@ -77,14 +87,20 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	previous := s.Cluster
 	s.Cluster, s.bridge.cluster = c, c
 	s.promotion, s.areWritesHeld, s.isClusterLost = nil, false, false
+	s.forcedLogEnds, s.storeModel = map[unitID]bool{}, storeModel{mayBeKept: map[*disk.Memory]bool{}}
 	if previous != nil {
 		s.replaceCluster(previous.GetTime())
 	}
 	s.WaitUntilSettled()
 	s.runTraffic()
 	for s.remainingStepCount > 0 && !s.isClusterLost {
-		s.remainingStepCount--
-		s.drawStep()()
+		if len(s.nextSteps) == 0 {
+			s.remainingStepCount--
+			s.nextSteps = append(s.nextSteps, s.drawStep())
+		}
+		runStep := s.nextSteps[0]
+		s.nextSteps = s.nextSteps[1:]
+		runStep()
 	}
 	if s.isClusterLost {
 		return
@@ -106,10 +122,14 @@ func (s *scenario) drawStep() func() {
 		{5, !hasBackup || s.chains[len(s.chains)-1].generation != s.GetTopology().Generation, s.takeFullBackup},
 		{3, hasBackup, s.takeIncrementalBackup},
 		{3, hasBackup && !s.areWritesHeld, s.restoreInPlace},
-		{1, hasBackup && s.DrawChance(0.5), func() { s.isClusterLost = true }},
+		{1, hasBackup && s.DrawChance(0.5), s.loseCluster},
 		{2, !s.areWritesHeld, s.revertKeys},
 		{1, true, s.salvageShard},
+		{1, true, s.failReadsBriefly},
 		{1, hasBothSites, s.switchSites},
+		{1, hasBothSites, s.replaceFailedNode},
+		{3, hasBothSites, s.runMajorityLoss},
+		{2, hasBothSites && slices.ContainsFunc(s.GetNodes(), hasQuarantinedStore), s.purgeStores},
 		{6, hasBothSites && !s.areWritesHeld, s.runDisaster},
 		{3, p != nil && !p.isExported, s.exportDroppedWrites},
 		{1, p != nil, s.applyExports},
@@ -123,6 +143,8 @@ func (s *scenario) drawStep() func() {
 	}
 	return sim.DrawItem(s.Cluster, choices)
 }
+
+func (s *scenario) loseCluster() { s.isClusterLost = true }
 
 func (s *scenario) hasBothSites() bool { return s.promotion == nil || s.promotion.isRejoined }
 
@@ -224,18 +246,23 @@ func (s *scenario) skipTime() {
 		for _, p := range s.Processes {
 			p.Resume()
 		}
-		for _, a := range s.accounts {
-			if !s.areWritesHeld {
-				key := []byte(a.prefix) // It is absent, so the write is rejected.
-				encoded := command.AppendCommand(nil, &command.Command{
-					Conditions: []command.Condition{{Key: key, Version: 1}}, Writes: []command.Write{{Key: key}},
-				})
-				s.startCall(a, &call{request: command.Request{Command: encoded}, handleResponse: func(*command.Response) {}})
-			}
-		}
-		s.waitForCalls()
+		s.sendRejectedWrites()
 	}
 	s.RunFor(time.Duration(1+s.Options.ShardCount) * time.Second) // A node deletes the expired history of one shard a second.
+}
+
+// sendRejectedWrites commits an entry that changes no key in the shard of each account, unless writes are held.
+func (s *scenario) sendRejectedWrites() {
+	for _, a := range s.accounts {
+		if !s.areWritesHeld {
+			key := []byte(a.prefix) // It is absent, so the write is rejected.
+			encoded := command.AppendCommand(nil, &command.Command{
+				Conditions: []command.Condition{{Key: key, Version: 1}}, Writes: []command.Write{{Key: key}},
+			})
+			s.startCall(a, &call{request: command.Request{Command: encoded}, handleResponse: func(*command.Response) {}})
+		}
+	}
+	s.waitForCalls()
 }
 
 // waitForReplicas waits for sync, and verifies that all replicas are equal.

@@ -1,0 +1,18 @@
+package sim
+
+import "slices"
+
+// ConfirmLoss cuts the power of a storage node until RestoreSite. The operator accepts the loss of its disk.
+func (p *Process) ConfirmLoss() {
+	p.holdDown()
+	if p.store != nil {
+		p.store.isLossConfirmed = true
+	}
+}
+
+// Decommission omits a stopped storage node from GetNodes and SelectProcesses, after `node remove`.
+func (p *Process) Decommission() {
+	c := p.cluster
+	c.nodes = slices.DeleteFunc(slices.Clone(c.nodes), func(other *Process) bool { return other == p })
+	p.isDecommissioned, p.isHeldDown, c.HasChangedNodes = true, true, true
+}

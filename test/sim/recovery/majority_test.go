@@ -1,0 +1,207 @@
+package recovery
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+// maxProcessCount keeps the node IDs of replacements within the limit of package sim.
+const maxProcessCount = 24
+
+// majorityLoss is the model of one permanent loss of storage nodes.
+type majorityLoss struct {
+	deadNodes []*sim.Process
+	lostAt    time.Duration
+	// lastVersions has the end of each log of deadNodes.
+	lastVersions map[*sim.Process]map[base.ShardID]base.Version
+	// hasReadableDisks is set if `dr import` gets the disks of all deadNodes.
+	hasReadableDisks bool
+	// report has the shards that `dr import` and `dr recover` have listed.
+	report promotionReport
+}
+
+func (l *majorityLoss) isInOneSite() bool {
+	return !slices.ContainsFunc(l.deadNodes, func(p *sim.Process) bool { return p.Spec.Site != l.deadNodes[0].Spec.Site })
+}
+
+// runMajorityLoss destroys the majority of at least one shard during an outage, and follows the runbook.
+func (s *scenario) runMajorityLoss() {
+	s.finishRecovery()
+	s.waitForReplicas()
+	o := s.startOutage()
+	sim.DrawItem(s.Cluster, []func(){func() {}, o.cutLinkBriefly, o.enterAsync, o.enterAsync, o.enterAsync, o.startCatchUp, o.cutSomeNodes})()
+	if s.GetStateID().GetMode() == base.ModeAsync && s.DrawChance(0.5) {
+		o.runWithoutTraffic(s.takeFullBackup)
+		s.nextSteps = append(s.nextSteps, s.takeIncrementalBackup, s.restoreInPlace)
+	}
+	l := s.destroyMajority()
+	s.RunFor(s.DrawDuration(0, 2*time.Second))
+	o.stopTraffic()
+	s.abandonCalls()
+	s.RunFor(attemptTimeout) // No frame of a dead node is retransmitted after this.
+	o.healLink()
+	s.RunFor(s.DrawDuration(0, 3*time.Second))
+	hasPrimaryNode := slices.ContainsFunc(s.GetSiteNodes(s.getPrimarySite()), (*sim.Process).IsRunning)
+	if !hasPrimaryNode && !l.isInOneSite() { // No intact majority of either site can rule out a promotion.
+		s.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
+	} else if hasPrimaryNode && s.DrawChance(0.4) {
+		s.checkSilentSite(l)
+	}
+	isRemovedFirst := s.DrawChance(0.15) && s.replaceNodes(l.deadNodes, "--confirm-data-loss="+sim.ClusterName)
+	for _, arguments := range l.listCommands() {
+		var report promotionReport
+		s.requireSuccess(s.runWithFaults(arguments...), &report)
+		for _, affected := range report.Shards {
+			if id := (unitID{affected.Shard, affected.LastRetainedVersion}); !s.forcedLogEnds[id] { // A report also lists earlier runs.
+				l.report.Shards, s.forcedLogEnds[id] = append(l.report.Shards, affected), true
+				s.counts["shard of dr "+arguments[1]]++
+			}
+		}
+	}
+	s.sendRejectedWrites() // An abandoned attempt cannot commit after them.
+	s.checkMajorityLoss(l)
+	s.historyStartedAt = s.GetTime()
+	stopTraffic := s.startTraffic()
+	s.RunFor(s.DrawDuration(0, 3*time.Second))
+	stopTraffic()
+	s.waitForCalls()
+	if !isRemovedFirst && s.DrawChance(0.25) {
+		s.replaceNodes(l.deadNodes)
+	}
+	for _, p := range l.deadNodes {
+		if s.GetTopology().FindNode(p.Spec.ID).State == topology.NodeRemoved {
+			p.Decommission()
+		}
+	}
+	for site := range base.SiteID(base.SiteCount) {
+		s.RestoreSite(site)
+	}
+	s.waitForReplicas()
+	s.checkAccounts("the repair after a majority loss", s.GetTime(), nil)
+}
+
+// destroyMajority stops two voters of a shard, and possibly further nodes. Without readable disks, each shard keeps a replica.
+func (s *scenario) destroyMajority() *majorityLoss {
+	l := &majorityLoss{lostAt: s.GetTime(), hasReadableDisks: s.DrawChance(0.4), lastVersions: map[*sim.Process]map[base.ShardID]base.Version{}}
+	layout := s.GetLayout(s.computeShard(sim.DrawItem(s.Cluster, s.accounts)))
+	groups := [][]*sim.Process{layout[:2], layout[:2], layout[1:3], {layout[0], layout[2]}, layout[:3], s.GetSiteNodes(s.getPrimarySite())}
+	if l.hasReadableDisks && s.Options.NodeCount > 2 {
+		groups = [][]*sim.Process{layout[:2], layout[1:3], {layout[0], layout[2]}, layout[:3], layout[:]}
+	} else if l.hasReadableDisks { // An import needs a node in the primary site.
+		groups = groups[2:4]
+	}
+	l.deadNodes, s.AllowsRebuilds = sim.DrawItem(s.Cluster, groups), true
+	for _, p := range l.deadNodes {
+		l.lastVersions[p] = map[base.ShardID]base.Version{}
+		for shard := range base.ShardID(s.Options.ShardCount) {
+			if group := p.GetGroup(shard); group != nil {
+				l.lastVersions[p][shard] = base.ComputeVersion(group.GetLastID().Term, group.GetLastID().Index)
+			}
+		}
+		p.ConfirmLoss()
+	}
+	s.recordConfirmedLoss()
+	return l
+}
+
+// listCommands returns the command lines of the runbook.
+func (l *majorityLoss) listCommands() (commands [][]string) {
+	var names []string
+	for _, p := range l.deadNodes {
+		names = append(names, p.String())
+	}
+	flags := []string{"--operator=simulation", "--dead-nodes=" + strings.Join(names, ","), "--confirm-nodes-dead=" + sim.ClusterName}
+	if l.hasReadableDisks {
+		commands = append(commands, slices.Concat([]string{"dr", "import"}, names, flags))
+	}
+	return append(commands, append([]string{"dr", "recover"}, flags...))
+}
+
+// checkSilentSite verifies that no shard is forced while the secondary site, which may have its best log, is briefly down.
+func (s *scenario) checkSilentSite(l *majorityLoss) {
+	silent := slices.DeleteFunc(s.GetSiteNodes(s.getPrimarySite().GetOther()), func(p *sim.Process) bool { return !p.IsRunning() })
+	for _, p := range silent {
+		p.Kill()
+	}
+	if result := s.runCommand(l.listCommands()[0]...); result.exitCode == 0 || !strings.Contains(result.stderr, "not named as dead") {
+		s.Failf("I11: %v do not answer, expected a refusal: %s", silent, result)
+	}
+	s.counts["refusal: forced recovery without a site"]++
+	for _, p := range silent {
+		p.Start()
+	}
+	s.RunFor(3 * time.Second)
+}
+
+// checkMajorityLoss verifies that each account has returned to one of its revisions, and that the reports are true.
+func (s *scenario) checkMajorityLoss(l *majorityLoss) {
+	states, expected := s.readAccounts(), map[*account]state{}
+	for _, a := range s.accounts {
+		shard := s.computeShard(a)
+		found, affected := s.requireCut("a forced recovery", a, states[a], cut{a.replicatedIndex, len(a.history) - 1}), l.report.findShard(shard)
+		retainedIndex := found.first
+		for index := a.replicatedIndex + 1; index < len(a.history); index++ {
+			e, isLost := a.history[index].execution, index > found.last
+			isRequired := e.stateID != 0 && (l.hasReadableDisks || affected.LastRetainedVersion == 0) || l.isInOneSite() && index <= a.protectedIndex
+			switch {
+			case isRequired && isLost:
+				s.Failf("I11: the loss of %v with readable disks=%t took back %s; the report has %+v", l.deadNodes, l.hasReadableDisks, e, affected)
+			case isRequired:
+				retainedIndex = max(retainedIndex, index)
+			}
+			if e.stateID == 0 || !e.isApplied() || affected.LastRetainedVersion == 0 {
+				continue
+			}
+			if isLost != (e.result.Version > affected.LastRetainedVersion) {
+				s.Failf("I8: %s has lost=%t, but the report has %+v", e, isLost, affected)
+			}
+			if isLost {
+				s.recordOnlyCopies(e, slices.DeleteFunc(slices.Clone(l.deadNodes), func(p *sim.Process) bool { return l.lastVersions[p][shard] < e.result.Version }))
+				s.counts["transaction lost by dr recover"]++
+			}
+		}
+		expected[a] = a.history[retainedIndex].state
+	}
+	s.checkAccounts("a forced recovery", l.lostAt, expected)
+}
+
+// replaceNodes adds a node for each of the stopped nodes, and removes those. It does nothing if no node IDs are left.
+func (s *scenario) replaceNodes(nodes []*sim.Process, flags ...string) (isReplaced bool) {
+	if len(s.Processes)+len(nodes) > maxProcessCount {
+		return false
+	}
+	for _, p := range nodes {
+		added := s.AddProcess(topology.RoleStorage, p.Spec.Site)
+		s.HasChangedNodes = true
+		s.RunAdmin(&twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&added.Spec)})
+		added.Start()
+		s.PollUntil("the added node to serve", time.Minute, func() bool { return added.GetNode().IsServing() })
+		s.requireSuccess(s.runCommand(append([]string{"node", "remove", p.String()}, flags...)...), nil)
+		s.counts["node remove"]++
+	}
+	s.RunFor(time.Second) // Every node receives the topology.
+	return true
+}
+
+// replaceFailedNode removes one stopped node while clients write. No shard needs it, so that takes no confirmation.
+func (s *scenario) replaceFailedNode() {
+	s.waitForReplicas()
+	stopTraffic, p := s.startTraffic(), sim.DrawItem(s.Cluster, s.GetNodes())
+	p.CutPower()
+	s.RunFor(s.DrawDuration(3*time.Second, 6*time.Second))
+	if s.replaceNodes([]*sim.Process{p}) {
+		p.Decommission()
+	}
+	p.Start()
+	stopTraffic()
+	s.waitForCalls()
+	s.waitForReplicas()
+	s.checkAccounts("the removal of a node", s.GetTime(), nil)
+}
