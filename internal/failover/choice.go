@@ -2,6 +2,7 @@ package failover
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -94,7 +95,11 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 	log, _ := DescribeLog(c.Log.Shard, group)
 	config.Recoveries = log.AppendRecovery(kind, term, cluster.ClusterVersion)
 	if count := len(config.Recoveries); count > 0 {
-		config.Recoveries[count-1].FirstRemoved = c.firstRemoved
+		recovery := &config.Recoveries[count-1]
+		recovery.FirstRemoved = c.firstRemoved
+		recovery.Voters = slices.DeleteFunc(recovery.Voters, func(voter base.StoreID) bool {
+			return voter == c.Log.ID.GetStore() || voter == c.Partner.GetStore()
+		})
 	}
 	var commands [][]byte
 	var annotation []byte

@@ -7,6 +7,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -16,7 +17,8 @@ import (
 // unfinishedSummary ends the summary of a run that has failed after its first change.
 const unfinishedSummary = " This run has failed, so some of the listed shards may not continue yet; run the command again."
 
-// listDeadStores returns the newest silent store that any log names, for each node or site in names.
+// listDeadStores returns the newest silent store that any log names, for each node or site in names. It omits a store that
+// was not retired at the start of this run, because every run retires the dead stores before it forces a shard.
 func (v *clusterView) listDeadStores(names []string, logsByShard [][]ReplicaLog) (stores []base.StoreID) {
 	newest := map[base.NodeID]base.StoreID{}
 	addStore := func(store base.StoreID) {
@@ -36,7 +38,8 @@ func (v *clusterView) listDeadStores(names []string, logsByShard [][]ReplicaLog)
 		}
 	}
 	for _, node := range v.Nodes {
-		if slices.Contains(names, node.Name) || slices.Contains(names, v.SiteNames[node.Site]) {
+		isRetired := node.State == topology.NodeRemoved || newest[node.ID].GetStoreSerial() < node.StoreSerial
+		if isRetired && (slices.Contains(names, node.Name) || slices.Contains(names, v.SiteNames[node.Site])) {
 			stores = append(stores, newest[node.ID])
 		}
 	}

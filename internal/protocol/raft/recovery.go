@@ -33,7 +33,7 @@ type Recovery struct {
 	TermEnds []EntryID
 	// FirstRemoved, unless it is zero, is the version from which a consistent promotion removed the commands of the log.
 	FirstRemoved base.Version
-	// Voters are the stores of the voters in the configuration that the forced one replaced.
+	// Voters are the stores of the earlier voters that the forced configuration lacks.
 	Voters []base.StoreID
 }
 
