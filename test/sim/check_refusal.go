@@ -177,6 +177,8 @@ func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err er
 	lacksSnapshot := completeEpoch < asyncEpoch || facts.hasUnknownMajority
 	mayLackSyncWrite := facts.hasUnknownMajority ||
 		slices.ContainsFunc(shards, func(shard survivingShard) bool { return shard.mayLackSyncWrite(facts.asyncID, survivors) })
+	// During a switchover, the floor can describe the snapshots of the site that was lost.
+	mayLagFloor := facts.hasUnknownDisk || c.GetSummary().GetSwitchoverRunning()
 	named, isShardNamed := parseShardID(err)
 	isIncomplete := isShardNamed &&
 		(len(shards[named].holders) == 0 || shards[named].lacksHistory(completeEpoch) && c.mayLackHistory(site, named))
@@ -187,7 +189,7 @@ func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err er
 	}{
 		{"no proof of the order", failover.ErrUnprovenOrder, lacksSnapshot && !facts.hasOrderProof},
 		{"a missing disk", failover.ErrMissingSyncWrite, lacksSnapshot && facts.hasUnknownDisk && mayLackSyncWrite},
-		{"below the floor", failover.ErrBelowFloor, facts.hasUnknownDisk && floorEpoch > max(asyncEpoch, completeEpoch)},
+		{"below the floor", failover.ErrBelowFloor, mayLagFloor && floorEpoch > max(asyncEpoch, completeEpoch)},
 		{"an unknown floor", failover.ErrBelowFloor, facts.hasUnknownMajority},
 		{"no data or history", failover.ErrIncompleteShard, isIncomplete},
 	} {

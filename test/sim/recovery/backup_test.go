@@ -111,6 +111,9 @@ func (s *scenario) replaceCluster(lostAt time.Duration) {
 	}
 	s.checkAccounts("the start of a new cluster", s.GetTime(), empty)
 	s.historyStartedAt = s.GetTime()
+	if s.DrawChance(0.5) {
+		s.rewindPartOfTag()
+	}
 	s.restoreBackup()
 }
 
@@ -137,7 +140,7 @@ func (s *scenario) restoreBackup(flags ...string) {
 	}
 	run := s.runCommand
 	if deletesExtraKeys {
-		run = s.runWithFaults
+		run = s.drawRewindRunner(selected)
 	}
 	result := run(slices.Concat([]string{"restore"}, paths, flags)...)
 	hasKeys := func(a *account) bool { return len(a.getState().values) > 0 }
@@ -222,7 +225,11 @@ func (s *scenario) revertKeys() {
 	if prefix != "" {
 		selection = "--prefix=" + prefix
 	}
-	result := s.runWithFaults("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), selection)
+	run := s.runWithFaults
+	if s.hasHistory(asOf) && s.GetTime()-asOf+commandTimeout < s.Options.Settings.HistoryRetention {
+		run = s.drawRewindRunner(selected)
+	}
+	result := run("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), selection)
 	if result.exitCode != 0 && !s.hasHistory(asOf) {
 		s.checkRefusal("revert to a time without history", result, "snapshot_expired", "no replica has the history")
 		return

@@ -70,7 +70,7 @@ func (s *scenario) addExecution(a *account, e *execution, startedAt time.Duratio
 	next := a.getState().cloneState()
 	next.applyExecution(e, startedAt+deduplicationWindow)
 	e.transaction.executions = append(e.transaction.executions, e)
-	s.addRevision(a, revision{next, e, startedAt, s.GetTime()})
+	s.addRevision(a, revision{state: next, execution: e, startedAt: startedAt, endedAt: s.GetTime()})
 }
 
 func (s *scenario) addRevision(a *account, next revision) {

@@ -92,7 +92,7 @@ func (s *scenario) startTraffic() (stopTraffic func()) {
 	maxInterval := sim.DrawItem(s.Cluster, []time.Duration{60 * time.Millisecond, 150 * time.Millisecond, 500 * time.Millisecond})
 	var sendRequest func()
 	sendRequest = func() {
-		if isStopped {
+		if isStopped || len(s.accounts) == 0 {
 			return
 		}
 		if a := sim.DrawItem(s.Cluster, s.accounts); a.call == nil {

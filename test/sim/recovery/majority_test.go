@@ -35,6 +35,10 @@ func (l *majorityLoss) isInOneSite() bool {
 func (s *scenario) runMajorityLoss() {
 	s.finishRecovery()
 	s.waitForReplicas()
+	var replicatedVersions []base.Version
+	for shard := range base.ShardID(s.Options.ShardCount) {
+		replicatedVersions = append(replicatedVersions, computeLastVersion(s.GetLayout(shard)[topology.SlotLearner], shard))
+	}
 	o := s.startOutage()
 	sim.DrawItem(s.Cluster, []func(){func() {}, o.cutLinkBriefly, o.enterAsync, o.enterAsync, o.enterAsync, o.startCatchUp, o.cutSomeNodes})()
 	if s.GetStateID().GetMode() == base.ModeAsync && s.DrawChance(0.5) {
@@ -59,8 +63,8 @@ func (s *scenario) runMajorityLoss() {
 		var report promotionReport
 		s.requireSuccess(s.runWithFaults(arguments...), &report)
 		for _, affected := range report.Shards {
-			if id := (unitID{affected.Shard, affected.LastRetainedVersion}); !s.forcedLogEnds[id] { // A report also lists earlier runs.
-				l.report.Shards, s.forcedLogEnds[id] = append(l.report.Shards, affected), true
+			if affected.LastRetainedVersion >= replicatedVersions[affected.Shard] { // Otherwise it describes an earlier recovery.
+				l.report.Shards = append(l.report.Shards, affected)
 				s.counts["shard of dr "+arguments[1]]++
 			}
 		}
@@ -101,14 +105,20 @@ func (s *scenario) destroyMajority() *majorityLoss {
 	for _, p := range l.deadNodes {
 		l.lastVersions[p] = map[base.ShardID]base.Version{}
 		for shard := range base.ShardID(s.Options.ShardCount) {
-			if group := p.GetGroup(shard); group != nil {
-				l.lastVersions[p][shard] = base.ComputeVersion(group.GetLastID().Term, group.GetLastID().Index)
-			}
+			l.lastVersions[p][shard] = computeLastVersion(p, shard)
 		}
 		p.ConfirmLoss()
 	}
 	s.recordConfirmedLoss()
 	return l
+}
+
+// computeLastVersion returns zero if p has no replica of shard.
+func computeLastVersion(p *sim.Process, shard base.ShardID) base.Version {
+	if group := p.GetGroup(shard); group != nil {
+		return base.ComputeVersion(group.GetLastID().Term, group.GetLastID().Index)
+	}
+	return 0
 }
 
 // listCommands returns the command lines of the runbook.

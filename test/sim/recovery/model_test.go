@@ -165,6 +165,8 @@ type revision struct {
 	// execution is nil if an operator's command produced the state.
 	execution          *execution
 	startedAt, endedAt time.Duration
+	// reapplied has the transactions that an interrupted `dr reconcile apply` may have put back together.
+	reapplied []*lostExecution
 }
 
 // account is the keys with one tag. It has at most one request in progress, so its history is a sequence that the model

@@ -17,6 +17,8 @@ type outage struct {
 	healLink    func()
 	// mayLackLease is set if a write from before async can have reached a secondary node whose lease had expired.
 	mayLackLease bool
+	// mayLagFloor is set if the lost site can have completed snapshots that the other lacks, during a switchover.
+	mayLagFloor bool
 	// hasWipedDisk is set if a primary node has lost its disk.
 	hasWipedDisk bool
 }

@@ -57,6 +57,8 @@ type promotion struct {
 	lost []*lostExecution
 	reconciliation
 	isRejoined bool
+	// mayDropRewind is set if the disaster interrupted or closely followed a restore or a revert.
+	mayDropRewind bool
 }
 
 // runDisaster destroys the primary site during an outage, and promotes the other one.
@@ -66,7 +68,10 @@ func (s *scenario) runDisaster() {
 	}
 	s.promotion = nil
 	s.waitForReplicas()
-	o := s.runOutage()
+	s.promoteAfterOutage(s.runOutage())
+}
+
+func (s *scenario) promoteAfterOutage(o *outage) {
 	s.DestroySite(o.primarySite)
 	stoppedAt := s.GetTime()
 	s.abandonCalls()
@@ -119,7 +124,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, stoppedAt time.Duration)
 	evidence := sim.DrawItem(s.Cluster, []string{"--no-evidence", "--primary-stopped-at=" + formatTime(stoppedAt+time.Nanosecond)})
 	fence := []string{"dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, evidence}
 	s.requireSuccess(s.runCommand(fence...), nil)
-	promote := []string{"dr", "promote", "--operator=simulation"}
+	promote, generation := []string{"dr", "promote", "--operator=simulation"}, s.GetTopology().Generation
 	if s.areWritesHeld = s.DrawChance(0.4); s.areWritesHeld {
 		promote = append(promote, "--hold-writes")
 		s.counts["promotion with held writes"]++
@@ -131,7 +136,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, stoppedAt time.Duration)
 			s.CheckRefusal(p.fencedSite.GetOther(), s.commandStartedAt, refusal)
 		}
 		switch {
-		case result.exitCode != 0 && s.GetTopology().PrimarySite != p.fencedSite:
+		case result.exitCode != 0 && s.GetTopology().Generation != generation:
 			s.Failf("I14: a refused promotion has started a generation: %s", result)
 		case p.missingNode != nil && refusal != nil:
 			s.counts["refusal: consistent promotion without a node"]++
@@ -141,6 +146,9 @@ func (s *scenario) promoteSite(p *promotion, o *outage, stoppedAt time.Duration)
 			s.requireSuccess(s.runCommand(fence...), nil)
 		case o.mayLackLease && errors.Is(refusal, failover.ErrUnprovenOrder):
 			s.counts["refusal: consistent promotion without a lease or a barrier"]++
+			isConsistent = false
+		case o.mayLagFloor && errors.Is(refusal, failover.ErrBelowFloor):
+			s.counts["refusal: consistent promotion below the floor"]++
 			isConsistent = false
 		default:
 			if s.requireSuccess(result, &p.report); !p.report.Consistent {
@@ -183,7 +191,10 @@ func (s *scenario) checkPromotion(p *promotion, stoppedAt time.Duration) {
 		}
 		for index := a.replicatedIndex + 1; index < len(a.history); index++ {
 			e, isLost := a.history[index].execution, index > found.last
-			if !e.isApplied() {
+			if isLost {
+				p.lost = append(p.lost, a.history[index].reapplied...)
+			}
+			if e == nil || !e.isApplied() {
 				continue
 			}
 			isListed := slices.Contains(affected.PossiblyMissingStateIDs, e.stateID) && !containsVersion(e.result.Version, affected.RetainedVersions...)
@@ -191,7 +202,7 @@ func (s *scenario) checkPromotion(p *promotion, stoppedAt time.Duration) {
 				s.Failf("I8: %s has lost=%t, but the report has %+v", e, isLost, affected)
 			}
 			if isLost {
-				p.lost = append(p.lost, &lostExecution{execution: e, account: a, deadline: a.history[index].deadlines[e]})
+				p.lost = append(p.lost, &lostExecution{execution: e, account: a, deadline: a.history[index].deadlines[e], isAcknowledged: e.stateID != 0})
 			}
 		}
 	}
@@ -211,7 +222,7 @@ func (s *scenario) resumeWrites() {
 func (s *scenario) rejoinSite() {
 	p := s.promotion
 	isDropped := func(e *lostExecution) bool {
-		return e.stateID != 0 && !containsVersion(e.result.Version, p.report.findShard(s.computeShard(e.account)).RemovedVersions)
+		return e.isAcknowledged && !containsVersion(e.result.Version, p.report.findShard(s.computeShard(e.account)).RemovedVersions)
 	}
 	if !p.isExported && slices.ContainsFunc(p.lost, isDropped) && s.DrawChance(0.3) {
 		s.RestoreSite(p.fencedSite)

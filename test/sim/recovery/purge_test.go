@@ -60,7 +60,7 @@ func hasQuarantinedStore(p *sim.Process) bool { return len(p.Quarantined) > 0 }
 func (s *scenario) purgeStores() {
 	s.waitForReplicas()
 	s.RunFor(10 * time.Second) // A node keeps a store open for that long after its rejoin.
-	s.PollUntil("the end of all moves", 5*time.Minute, func() bool { return s.IsSettled() && s.GetSummary().GetUnsettledShardCount() == 0 })
+	s.waitForMoves()
 	for _, p := range s.GetNodes() {
 		if hasQuarantinedStore(p) {
 			s.purgeNode(p)

@@ -12,17 +12,16 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 )
 
-const (
-	droppedPath = "dropped.jsonl"
-	// exitConflicts is the exit code of `dr reconcile apply` if it lists conflicts.
-	exitConflicts = 5
-)
+// exitConflicts is the exit code of `dr reconcile apply` if it lists conflicts.
+const exitConflicts = 5
 
 // lostExecution is an applied transaction that a promotion took back.
 type lostExecution struct {
 	*execution
 	account  *account
 	deadline time.Duration
+	// isAcknowledged is set if a client or `dr reconcile apply` has reported the execution.
+	isAcknowledged bool
 	// unit is zero until an export has the execution.
 	unit unitID
 }
@@ -111,25 +110,27 @@ func (s *scenario) exportDroppedWrites() {
 	}
 	result := s.runCommand(arguments...)
 	s.requireSuccess(result, nil)
-	if err := os.WriteFile(droppedPath, []byte(result.stdout), 0o600); err != nil {
+	if err := os.WriteFile(p.getDroppedPath(), []byte(result.stdout), 0o600); err != nil {
 		s.Failf("write the export: %v", err)
 	}
 	p.isExported = true
 	s.readExports(p.listExports())
 	for _, e := range p.lost {
-		if e.stateID != 0 && e.unit == (unitID{}) {
+		if e.isAcknowledged && e.unit == (unitID{}) {
 			s.Failf("I11: no export has the acknowledged %s: %s", e, result.stderr)
 		}
 	}
 	s.counts["export"]++
 }
 
+func (p *promotion) getDroppedPath() string { return fmt.Sprintf("dropped-%d.jsonl", p.promotedAt) }
+
 func (p *promotion) listExports() (paths []string) {
 	if path := p.report.Removal.ExportPath; path != "" {
 		paths = append(paths, path)
 	}
 	if p.isExported {
-		paths = append(paths, droppedPath)
+		paths = append(paths, p.getDroppedPath())
 	}
 	return paths
 }
@@ -186,9 +187,7 @@ func (s *scenario) applyExports() {
 	if preview != nil && !maps.EqualFunc(preview, reasons, func(string, string) bool { return true }) {
 		s.Failf("the dry run listed the conflicts %v, and the run %v", preview, reasons)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(units), func(a, b unitID) int {
-		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Transaction, b.Transaction))
-	}) {
+	for _, id := range listUnitIDs(units) {
 		if hadConflict, isProcessed := p.hasConflict[id]; !isProcessed {
 			s.applyUnit(units[id], reasons[id], expected)
 		} else if hadConflict != (reasons[id] != "") {
@@ -204,6 +203,12 @@ func (s *scenario) applyExports() {
 	s.checkAccounts("dr reconcile apply", startedAt, expected)
 	s.promotion, p.isApplied = p, p.isExported
 	s.counts["reconcile"]++
+}
+
+func listUnitIDs(units map[unitID]*unit) []unitID {
+	return slices.SortedFunc(maps.Keys(units), func(a, b unitID) int {
+		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Transaction, b.Transaction))
+	})
 }
 
 // runApply returns the reason of each conflict.
@@ -246,18 +251,26 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 		return
 	}
 	for _, e := range u.executions {
-		if _, exists := expected[e.account]; !exists {
-			expected[e.account] = e.account.getState().cloneState()
-		}
-		next := expected[e.account]
-		for key, value := range e.writes {
-			if !p.changedKeys[key] { // Otherwise u has no net effect on key, and precedes the change.
-				next.setKey(key, value, e.result.Version)
-			}
-		}
-		next.deadlines[e.execution] = e.deadline
+		p.reapplyExecution(e, getExpectedState(expected, e.account))
 		s.counts["reconciled transaction"]++
 	}
+}
+
+// getExpectedState adds a copy of the current state of a to expected, unless that has one.
+func getExpectedState(expected map[*account]state, a *account) state {
+	if _, exists := expected[a]; !exists {
+		expected[a] = a.getState().cloneState()
+	}
+	return expected[a]
+}
+
+func (r *reconciliation) reapplyExecution(e *lostExecution, next state) {
+	for key, value := range e.writes {
+		if !r.changedKeys[key] { // Otherwise the unit of e has no net effect on key, and precedes the change.
+			next.setKey(key, value, e.result.Version)
+		}
+	}
+	next.deadlines[e.execution] = e.deadline
 }
 
 // predictConflicts returns the documented reasons that apply to u, and why it must have a conflict, if it must.
@@ -272,6 +285,7 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 		}
 	}
 	addReason("writes_not_held", "", u.needsHeldWrites && !s.areWritesHeld, false)
+	addReason("restore_dropped", "", p.mayDropRewind && (len(u.executions) == 0 || u.isMerged), false)
 	for _, key := range u.keys {
 		addReason("key_changed", key, p.addressedKeys[key], p.changedKeys[key])
 		addReason("key_diverged", key, p.unacknowledgedKeys[key], false)

@@ -45,8 +45,6 @@ type scenario struct {
 	isClusterLost bool
 	// nextSteps precede the next random step.
 	nextSteps []func()
-	// forcedLogEnds has the last retained version of each forced recovery of a shard.
-	forcedLogEnds map[unitID]bool
 	storeModel
 }
 
@@ -87,7 +85,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	previous := s.Cluster
 	s.Cluster, s.bridge.cluster = c, c
 	s.promotion, s.areWritesHeld, s.isClusterLost = nil, false, false
-	s.forcedLogEnds, s.storeModel = map[unitID]bool{}, storeModel{mayBeKept: map[*disk.Memory]bool{}}
+	s.storeModel = storeModel{mayBeKept: map[*disk.Memory]bool{}}
 	if previous != nil {
 		s.replaceCluster(previous.GetTime())
 	}
@@ -124,6 +122,7 @@ func (s *scenario) drawStep() func() {
 		{3, hasBackup && !s.areWritesHeld, s.restoreInPlace},
 		{1, hasBackup && s.DrawChance(0.5), s.loseCluster},
 		{2, !s.areWritesHeld, s.revertKeys},
+		{2, !s.areWritesHeld, s.rewindPartOfTag},
 		{1, true, s.salvageShard},
 		{1, true, s.failReadsBriefly},
 		{1, hasBothSites, s.switchSites},
@@ -131,6 +130,8 @@ func (s *scenario) drawStep() func() {
 		{3, hasBothSites, s.runMajorityLoss},
 		{2, hasBothSites && slices.ContainsFunc(s.GetNodes(), hasQuarantinedStore), s.purgeStores},
 		{6, hasBothSites && !s.areWritesHeld, s.runDisaster},
+		{2, hasBothSites, s.interruptSwitchover},
+		{2, p != nil && !p.isApplied && len(p.lost) > 0, s.interruptApply},
 		{3, p != nil && !p.isExported, s.exportDroppedWrites},
 		{1, p != nil, s.applyExports},
 		{4, p != nil && !p.isApplied, s.applyExports},
@@ -272,6 +273,14 @@ func (s *scenario) waitForReplicas() {
 	for _, a := range s.accounts {
 		a.replicatedIndex, a.protectedIndex = len(a.history)-1, len(a.history)-1
 	}
+}
+
+// waitForMoves waits for a status, from after the call, in which no replica is being moved or rebuilt.
+func (s *scenario) waitForMoves() {
+	startedAt := s.GetWallTime()
+	s.PollUntil("the end of all moves", 5*time.Minute, func() bool {
+		return s.IsSettled() && s.GetSummary().GetUnsettledShardCount() == 0 && s.GetSummary().GetObservedAt().AsTime().After(startedAt)
+	})
 }
 
 func (s *scenario) switchSites() {

@@ -1,0 +1,136 @@
+package recovery
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/test/sim"
+)
+
+// destroyDuringCommand destroys the primary site at a random time during a command, or just after it. No client writes meanwhile.
+func (o *outage) destroyDuringCommand(arguments ...string) commandResult {
+	hasExited := false
+	maxDelay := sim.DrawItem(o.Cluster, []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second})
+	if o.DrawChance(0.5) {
+		o.Schedule(o.DrawDuration(0, maxDelay), func() {
+			if !hasExited {
+				heal, healEarlierCut := o.Network.CutLink(), o.healLink
+				o.healLink = func() { heal(); healEarlierCut() }
+			}
+		})
+	}
+	o.Schedule(o.DrawDuration(0, maxDelay), func() {
+		if !hasExited {
+			o.DestroySite(o.primarySite)
+			o.bridge.ready = append(o.bridge.ready, o.bridge.interruptCommand)
+			o.counts["disaster during "+arguments[max(slices.Index(arguments, "apply"), 0)]]++
+		}
+	})
+	result := o.runCommand(arguments...)
+	hasExited = true
+	return result
+}
+
+// runRewindWithDisaster loses the primary site during or after a restore or a revert of the selected accounts, whose clients have
+// stopped. It then follows the manual, and returns the result of the repeated command.
+func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string) commandResult {
+	historyStartedAt, accounts := s.historyStartedAt, s.accounts
+	s.promotion = nil
+	s.waitForReplicas()
+	s.accounts = slices.DeleteFunc(slices.Clone(accounts), func(a *account) bool { return slices.Contains(selected, a) })
+	o := s.startOutage()
+	sim.DrawItem(s.Cluster, []func(){func() {}, o.enterAsync, o.replicateUnevenly})()
+	o.stopTraffic()
+	s.waitForCalls()
+	startedAt := s.GetTime()
+	o.destroyDuringCommand(arguments...)
+	s.promoteAfterOutage(o)
+	s.accounts, s.promotion.mayDropRewind = accounts, true
+	states, hasChangedKey := s.readAccounts(), false
+	for _, a := range selected { // The command is not atomic, so each key can have a value from before or after it.
+		partial, previous := states[a], a.getState()
+		partial.deadlines, partial.hasLostKey = previous.deadlines, previous.hasLostKey
+		hasChangedKey = hasChangedKey || !maps.Equal(partial.values, previous.values)
+		for key, value := range partial.values {
+			if !slices.ContainsFunc(a.history, func(r revision) bool { return r.values[key] == value }) {
+				s.Failf("I14: %s=%q after an interrupted command, but it never had that value", key, value)
+			}
+		}
+		a.history = append(a.history, revision{state: partial, startedAt: startedAt, endedAt: s.GetTime()})
+	}
+	if s.DrawChance(0.7) {
+		s.applyExports()
+	}
+	if s.areWritesHeld {
+		s.resumeWrites()
+	}
+	result := s.runCommand(arguments...)
+	if hasChangedKey {
+		s.requireSuccess(result, nil)
+	} else if result.exitCode != 0 { // The promoted site had all writes up to the command's time, so the promotion is no cause.
+		s.historyStartedAt = historyStartedAt
+	}
+	return result
+}
+
+// drawRewindRunner returns a function that runs a restore or a revert, with faults that a repetition overcomes.
+func (s *scenario) drawRewindRunner(selected []*account) func(arguments ...string) commandResult {
+	if !s.hasBothSites() || s.DrawChance(0.7) {
+		return s.runWithFaults
+	}
+	return func(arguments ...string) commandResult { return s.runRewindWithDisaster(selected, arguments) }
+}
+
+// interruptApply loses the promoted site during or after `dr reconcile apply`. Once the exports of both promotions are applied,
+// each transaction must be whole, or listed as a conflict.
+func (s *scenario) interruptApply() {
+	first := s.promotion
+	if !first.isRejoined {
+		s.rejoinSite()
+	}
+	s.waitForReplicas()
+	o := &outage{scenario: s, primarySite: s.getPrimarySite(), healLink: func() {}}
+	sim.DrawItem(s.Cluster, []func(){func() {}, o.enterAsync, o.replicateUnevenly})()
+	paths, startedAt := first.listExports(), s.GetTime()
+	units, conflicts := s.readExports(paths), s.runApply(append(paths, "--dry-run"))
+	exitCode := o.destroyDuringCommand(append([]string{"dr", "reconcile", "apply"}, paths...)...).exitCode
+	s.promotion = nil
+	ids := slices.DeleteFunc(listUnitIDs(units), func(id unitID) bool {
+		_, isProcessed := first.hasConflict[id]
+		return isProcessed || conflicts[id] != ""
+	})
+	for _, id := range ids {
+		for _, a := range s.accounts {
+			next := revision{state: a.getState().cloneState(), startedAt: startedAt, endedAt: s.GetTime()}
+			for _, e := range units[id].executions {
+				if e.account == a {
+					first.reapplyExecution(e, next.state)
+					next.reapplied = append(next.reapplied, &lostExecution{
+						execution: e.execution, account: a, deadline: e.deadline, isAcknowledged: exitCode == 0 || exitCode == exitConflicts,
+					})
+				}
+			}
+			if len(next.reapplied) > 0 {
+				a.history = append(a.history, next)
+			}
+		}
+	}
+	s.promoteAfterOutage(o)
+	for !s.promotion.isApplied {
+		s.applyExports()
+	}
+	startedAt, reasons, expected := s.GetTime(), s.runApply(paths), map[*account]state{}
+	for _, id := range ids {
+		for _, e := range units[id].executions {
+			switch {
+			case e.account.getState().deadlines[e.execution] != 0:
+			case reasons[id] == "":
+				first.reapplyExecution(e, getExpectedState(expected, e.account))
+			case reasons[id] != "later_promotion" || s.promotion.report.findShard(id.Shard).LastRetainedVersion == 0:
+				s.Failf("unpredicted conflict=%s after a second promotion: %v", reasons[id], units[id])
+			}
+		}
+	}
+	s.checkAccounts("the apply of an earlier promotion's exports", startedAt, expected)
+}
