@@ -138,7 +138,7 @@ func (s *scenario) restoreBackup(flags ...string) {
 	if isBetweenBackups {
 		flags = append(flags, "--as-of="+formatTime(asOf))
 	}
-	run := s.runCommand
+	run, mayHaveExpired := s.runCommand, overwrites && !deletesExtraKeys && s.hasExpiringKey(selected)
 	if deletesExtraKeys {
 		run = s.drawRewindRunner(selected)
 	}
@@ -151,7 +151,7 @@ func (s *scenario) restoreBackup(flags ...string) {
 	case !overwrites && slices.ContainsFunc(selected, hasKeys):
 		s.checkRefusal("restore over existing keys", result, "not empty")
 		return
-	case result.exitCode != 0 && !deletesExtraKeys && slices.ContainsFunc(selected, func(a *account) bool { return a.hasExtraKey(asOf) }):
+	case result.exitCode != 0 && !deletesExtraKeys && slices.ContainsFunc(selected, func(a *account) bool { return mayHaveExpired || a.hasExtraKey(asOf) }):
 		s.checkRefusal("restore that would split a transaction", result, "would split")
 		return
 	}

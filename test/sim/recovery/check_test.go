@@ -21,6 +21,10 @@ func (s *scenario) checkResult(a *account, c *call, response *command.Response) 
 		s.counts["retry of a write that a salvage lost"]++
 		return
 	}
+	if result.Status == command.StatusPartlyReverted && slices.ContainsFunc(t.executions, func(e *execution) bool { return e.spansPrefix }) {
+		s.counts["retry of a write that is partly outside a prefix"]++
+		return
+	}
 	if s.promotion != nil && result.Status != command.StatusApplied {
 		for _, write := range t.Writes {
 			s.promotion.rejectedKeys[string(write.Key)] = true
@@ -67,10 +71,15 @@ func (s *scenario) checkResult(a *account, c *call, response *command.Response) 
 }
 
 func (s *scenario) addExecution(a *account, e *execution, startedAt time.Duration) {
+	s.addRevision(a, s.makeRevision(a, e, startedAt))
+}
+
+func (s *scenario) makeRevision(a *account, e *execution, startedAt time.Duration) revision {
 	next := a.getState().cloneState()
+	e.sentAt = startedAt
 	next.applyExecution(e, startedAt+deduplicationWindow)
 	e.transaction.executions = append(e.transaction.executions, e)
-	s.addRevision(a, revision{state: next, execution: e, startedAt: startedAt, endedAt: s.GetTime()})
+	return revision{state: next, execution: e, startedAt: startedAt, endedAt: s.GetTime()}
 }
 
 func (s *scenario) addRevision(a *account, next revision) {
@@ -140,6 +149,7 @@ func (s *scenario) checkAccounts(operation string, startedAt time.Duration, expe
 		if !maps.Equal(actual.values, next.values) {
 			s.Failf("I14: wrong keys after %s: %s", operation, describeDifference(actual, next))
 		}
+		s.checkExpiringKeys(operation, actual, next)
 		if isChanged {
 			s.changedAt, actual.deadlines, actual.hasLostKey = s.GetTime(), next.deadlines, next.hasLostKey
 			s.addRevision(a, revision{state: actual, startedAt: startedAt, endedAt: s.GetTime()})

@@ -124,16 +124,21 @@ func (s *scenario) drawEarlierTransaction(a *account) *transaction {
 	return sim.DrawItem(s.Cluster, a.transactions[len(a.transactions)-count:])
 }
 
+// addTransaction returns a new transaction that writes only its receipt.
+func (a *account) addTransaction() *transaction {
+	name := fmt.Append(nil, a.prefix, "request/", len(a.transactions))
+	receipt := command.Write{Key: name, Add: &command.Addition{Amount: 1, Max: math.MaxInt64}, Expiry: chooseExpiry(name)}
+	t := &transaction{Command: command.Command{RequestID: name, Writes: []command.Write{receipt}}, receiptKey: string(name)}
+	a.transactions = append(a.transactions, t)
+	return t
+}
+
 // drawTransaction returns a new transaction. About a quarter of them fail a condition, or would overdraw the balance.
 func (s *scenario) drawTransaction(a *account) *transaction {
-	name := fmt.Sprint(a.prefix, "request/", len(a.transactions))
-	t := &transaction{Command: command.Command{RequestID: []byte(name)}, receiptKey: name}
-	addToCounter := func(key string, amount int64) {
-		t.Writes = append(t.Writes, command.Write{Key: []byte(key), Add: &command.Addition{Amount: amount, Max: math.MaxInt64}})
-	}
-	addToCounter(t.receiptKey, 1)
+	t := a.addTransaction()
 	if s.DrawChance(0.4) {
-		addToCounter(a.prefix+"balance", s.Random.Int64N(200)-110)
+		addition := &command.Addition{Amount: s.Random.Int64N(200) - 110, Max: math.MaxInt64}
+		t.Writes = append(t.Writes, command.Write{Key: []byte(a.prefix + "balance"), Add: addition})
 	}
 	for _, index := range s.Random.Perm(itemCount)[:s.Random.IntN(3)] {
 		key := fmt.Appendf(nil, "%sitem/%d", a.prefix, index)
@@ -147,7 +152,7 @@ func (s *scenario) drawTransaction(a *account) *transaction {
 		if s.DrawChance(0.35) {
 			t.Writes = append(t.Writes, command.Write{Key: key, Delete: true})
 		} else if s.DrawChance(0.9) {
-			t.Writes = append(t.Writes, command.Write{Key: key, Value: fmt.Append(nil, "value-", len(a.transactions))})
+			t.Writes = append(t.Writes, command.Write{Key: key, Value: fmt.Append(nil, "value-", len(a.transactions)-1)})
 		}
 	}
 	for index := range t.Writes {
@@ -155,8 +160,11 @@ func (s *scenario) drawTransaction(a *account) *transaction {
 			write.Expiry = chooseExpiry(write.Key)
 		}
 	}
+	if s.DrawChance(s.expiryRate) {
+		t.ttl = sim.DrawItem(s.Cluster, shortTTLs)
+		t.Writes = append(t.Writes, command.Write{Key: []byte(t.receiptKey + expiringSuffix), Value: t.RequestID, Expiry: command.MakeExpiry(t.ttl, time.Time{})})
+	}
 	s.Random.Shuffle(len(t.Writes), func(i, j int) { t.Writes[i], t.Writes[j] = t.Writes[j], t.Writes[i] })
-	a.transactions = append(a.transactions, t)
 	return t
 }
 
@@ -174,6 +182,7 @@ func (s *scenario) startScan(a *account, requiresBothSites bool) {
 	c := &call{request: makeScan(a)}
 	c.request.RequireBothSites = requiresBothSites
 	c.handleResponse = func(response *command.Response) {
+		s.checkExpiringKeys("a scan", makeState(response.Page.Items), a.getState())
 		s.checkScan(a, c, response, cut{len(a.history) - 1, len(a.history) - 1})
 	}
 	s.startCall(a, c)

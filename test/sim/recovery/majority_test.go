@@ -52,16 +52,20 @@ func (s *scenario) runMajorityLoss() {
 	s.RunFor(attemptTimeout) // No frame of a dead node is retransmitted after this.
 	o.healLink()
 	s.RunFor(s.DrawDuration(0, 3*time.Second))
-	hasPrimaryNode := slices.ContainsFunc(s.GetSiteNodes(s.getPrimarySite()), (*sim.Process).IsRunning)
-	if !hasPrimaryNode && !l.isInOneSite() { // No intact majority of either site can rule out a promotion.
+	// Once all primary nodes have been down, only a majority of the secondary site or the operator can rule out a promotion.
+	run, primaryCount := s.runWithFaults, len(s.listRunningNodes(s.getPrimarySite()))
+	if primaryCount == 0 && !l.isInOneSite() {
 		s.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
-	} else if hasPrimaryNode && s.DrawChance(0.4) {
+	} else if primaryCount == 1 && !l.isInOneSite() {
+		run = s.runCommand
+	}
+	if primaryCount > 0 && s.DrawChance(0.4) {
 		s.checkSilentSite(l)
 	}
 	isRemovedFirst := s.DrawChance(0.15) && s.replaceNodes(l.deadNodes, "--confirm-data-loss="+sim.ClusterName)
 	for _, arguments := range l.listCommands() {
 		var report promotionReport
-		s.requireSuccess(s.runWithFaults(arguments...), &report)
+		s.requireSuccess(run(arguments...), &report)
 		for _, affected := range report.Shards {
 			if affected.LastRetainedVersion >= replicatedVersions[affected.Shard] { // Otherwise it describes an earlier recovery.
 				l.report.Shards = append(l.report.Shards, affected)
@@ -134,9 +138,13 @@ func (l *majorityLoss) listCommands() (commands [][]string) {
 	return append(commands, append([]string{"dr", "recover"}, flags...))
 }
 
+func (s *scenario) listRunningNodes(site base.SiteID) []*sim.Process {
+	return slices.DeleteFunc(s.GetSiteNodes(site), func(p *sim.Process) bool { return !p.IsRunning() })
+}
+
 // checkSilentSite verifies that no shard is forced while the secondary site, which may have its best log, is briefly down.
 func (s *scenario) checkSilentSite(l *majorityLoss) {
-	silent := slices.DeleteFunc(s.GetSiteNodes(s.getPrimarySite().GetOther()), func(p *sim.Process) bool { return !p.IsRunning() })
+	silent := s.listRunningNodes(s.getPrimarySite().GetOther())
 	for _, p := range silent {
 		p.Kill()
 	}

@@ -20,6 +20,8 @@ type transaction struct {
 	command.Command
 	// receiptKey is a counter that only this transaction increments, so the keys show how often it was applied.
 	receiptKey string
+	// ttl is that of its expiring key, or zero if it has none.
+	ttl        time.Duration
 	executions []*execution
 	// answeredAt is the time of the last result that a client received, other than the replay of a success.
 	answeredAt time.Duration
@@ -49,6 +51,9 @@ type execution struct {
 	writes map[string]string
 	// stateID is that of the acknowledgment, or zero if no client received one.
 	stateID base.StateID
+	sentAt  time.Duration
+	// spansPrefix is set once a restore or a revert has covered only some of the keys that it wrote or deleted.
+	spansPrefix bool
 }
 
 func (e *execution) String() string {
@@ -72,11 +77,21 @@ type state struct {
 	deadlines map[*execution]time.Duration
 	// hasLostKey has those executions that wrote a key which a salvage then lost. No retry may acknowledge them.
 	hasLostKey map[*execution]bool
+	// expiringReceipts has the receipt of each expiring key in the result of a read.
+	expiringReceipts []string
+	// isPartlyRewound is set between an interrupted restore or revert and its repetition.
+	isPartlyRewound bool
 }
 
 func makeState(items []command.Item) state {
-	s := state{map[string]string{}, map[string]base.Version{}, map[*execution]time.Duration{}, map[*execution]bool{}}
+	s := state{
+		values: map[string]string{}, versions: map[string]base.Version{}, deadlines: map[*execution]time.Duration{}, hasLostKey: map[*execution]bool{},
+	}
 	for _, item := range items {
+		if receiptKey, isExpiring := strings.CutSuffix(string(item.Key), expiringSuffix); isExpiring && item.Expiry.IsSet() {
+			s.expiringReceipts = append(s.expiringReceipts, receiptKey)
+			continue
+		}
 		value := string(item.Value)
 		if item.Expiry.IsSet() != chooseExpiry(item.Key).IsSet() {
 			value += fmt.Sprintf(" with the unexpected expiry %+v", item.Expiry)
@@ -95,7 +110,7 @@ func chooseExpiry(key []byte) command.Expiry {
 }
 
 func (s state) cloneState() state {
-	return state{maps.Clone(s.values), maps.Clone(s.versions), maps.Clone(s.deadlines), maps.Clone(s.hasLostKey)}
+	return state{values: maps.Clone(s.values), versions: maps.Clone(s.versions), deadlines: maps.Clone(s.deadlines), hasLostKey: maps.Clone(s.hasLostKey)}
 }
 
 // setKey deletes key if value is empty.
@@ -137,6 +152,7 @@ func (s state) evaluateTransaction(t *transaction) *execution {
 		}
 		writes[key], sums = strconv.FormatInt(sum, 10), append(sums, sum)
 	}
+	delete(writes, t.receiptKey+expiringSuffix)
 	return &execution{transaction: t, writes: writes, result: command.Result{Status: command.StatusApplied, Counters: command.MakeCounters(sums...)}}
 }
 

@@ -21,6 +21,8 @@ type outage struct {
 	mayLagFloor bool
 	// hasWipedDisk is set if a primary node has lost its disk.
 	hasWipedDisk bool
+	// diverged may be nil.
+	diverged *divergedAttempt
 }
 
 func (s *scenario) startOutage() *outage {
@@ -34,7 +36,7 @@ func (s *scenario) runOutage() *outage {
 	o := s.startOutage()
 	sim.DrawItem(s.Cluster, []func(){
 		func() {}, o.cutLinkBriefly, o.runInOneSite, o.runInOneSite, o.runInOneSite, o.startCatchUp, o.startCatchUp,
-		o.cutSomeNodes, o.replicateUnevenly, o.replicateUnevenly,
+		o.cutSomeNodes, o.replicateUnevenly, o.replicateUnevenly, o.rejectDivergedAttempt,
 	})()
 	o.stopTraffic()
 	return o

@@ -39,6 +39,12 @@ func (s *scenario) rewindPartOfTag() {
 	}
 	s.counts[arguments[0]+" of a part of a tag"]++
 	s.checkPartOfTag(result, a, prefix, bounds, startedAt)
+	for _, t := range a.transactions {
+		for _, e := range t.executions {
+			count := len(selectValues(state{values: e.writes}, prefix))
+			e.spansPrefix = e.spansPrefix || 0 < count && count < len(e.writes)
+		}
+	}
 }
 
 func (s *scenario) checkPartOfTag(result commandResult, a *account, prefix string, bounds cut, startedAt time.Duration) {

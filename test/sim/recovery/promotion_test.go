@@ -8,6 +8,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -77,7 +78,10 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	s.abandonCalls()
 	s.recordOutdatedStores()
 	p := &promotion{fencedSite: o.primarySite, reconciliation: makeReconciliation()}
-	if s.Options.NodeCount > 2 && s.DrawChance(0.2) {
+	if s.Options.NodeCount > 2 && o.diverged != nil && s.DrawChance(0.8) {
+		p.missingNode = s.GetLayout(s.computeShard(o.diverged.account))[topology.SlotSecondaryVoter]
+		p.missingNode.Kill()
+	} else if s.Options.NodeCount > 2 && s.DrawChance(0.2) {
 		p.missingNode = sim.DrawItem(s.Cluster, s.GetSiteNodes(o.primarySite.GetOther()))
 		p.missingNode.Kill()
 	} else if !o.hasWipedDisk && s.DrawChance(0.3) {
@@ -93,7 +97,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	if p.report.HoldWrites != s.areWritesHeld {
 		s.Failf("the report has hold_writes=%t, expected %t", p.report.HoldWrites, s.areWritesHeld)
 	}
-	s.checkPromotion(p, stoppedAt)
+	s.checkPromotion(p, o.diverged, stoppedAt)
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
 }
 
@@ -173,10 +177,16 @@ func findRefusal(result commandResult) error {
 }
 
 // checkPromotion verifies that each account has returned to one of its revisions, and that the report is true.
-func (s *scenario) checkPromotion(p *promotion, stoppedAt time.Duration) {
+func (s *scenario) checkPromotion(p *promotion, diverged *divergedAttempt, stoppedAt time.Duration) {
 	states, cuts, expected := s.readAccounts(), map[*account]cut{}, map[*account]state{}
 	for _, a := range s.accounts {
-		found := s.requireCut("a promotion", a, states[a], cut{a.replicatedIndex, len(a.history) - 1})
+		var found cut
+		isRevived := diverged.isRevived(a, states[a])
+		if !isRevived {
+			found = s.requireCut("a promotion", a, states[a], cut{a.replicatedIndex, len(a.history) - 1})
+		} else if found = (cut{diverged.baseIndex, diverged.baseIndex}); !diverged.mayBeRevived {
+			s.Failf("I14: the promotion has applied %s, whose rejection was final", diverged.execution)
+		}
 		affected, retainedIndex := p.report.findShard(s.computeShard(a)), found.first
 		if len(affected.MissingMembers) == 0 {
 			if found.last < a.protectedIndex {
@@ -188,6 +198,10 @@ func (s *scenario) checkPromotion(p *promotion, stoppedAt time.Duration) {
 		cuts[a], expected[a] = found, a.history[retainedIndex].state
 		for key, version := range states[a].versions {
 			p.unacknowledgedKeys[key] = version != expected[a].versions[key]
+		}
+		if isRevived {
+			expected[a] = diverged.state
+			s.counts["revived write"]++
 		}
 		for index := a.replicatedIndex + 1; index < len(a.history); index++ {
 			e, isLost := a.history[index].execution, index > found.last

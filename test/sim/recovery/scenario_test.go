@@ -29,6 +29,7 @@ type scenario struct {
 
 	remainingStepCount int
 	bothSitesRate      float64
+	expiryRate         float64
 	accounts           []*account
 	chains             []*backupChain
 	// pastTimes are times at which the cluster was taking snapshots, and only clients changed keys.
@@ -63,6 +64,7 @@ func runScenario(seed uint64) seedResult {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	s.bothSitesRate = []float64{0, 0.1, 0.3, 0.3}[random.IntN(4)]
+	s.expiryRate = []float64{0, 0.1, 0.3}[random.IntN(3)]
 	s.nextSteps = [][]func(){nil, {s.takeFullBackup, s.loseCluster}, {s.runDisaster, s.finishRecovery}}[random.IntN(3)]
 	if random.IntN(2) == 0 {
 		s.nextSteps = append(s.nextSteps, s.switchSites)
@@ -106,6 +108,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	s.finishRecovery()
 	s.retryTransactions()
 	s.waitForReplicas()
+	s.checkExpiryProgress()
 	s.checkAccounts("the last step", s.GetTime(), nil)
 }
 
