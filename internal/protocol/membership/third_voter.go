@@ -22,6 +22,10 @@ func NeedsHost(view *View) bool {
 	if view.countMembers(func(m *Member) bool { return m.Voter && m.IsCurrent && !m.LacksData }) < 2 {
 		return false
 	}
+	// A site without a current replica cannot use the entries of a log-only member, and its promotion would discard them.
+	if view.countMembers(func(m *Member) bool { return m.Site == view.getPrimarySite() && m.IsCurrent && !m.LacksData }) == 0 {
+		return false
+	}
 	return view.needsThirdVoter() && view.countMembers(view.isAvailableThirdVoter) == 0
 }
 
