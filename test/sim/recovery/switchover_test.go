@@ -15,7 +15,12 @@ func (s *scenario) interruptSwitchover() {
 	s.waitForReplicas()
 	s.waitForMoves()
 	o, target := s.startOutage(), s.getPrimarySite().GetOther()
-	s.requireSuccess(s.runCommand("dr", "switchover", "--no-wait", "--to", sim.SiteNames[target]), nil)
+	var result commandResult
+	s.PollUntil("the end of all moves", time.Minute, func() bool {
+		result = s.runCommand("dr", "switchover", "--no-wait", "--to", sim.SiteNames[target])
+		return !containsAny(result.stderr, "replicas are moving")
+	})
+	s.requireSuccess(result, nil)
 	laggingNodes := s.GetLayout(s.computeShard(sim.DrawItem(s.Cluster, s.accounts)))
 	s.WaitUntil("the new primary site", time.Minute, func() bool { return s.getPrimarySite() == target })
 	o.primarySite = sim.DrawItem(s.Cluster, []base.SiteID{o.primarySite, o.primarySite, target})
