@@ -50,6 +50,7 @@ func (c *Cluster) checkCommits(r *run) {
 	}
 	c.checkSnapshotOrder(machine.GetSnapshotCatalog().GetNewest())
 	c.observeArrivals(r)
+	c.observeDroppedReplicas(r)
 	for shard := range base.ShardID(len(r.shards)) {
 		group, observed := machine.GetGroup(shard), &r.shards[shard]
 		if group != observed.group {

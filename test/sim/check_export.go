@@ -65,7 +65,7 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		}
 	}
 	for _, write := range lost {
-		if c.isExportRequired(site, write) {
+		if c.isExportRequired(site, write) || !export.namesIncompleteShard(write.Operation.Shard) {
 			c.checkLostWriteExported(write, export, partialShards[write.Operation.Shard])
 			c.counts["exported write"]++
 		}
@@ -81,8 +81,16 @@ func namesStore(failure error, p *Process) bool {
 	return strings.HasPrefix(failure.Error(), fmt.Sprintf("store %s: ", p))
 }
 
+// namesIncompleteShard reports whether the operator learns that writes of shard may be missing.
+func (e *collectedExport) namesIncompleteShard(shard base.ShardID) bool {
+	return slices.Contains(e.UncoveredShards, shard) || slices.ContainsFunc(e.Unreadable, func(failure error) bool {
+		partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure)
+		return isPartial && partial.Shard == shard
+	})
+}
+
 // isExportRequired is false only if a replica of the shard was on a damaged disk of site, and no intact replica with
-// data holds the entry of lost.
+// data holds the entry of lost. No disk then shows what it wrote, and the export must name its shard instead.
 func (c *Cluster) isExportRequired(site base.SiteID, lost LostWrite) bool {
 	shard, nodes := lost.Operation.Shard, c.GetSiteNodes(site)
 	if !slices.ContainsFunc(nodes, func(p *Process) bool { return p.isDamaged && p.hasHeldShard[shard] }) {
@@ -130,7 +138,7 @@ func (c *Cluster) checkExportWithoutEngine(plan *failoverpb.Plan, site base.Site
 		partialShards[shard] = withoutVictim
 	}
 	for _, write := range lost {
-		if c.isExportRequired(site, write) {
+		if c.isExportRequired(site, write) || !export.namesIncompleteShard(write.Operation.Shard) {
 			c.checkLostWriteExported(write, export, partialShards[write.Operation.Shard])
 		}
 	}

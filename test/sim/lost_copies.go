@@ -42,8 +42,31 @@ func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
 		return first <= intactLast+1
 	}
 	logOnly = slices.DeleteFunc(logOnly, func(p *Process) bool { return p.GetGroup(shard).GetCommitIndex() <= intactLast })
+	if slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.neededDroppedIndexes[shard] > intactLast }) {
+		return false // The nodes have removed the copy themselves.
+	}
 	// Every entry has committed on two replicas, so the damage of one is no excuse.
 	return len(damaged) > 1 && !slices.ContainsFunc(slices.Concat(damaged, logOnly), hasNextEntry)
+}
+
+// observeDroppedReplicas runs after every input of a storage node. It records the removal of an intact replica at a time when
+// two other nodes had found damage in the shard. A removal before that is an ordinary move.
+func (c *Cluster) observeDroppedReplicas(r *run) {
+	p := r.process
+	for shard := range base.ShardID(len(r.intactCommitIndexes)) {
+		previous, group := r.intactCommitIndexes[shard], p.GetGroup(shard)
+		if r.intactCommitIndexes[shard] = 0; group != nil && !slices.Contains(p.damagedShards, shard) {
+			r.intactCommitIndexes[shard] = group.GetCommitIndex()
+		}
+		if group == nil && previous != 0 && len(c.SelectProcesses(func(other *Process) bool { return other.hasFoundDamage(shard) })) > 1 {
+			p.neededDroppedIndexes[shard] = max(p.neededDroppedIndexes[shard], previous)
+		}
+	}
+}
+
+func (p *Process) hasFoundDamage(shard base.ShardID) bool {
+	return p.GetGroup(shard) != nil && (p.getShardState(shard).Fault != kv.FaultNone ||
+		p.GetNode().CollectMeasurements().Storage.DamagedReplicaCount > 0 && p.hasUnreadableRecords(shard, "dr"))
 }
 
 // findLastCommittedIndex returns the last entry of group that any replica has committed. Later entries may be those of

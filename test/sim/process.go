@@ -76,6 +76,8 @@ type Process struct {
 	isDamaged bool
 	// damagedShards has each shard of which a fault has made a record unreadable, even if that is repaired.
 	damagedShards []base.ShardID
+	// neededDroppedIndexes has the commit index of each replica that observeDroppedReplicas has recorded.
+	neededDroppedIndexes []base.LogIndex
 	// hasLackedSpace is set once fillDisk has hit the process.
 	hasLackedSpace bool
 	// hasFlippedBit is set from a bit flip until Storage is replaced.
@@ -94,7 +96,7 @@ type Process struct {
 
 func newProcess(c *Cluster, spec topology.Node) *Process {
 	p := &Process{Spec: spec, cluster: c, random: rand.New(rand.NewPCG(c.Options.Seed, uint64(spec.ID))), HungQueues: map[env.Queue]bool{}}
-	p.Versions = c.Options.Versions
+	p.Versions, p.neededDroppedIndexes = c.Options.Versions, make([]base.LogIndex, c.Options.ShardCount)
 	p.lastEntries, p.hasHeldShard = make([]raft.EntryID, c.Options.ShardCount), make([]bool, c.Options.ShardCount)
 	p.replaceStorage(p.makeEmptyStorage())
 	p.watermark = &watermark.Record{}

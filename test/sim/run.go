@@ -56,6 +56,8 @@ type run struct {
 	queues [queueCount][]env.Task
 	hasRun [queueCount]bool
 	shards []shardObservation
+	// intactCommitIndexes has the commit index of each undamaged replica after the previous input.
+	intactCommitIndexes []base.LogIndex
 	// inheritedLeaseTime identifies the lease that a storage node found on its disk.
 	inheritedLeaseTime time.Time
 }
@@ -65,7 +67,7 @@ func newRun(p *Process) *run {
 	return &run{
 		process: p, cluster: c, startedAt: c.now, advanceAt: never, shards: make([]shardObservation, c.Options.ShardCount),
 		clockOffset:       DrawItem(c, []time.Duration{time.Nanosecond, time.Second, time.Hour}) - c.now,
-		parallelScheduler: makeParallelScheduler(p),
+		parallelScheduler: makeParallelScheduler(p), intactCommitIndexes: make([]base.LogIndex, c.Options.ShardCount),
 	}
 }
 
