@@ -11,12 +11,11 @@ import (
 // destroyDuringCommand destroys the primary site at a random time during a command, or just after it. No client writes meanwhile.
 func (o *outage) destroyDuringCommand(arguments ...string) commandResult {
 	hasExited := false
-	maxDelay := sim.DrawItem(o.Cluster, []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second})
+	maxDelay := sim.DrawItem(o.Cluster, []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second})
 	if o.DrawChance(0.5) {
 		o.Schedule(o.DrawDuration(0, maxDelay), func() {
 			if !hasExited {
-				heal, healEarlierCut := o.Network.CutLink(), o.healLink
-				o.healLink = func() { heal(); healEarlierCut() }
+				o.blockNodes(o.GetSite(0), o.GetSite(1))
 			}
 		})
 	}
@@ -24,7 +23,7 @@ func (o *outage) destroyDuringCommand(arguments ...string) commandResult {
 		if !hasExited {
 			o.DestroySite(o.primarySite)
 			o.bridge.ready = append(o.bridge.ready, o.bridge.interruptCommand)
-			o.counts["disaster during "+arguments[max(slices.Index(arguments, "apply"), 0)]]++
+			o.counts["command ended by a disaster"]++
 		}
 	})
 	result := o.runCommand(arguments...)
@@ -46,6 +45,7 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 	startedAt := s.GetTime()
 	o.destroyDuringCommand(arguments...)
 	s.promoteAfterOutage(o)
+	s.counts["disaster during a restore or a revert"]++
 	s.accounts, s.promotion.mayDropRewind = accounts, true
 	states, hasChangedKey := s.readAccounts(), false
 	for _, a := range selected { // The command is not atomic, so each key can have a value from before or after it.
@@ -117,6 +117,7 @@ func (s *scenario) interruptApply() {
 		}
 	}
 	s.promoteAfterOutage(o)
+	s.counts["disaster during an apply"]++
 	for !s.promotion.isApplied {
 		s.applyExports()
 	}

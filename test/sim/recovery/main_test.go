@@ -36,6 +36,10 @@ var requiredCounts = []string{
 	"restore into a new cluster", "restore --prefix", "restore --overwrite", "restore --as-of", "revert", "salvage",
 	"replayed retry", "retry after the expiry of its request ID", "retry of an absent transaction",
 	"both-sites answer in sync", "both-sites answer outside sync", "interrupted command", "restart during a command",
+	"shard of dr recover", "shard of dr import", "transaction lost by dr recover", "refusal: forced recovery without a site",
+	"node remove", "store deleted by a purge", "store kept by a purge", "failed read", "read of an expired key",
+	"disaster during a switchover", "disaster during a restore or a revert", "disaster during an apply",
+	"condition on an unwritten key", "rejection of a diverged attempt", "refusal: restore of a part of a tag", "refusal: revert of a part of a tag",
 }
 
 // seedResult is the output of a child process.

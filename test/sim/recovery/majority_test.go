@@ -41,9 +41,17 @@ func (s *scenario) runMajorityLoss() {
 	}
 	o := s.startOutage()
 	sim.DrawItem(s.Cluster, []func(){func() {}, o.cutLinkBriefly, o.enterAsync, o.enterAsync, o.enterAsync, o.startCatchUp, o.cutSomeNodes})()
-	if s.GetStateID().GetMode() == base.ModeAsync && s.DrawChance(0.5) {
+	isAsync := s.GetStateID().GetMode() == base.ModeAsync
+	if isAsync && s.DrawChance(0.5) {
 		o.runWithoutTraffic(s.takeFullBackup)
 		s.nextSteps = append(s.nextSteps, s.takeIncrementalBackup, s.restoreInPlace)
+	} else if isAsync { // At the next disaster, the dead nodes' logs still have the highest indexes.
+		o.runWithoutTraffic(func() {
+			for range 40 {
+				s.sendRejectedWrites()
+			}
+		})
+		s.nextSteps = append(s.nextSteps, s.runDisaster)
 	}
 	l := s.destroyMajority()
 	s.RunFor(s.DrawDuration(0, 2*time.Second))
@@ -91,6 +99,9 @@ func (s *scenario) runMajorityLoss() {
 	for site := range base.SiteID(base.SiteCount) {
 		s.RestoreSite(site)
 	}
+	s.PollUntil("the dead nodes to serve with new stores", time.Minute, func() bool {
+		return !slices.ContainsFunc(s.GetNodes(), func(p *sim.Process) bool { return !p.IsRunning() || !p.GetNode().IsServing() })
+	})
 	s.waitForReplicas()
 	s.checkAccounts("the repair after a majority loss", s.GetTime(), nil)
 }
@@ -99,7 +110,7 @@ func (s *scenario) runMajorityLoss() {
 func (s *scenario) destroyMajority() *majorityLoss {
 	l := &majorityLoss{lostAt: s.GetTime(), hasReadableDisks: s.DrawChance(0.4), lastVersions: map[*sim.Process]map[base.ShardID]base.Version{}}
 	layout := s.GetLayout(s.computeShard(sim.DrawItem(s.Cluster, s.accounts)))
-	groups := [][]*sim.Process{layout[:2], layout[:2], layout[1:3], {layout[0], layout[2]}, layout[:3], s.GetSiteNodes(s.getPrimarySite())}
+	groups := [][]*sim.Process{layout[:2], layout[:2], layout[:2], layout[1:3], {layout[0], layout[2]}, layout[:3], s.GetSiteNodes(s.getPrimarySite())}
 	if l.hasReadableDisks && s.Options.NodeCount > 2 {
 		groups = [][]*sim.Process{layout[:2], layout[1:3], {layout[0], layout[2]}, layout[:3], layout[:]}
 	} else if l.hasReadableDisks { // An import needs a node in the primary site.

@@ -17,8 +17,8 @@ type outage struct {
 	healLink    func()
 	// mayLackLease is set if a write from before async can have reached a secondary node whose lease had expired.
 	mayLackLease bool
-	// mayLagFloor is set if the lost site can have completed snapshots that the other lacks, during a switchover.
-	mayLagFloor bool
+	// isDuringSwitchover means that the floor can describe snapshots which only the lost site has completed.
+	isDuringSwitchover bool
 	// hasWipedDisk is set if a primary node has lost its disk.
 	hasWipedDisk bool
 	// diverged may be nil.
@@ -45,6 +45,15 @@ func (s *scenario) runOutage() *outage {
 func (o *outage) cutLinkBriefly() {
 	o.healLink = o.Network.CutLink()
 	o.RunFor(o.DrawDuration(0, o.Options.Settings.AsyncAfter+time.Second))
+}
+
+// blockNodes adds a partition to those that healLink ends.
+func (o *outage) blockNodes(first, second []*sim.Process) {
+	heal, healEarlier := o.Network.Block(first, second), o.healLink
+	o.healLink = func() {
+		heal()
+		healEarlier()
+	}
 }
 
 func (o *outage) enterAsync() {

@@ -86,13 +86,22 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		p.missingNode.Kill()
 	} else if !o.hasWipedDisk && s.DrawChance(0.3) {
 		p.lostDisk = sim.DrawItem(s.Cluster, s.GetSiteNodes(o.primarySite))
-		p.lostDisk.WipeDisk()
 	}
 	s.RunFor(s.DrawDuration(2*time.Second, 4*time.Second)) // No frame of the fenced site is retransmitted after this.
 	o.healLink()
 	s.AllowsRebuilds = true
 	mayKeepHold := s.mayKeepHold(o.primarySite.GetOther())
-	s.promoteSite(p, o, stoppedAt)
+	evidence := sim.DrawItem(s.Cluster, []string{"--no-evidence", "--primary-stopped-at=" + formatTime(stoppedAt+time.Nanosecond)})
+	fence := []string{"dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, evidence}
+	result := s.runCommand(fence...)
+	if o.isDuringSwitchover && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
+		s.checkFinishedSwitchover(o, result, stoppedAt)
+		return
+	}
+	if s.requireSuccess(result, nil); p.lostDisk != nil {
+		p.lostDisk.WipeDisk()
+	}
+	s.promoteSite(p, o, fence)
 	s.areWritesHeld = s.areWritesHeld || mayKeepHold && p.report.HoldWrites
 	if p.report.HoldWrites != s.areWritesHeld {
 		s.Failf("the report has hold_writes=%t, expected %t", p.report.HoldWrites, s.areWritesHeld)
@@ -123,11 +132,8 @@ func (s *scenario) mayKeepHold(site base.SiteID) bool {
 	})
 }
 
-// promoteSite follows the runbook from the fence to the promotion.
-func (s *scenario) promoteSite(p *promotion, o *outage, stoppedAt time.Duration) {
-	evidence := sim.DrawItem(s.Cluster, []string{"--no-evidence", "--primary-stopped-at=" + formatTime(stoppedAt+time.Nanosecond)})
-	fence := []string{"dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, evidence}
-	s.requireSuccess(s.runCommand(fence...), nil)
+// promoteSite follows the runbook after the command line fence.
+func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 	promote, generation := []string{"dr", "promote", "--operator=simulation"}, s.GetTopology().Generation
 	if s.areWritesHeld = s.DrawChance(0.4); s.areWritesHeld {
 		promote = append(promote, "--hold-writes")
@@ -151,7 +157,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, stoppedAt time.Duration)
 		case o.mayLackLease && errors.Is(refusal, failover.ErrUnprovenOrder):
 			s.counts["refusal: consistent promotion without a lease or a barrier"]++
 			isConsistent = false
-		case o.mayLagFloor && errors.Is(refusal, failover.ErrBelowFloor):
+		case o.isDuringSwitchover && errors.Is(refusal, failover.ErrBelowFloor):
 			s.counts["refusal: consistent promotion below the floor"]++
 			isConsistent = false
 		default:
@@ -198,6 +204,11 @@ func (s *scenario) checkPromotion(p *promotion, diverged *divergedAttempt, stopp
 		cuts[a], expected[a] = found, a.history[retainedIndex].state
 		for key, version := range states[a].versions {
 			p.unacknowledgedKeys[key] = version != expected[a].versions[key]
+		}
+		if diverged != nil && s.computeShard(diverged.account) == s.computeShard(a) {
+			for _, key := range a.listWrittenKeys() { // No disk of the old site shows whether the attempt deleted an absent key.
+				p.unacknowledgedKeys[key] = p.unacknowledgedKeys[key] || states[a].values[key] == ""
+			}
 		}
 		if isRevived {
 			expected[a] = diverged.state

@@ -49,6 +49,7 @@ func (o *outage) rejectDivergedAttempt() {
 		o.startCall(a, retry)
 		o.waitForCalls()
 		o.diverged = diverged
+		o.counts["rejection of a diverged attempt"]++
 	})
 }
 
@@ -73,4 +74,13 @@ func (o *outage) sendOnlyToLearner(request command.Request) {
 // isRevived reports whether a promotion has kept the attempt, which may be nil.
 func (d *divergedAttempt) isRevived(a *account, actual state) bool {
 	return d != nil && d.account == a && maps.Equal(actual.values, d.values)
+}
+
+func (a *account) listWrittenKeys() (keys []string) {
+	for _, t := range a.transactions {
+		for _, write := range t.Writes {
+			keys = append(keys, string(write.Key))
+		}
+	}
+	return keys
 }

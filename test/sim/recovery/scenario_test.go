@@ -133,7 +133,7 @@ func (s *scenario) drawStep() func() {
 		{3, hasBothSites, s.runMajorityLoss},
 		{2, hasBothSites && slices.ContainsFunc(s.GetNodes(), hasQuarantinedStore), s.purgeStores},
 		{6, hasBothSites && !s.areWritesHeld, s.runDisaster},
-		{2, hasBothSites, s.interruptSwitchover},
+		{3, hasBothSites, s.interruptSwitchover},
 		{2, p != nil && !p.isApplied && len(p.lost) > 0, s.interruptApply},
 		{3, p != nil && !p.isExported, s.exportDroppedWrites},
 		{1, p != nil, s.applyExports},

@@ -15,30 +15,50 @@ func (s *scenario) interruptSwitchover() {
 	s.waitForReplicas()
 	s.waitForMoves()
 	o, target := s.startOutage(), s.getPrimarySite().GetOther()
-	var result commandResult
-	s.PollUntil("the end of all moves", time.Minute, func() bool {
-		result = s.runCommand("dr", "switchover", "--no-wait", "--to", sim.SiteNames[target])
-		return !containsAny(result.stderr, "replicas are moving")
-	})
+	layout, hasLaggingShard := s.GetLayout(s.computeShard(sim.DrawItem(s.Cluster, s.accounts))), s.DrawChance(0.6)
+	if hasLaggingShard && s.DrawChance(0.8) { // The learner gets no vote, so the shard keeps its majority in the old primary site.
+		o.blockNodes(layout[topology.SlotLearner:], s.GetSiteNodes(o.primarySite))
+		s.RunFor(500 * time.Millisecond)
+	}
+	result := s.runCommand("dr", "switchover", "--no-wait", "--to", sim.SiteNames[target])
+	if containsAny(result.stderr, "replicas are moving") { // A rebalancing can start at any time.
+		o.stopTraffic()
+		o.healLink()
+		s.waitForCalls()
+		s.checkRefusal("switchover during a move", result, "replicas are moving")
+		return
+	}
 	s.requireSuccess(result, nil)
-	laggingNodes := s.GetLayout(s.computeShard(sim.DrawItem(s.Cluster, s.accounts)))
 	s.WaitUntil("the new primary site", time.Minute, func() bool { return s.getPrimarySite() == target })
-	o.primarySite = sim.DrawItem(s.Cluster, []base.SiteID{o.primarySite, o.primarySite, target})
-	switch s.Random.IntN(4) {
-	case 0:
-	case 1:
+	o.primarySite = sim.DrawItem(s.Cluster, []base.SiteID{o.primarySite, o.primarySite, o.primarySite, target})
+	if hasLaggingShard {
+		o.blockNodes(layout[topology.SlotSecondaryVoter:], s.Processes)
+		bothSitesRate := s.bothSitesRate
+		o.mayLackLease, s.bothSitesRate = true, 0.7
+		s.RunFor(sim.DrawItem(s.Cluster, []time.Duration{0, 6 * time.Second, 6 * time.Second}) + s.DrawDuration(0, 6*time.Second))
+		s.bothSitesRate = bothSitesRate
+	} else if s.DrawChance(0.5) {
 		o.cutLinkBriefly()
-	default:
-		o.mayLackLease, o.healLink = true, s.Network.Block(laggingNodes[topology.SlotSecondaryVoter:], s.Processes)
-		s.RunFor(s.DrawDuration(0, 12*time.Second))
 	}
 	o.stopTraffic()
 	if !s.GetSummary().GetSwitchoverRunning() {
 		o.primarySite = s.getPrimarySite()
 	} else {
-		o.mayLagFloor = true
+		o.isDuringSwitchover = true
 		s.counts["disaster during a switchover"]++
 	}
 	s.promotion = nil
 	s.promoteAfterOutage(o)
+}
+
+// checkFinishedSwitchover follows a refused fence. The surviving site must have finished the switchover, so the lost one was
+// the secondary, and no acknowledged write may be missing.
+func (s *scenario) checkFinishedSwitchover(o *outage, fence commandResult, stoppedAt time.Duration) {
+	if s.RunFor(2 * time.Second); s.GetSummary().GetSwitchoverRunning() || s.getPrimarySite() == o.primarySite {
+		s.requireSuccess(fence, nil)
+	}
+	s.RestoreSite(o.primarySite)
+	s.RestoreSite(o.primarySite.GetOther())
+	s.sendRejectedWrites()
+	s.checkMajorityLoss(&majorityLoss{lostAt: stoppedAt})
 }
