@@ -108,15 +108,19 @@ func (s *scenario) runMajorityLoss() {
 
 // destroyMajority stops two voters of a shard, and possibly further nodes. Without readable disks, each shard keeps a replica.
 func (s *scenario) destroyMajority() *majorityLoss {
-	l := &majorityLoss{lostAt: s.GetTime(), hasReadableDisks: s.DrawChance(0.4), lastVersions: map[*sim.Process]map[base.ShardID]base.Version{}}
+	l := &majorityLoss{lostAt: s.GetTime(), hasReadableDisks: s.DrawChance(0.5), lastVersions: map[*sim.Process]map[base.ShardID]base.Version{}}
 	layout := s.GetLayout(s.computeShard(sim.DrawItem(s.Cluster, s.accounts)))
-	groups := [][]*sim.Process{layout[:2], layout[:2], layout[:2], layout[1:3], {layout[0], layout[2]}, layout[:3], s.GetSiteNodes(s.getPrimarySite())}
-	if l.hasReadableDisks && s.Options.NodeCount > 2 {
-		groups = [][]*sim.Process{layout[:2], layout[1:3], {layout[0], layout[2]}, layout[:3], layout[:]}
-	} else if l.hasReadableDisks { // An import needs a node in the primary site.
-		groups = groups[2:4]
+	groups := [][]*sim.Process{layout[:2], layout[1:3], {layout[0], layout[2]}, layout[:3], layout[:], s.GetSiteNodes(s.getPrimarySite())}
+	if s.GetStateID().GetMode() == base.ModeAsync && s.DrawChance(0.5) { // The loss of these nodes takes back the most writes.
+		groups, l.hasReadableDisks = groups[:1], false
 	}
-	l.deadNodes, s.AllowsRebuilds = sim.DrawItem(s.Cluster, groups), true
+	l.deadNodes, s.AllowsRebuilds = sim.DrawItem(s.Cluster, slices.DeleteFunc(groups, func(group []*sim.Process) bool {
+		required := layout[:]
+		if l.hasReadableDisks { // An import needs a node of the primary site.
+			required = s.GetSiteNodes(s.getPrimarySite())
+		}
+		return !slices.ContainsFunc(required, func(p *sim.Process) bool { return !slices.Contains(group, p) })
+	})), true
 	for _, p := range l.deadNodes {
 		l.lastVersions[p] = map[base.ShardID]base.Version{}
 		for shard := range base.ShardID(s.Options.ShardCount) {

@@ -65,7 +65,7 @@ func runScenario(seed uint64) seedResult {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s.bothSitesRate = []float64{0, 0.1, 0.3, 0.3}[random.IntN(4)]
 	s.expiryRate = []float64{0, 0.1, 0.3}[random.IntN(3)]
-	s.nextSteps = [][]func(){nil, {s.takeFullBackup, s.loseCluster}, {s.runDisaster, s.finishRecovery}}[random.IntN(3)]
+	s.nextSteps = [][]func(){nil, {s.takeFullBackup, s.loseCluster}, {s.runDisaster, s.finishRecovery}, {s.runMajorityLoss}}[random.IntN(4)]
 	if random.IntN(2) == 0 {
 		s.nextSteps = append(s.nextSteps, s.switchSites)
 	}
@@ -130,7 +130,7 @@ func (s *scenario) drawStep() func() {
 		{1, true, s.failReadsBriefly},
 		{1, hasBothSites, s.switchSites},
 		{1, hasBothSites, s.replaceFailedNode},
-		{3, hasBothSites, s.runMajorityLoss},
+		{4, hasBothSites, s.runMajorityLoss},
 		{2, hasBothSites && slices.ContainsFunc(s.GetNodes(), hasQuarantinedStore), s.purgeStores},
 		{6, hasBothSites && !s.areWritesHeld, s.runDisaster},
 		{3, hasBothSites, s.interruptSwitchover},
