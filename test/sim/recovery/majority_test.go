@@ -45,13 +45,14 @@ func (s *scenario) runMajorityLoss() {
 	if isAsync && s.DrawChance(0.5) {
 		o.runWithoutTraffic(s.takeFullBackup)
 		s.nextSteps = append(s.nextSteps, s.takeIncrementalBackup, s.restoreInPlace)
-	} else if isAsync { // At the next disaster, the dead nodes' logs still have the highest indexes.
+	}
+	if isAsync && s.DrawChance(0.8) { // At the next disaster, the dead nodes' logs still have the highest indexes.
 		o.runWithoutTraffic(func() {
-			for range 40 {
+			for range 60 {
 				s.sendRejectedWrites()
 			}
 		})
-		s.nextSteps = append(s.nextSteps, s.runDisaster)
+		s.nextSteps = append(s.nextSteps, s.runDisasterInAsync)
 	}
 	l := s.destroyMajority()
 	s.RunFor(s.DrawDuration(0, 2*time.Second))
@@ -81,6 +82,7 @@ func (s *scenario) runMajorityLoss() {
 			}
 		}
 	}
+	s.recordConfirmedLoss()
 	s.sendRejectedWrites() // An abandoned attempt cannot commit after them.
 	s.checkMajorityLoss(l)
 	s.historyStartedAt = s.GetTime()
@@ -128,7 +130,6 @@ func (s *scenario) destroyMajority() *majorityLoss {
 		}
 		p.ConfirmLoss()
 	}
-	s.recordConfirmedLoss()
 	return l
 }
 

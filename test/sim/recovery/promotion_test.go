@@ -72,6 +72,16 @@ func (s *scenario) runDisaster() {
 	s.promoteAfterOutage(s.runOutage())
 }
 
+func (s *scenario) runDisasterInAsync() {
+	s.finishRecovery()
+	s.promotion = nil
+	s.waitForReplicas()
+	o := s.startOutage()
+	o.enterAsync()
+	o.stopTraffic()
+	s.promoteAfterOutage(o)
+}
+
 func (s *scenario) promoteAfterOutage(o *outage) {
 	s.DestroySite(o.primarySite)
 	stoppedAt := s.GetTime()

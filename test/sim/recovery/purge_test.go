@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
@@ -19,6 +20,8 @@ const clusterFilePath = "cluster.toml"
 type storeModel struct {
 	// mayBeKept has the stores from before a confirmed loss, or from before the promotion that precedes the last one.
 	mayBeKept map[*disk.Memory]bool
+	// lossStateID is that of the last confirmed loss.
+	lossStateID base.StateID
 	// onlyCopies has the acknowledged transactions that `dr recover` took back.
 	onlyCopies []storedExecution
 }
@@ -38,15 +41,16 @@ func (m *storeModel) recordOnlyCopies(e *execution, holders []*sim.Process) {
 
 // recordConfirmedLoss lets a purge keep every existing store.
 func (s *scenario) recordConfirmedLoss() {
+	s.lossStateID = s.GetStateID()
 	s.recordOutdatedStores()
-	for _, p := range s.GetNodes() {
-		s.mayBeKept[p.Storage.Log] = true
-	}
 }
 
-// recordOutdatedStores lets a purge keep the stores that are already quarantined.
+// recordOutdatedStores lets a purge keep the stores that are already quarantined, or have seen no state since a confirmed loss.
 func (s *scenario) recordOutdatedStores() {
 	for _, p := range s.GetNodes() {
+		if p.InspectDisk().Identity.StateID <= s.lossStateID {
+			s.mayBeKept[p.Storage.Log] = true
+		}
 		for _, storage := range p.Quarantined {
 			s.mayBeKept[storage.Log] = true
 		}

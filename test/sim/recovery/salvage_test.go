@@ -71,7 +71,6 @@ func (s *scenario) salvageShard() {
 	s.RunFor(time.Second) // The followers apply the last writes.
 	s.Random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	startedAt, expected, unreadable := s.GetTime(), a.getState().cloneState(), s.damageReplicas(s.computeShard(a), keys[:3])
-	s.recordConfirmedLoss()
 	s.PollUntil("the detection of the damage", time.Minute, s.hasDamagedReplica)
 	s.PollUntil("the end of the salvage", 2*time.Minute, func() bool {
 		s.RunFor(2 * time.Second)
@@ -81,6 +80,7 @@ func (s *scenario) salvageShard() {
 		}
 		s.requireSuccess(s.runCommand("salvage", "--confirm-loss", report.Token), nil)
 		s.counts["salvage"]++
+		s.recordConfirmedLoss()
 		for _, shard := range report.Shards {
 			for _, record := range shard.Lost {
 				index := slices.IndexFunc(unreadable, func(key string) bool { return record == fmt.Sprintf("key %q", key) })
