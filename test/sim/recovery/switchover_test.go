@@ -44,7 +44,7 @@ func (s *scenario) interruptSwitchover() {
 	if !s.GetSummary().GetSwitchoverRunning() {
 		o.primarySite = s.getPrimarySite()
 	} else {
-		o.isDuringSwitchover = true
+		o.isDuringSwitchover, o.mayLackLease = true, true // The old primary site had no lease before.
 		s.counts["disaster during a switchover"]++
 	}
 	s.promotion = nil
