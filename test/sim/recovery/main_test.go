@@ -19,10 +19,11 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 8, "number of random simulations")
-	firstSeed = flag.Uint64("first-seed", 1, "seed of the first random simulation")
-	printsLog = flag.Bool("log", false, "print commands, requests, faults and the logs of all processes")
-	isChild   = flag.Bool("child", false, "run only -first-seed, in this process and its working directory, and print a seedResult")
+	seedCount  = flag.Uint64("seeds", 8, "number of random simulations")
+	firstSeed  = flag.Uint64("first-seed", 1, "seed of the first random simulation")
+	printsLog  = flag.Bool("log", false, "print commands, requests, faults and the logs of all processes")
+	scriptName = flag.String("script", "", "with -child, the element of scripts that replaces the random steps")
+	isChild    = flag.Bool("child", false, "run only -first-seed, in this process and its working directory, and print a seedResult")
 )
 
 // minCoverageSeedCount is the number of seeds from which each of requiredCounts must be positive.
@@ -86,11 +87,12 @@ func TestSeedReplaysIdentically(t *testing.T) {
 
 // runChild gives seed its own process, because the product's pooled compressors hold channels, and a channel belongs to
 // the bubble that created it.
-func runChild(t *testing.T, seed uint64) (result seedResult) {
+func runChild(t *testing.T, seed uint64, flags ...string) (result seedResult) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	child := exec.CommandContext(t.Context(), executable, "-test.run=^TestRandomRecoveries$", "-test.timeout=5m", "-child",
 		fmt.Sprint("-first-seed=", seed), fmt.Sprint("-log=", *printsLog))
+	child.Args = append(child.Args, flags...)
 	// The nodes store the absolute path of an export. With this PWD, it is the same in every run.
 	child.Dir, child.Env = t.TempDir(), append(os.Environ(), "PWD=/proc/self/cwd", "GOMAXPROCS=1", "GOGC="+cmp.Or(os.Getenv("GOGC"), "300"))
 	var stderr strings.Builder

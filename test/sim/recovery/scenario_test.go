@@ -72,6 +72,9 @@ func runScenario(seed uint64) seedResult {
 	for s.Cluster == nil || s.isClusterLost {
 		options := sim.DrawOptions(random.Uint64())
 		options.Settings.HistoryRetention = []time.Duration{10 * time.Second, time.Hour, time.Hour}[random.IntN(3)]
+		if script := scripts[*scriptName]; script != nil {
+			s.nextSteps, s.remainingStepCount, options.Settings.HistoryRetention = []func(){func() { script(s) }}, 0, time.Hour
+		}
 		if *printsLog {
 			options.Log = os.Stderr
 		}
@@ -102,7 +105,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 		s.nextSteps = s.nextSteps[1:]
 		runStep()
 	}
-	if s.isClusterLost {
+	if s.isClusterLost || *scriptName != "" {
 		return
 	}
 	s.finishRecovery()

@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+// scripts replace the random steps, and have a history_retention of an hour. The key is the value of -script.
+var scripts = map[string]func(*scenario){"revert-after-removal": (*scenario).revertAfterRemoval}
+
+func TestKnownIssueConsistentPromotionPreventsRevert(t *testing.T) {
+	result := runChild(t, 1, "-script=revert-after-removal")
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Positive(t, result.Counts["revert"], "count of successful reverts") })
+}
+
+// revertAfterRemoval reverts to a time in sync, after a consistent promotion has removed a later write.
+func (s *scenario) revertAfterRemoval() {
+	s.RunFor(2 * time.Second)
+	s.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+	s.WaitUntil("async", time.Minute, func() bool { return s.GetStateID().GetMode() == base.ModeAsync })
+	s.RunFor(3 * time.Second)
+	catalog := s.FindLeader(0).GetNode().GetSnapshotCatalog()
+	previous, a := catalog.GetNewest(), s.accounts[0]
+	s.WaitUntil("a new snapshot", time.Minute, func() bool { return catalog.GetNewest() != previous })
+	s.startTransaction(a, a.addTransaction(), false)
+	s.RunFor(300 * time.Millisecond) // The write reaches the other site before the next snapshot.
+	s.DestroySite(s.getPrimarySite())
+	s.RunFor(4 * time.Second)
+	s.requireSuccess(s.runCommand("dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, "--no-evidence"), nil)
+	var report promotionReport
+	if s.requireSuccess(s.runCommand("dr", "promote", "--operator=simulation", "--consistent"), &report); report.Removal.ExportPath == "" {
+		s.Failf("the promotion has removed no write")
+	}
+	if result := s.runCommand("revert", "--confirm", sim.ClusterName, "--all-keys", "--as-of="+formatTime(s.pastTimes[0])); result.exitCode == 0 {
+		s.counts["revert"]++
+	} else if !containsAny(result.stderr, "no replica has the history") {
+		s.requireSuccess(result, nil)
+	}
+}
