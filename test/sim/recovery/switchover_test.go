@@ -34,17 +34,18 @@ func (s *scenario) interruptSwitchover() {
 	if hasLaggingShard {
 		o.blockNodes(layout[topology.SlotSecondaryVoter:], s.Processes)
 		bothSitesRate := s.bothSitesRate
-		o.mayLackLease, s.bothSitesRate = true, 0.7
+		s.bothSitesRate = 0.7
 		s.RunFor(sim.DrawItem(s.Cluster, []time.Duration{0, 6 * time.Second, 6 * time.Second}) + s.DrawDuration(0, 6*time.Second))
 		s.bothSitesRate = bothSitesRate
 	} else if s.DrawChance(0.5) {
 		o.cutLinkBriefly()
 	}
 	o.stopTraffic()
-	if !s.GetSummary().GetSwitchoverRunning() {
+	o.mayLackLease = true // The old primary site had none before the switchover.
+	if status := s.GetSummary(); !status.SwitchoverRunning && status.PrimarySite == sim.SiteNames[target] {
 		o.primarySite = s.getPrimarySite()
 	} else {
-		o.isDuringSwitchover, o.mayLackLease = true, true // The old primary site had no lease before.
+		o.isDuringSwitchover = true
 		s.counts["disaster during a switchover"]++
 	}
 	s.promotion = nil
