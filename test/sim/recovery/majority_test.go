@@ -60,7 +60,7 @@ func (s *scenario) runMajorityLoss() {
 	s.abandonCalls()
 	s.RunFor(attemptTimeout) // No frame of a dead node is retransmitted after this.
 	o.healLink()
-	s.RunFor(s.DrawDuration(0, 3*time.Second))
+	s.RunFor(s.DrawDuration(time.Second, 3*time.Second)) // The controller admits a node that has restarted during the outage.
 	// Once all primary nodes have been down, only a majority of the secondary site or the operator can rule out a promotion.
 	run, primaryCount := s.runWithFaults, len(s.listRunningNodes(s.getPrimarySite()))
 	if primaryCount == 0 && !l.isInOneSite() {

@@ -104,6 +104,11 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	evidence := sim.DrawItem(s.Cluster, []string{"--no-evidence", "--primary-stopped-at=" + formatTime(stoppedAt+time.Nanosecond)})
 	fence := []string{"dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, evidence}
 	result := s.runCommand(fence...)
+	if p.missingNode != nil && s.isMovingReplica() && strings.Contains(result.stderr, failover.ErrShardsUncovered.Error()) {
+		s.counts["refusal: fence without the node of a moved replica"]++
+		s.startMissingNode(p)
+		result = s.runCommand(fence...)
+	}
 	if o.isDuringSwitchover && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
 		s.checkFinishedSwitchover(o, result, stoppedAt)
 		return
@@ -118,6 +123,24 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	}
 	s.checkPromotion(p, o.diverged, stoppedAt)
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
+}
+
+// isMovingReplica reports whether a running node lacks the data of a shard that a repair has assigned to it.
+func (s *scenario) isMovingReplica() bool {
+	for shard := range base.ShardID(s.Options.ShardCount) {
+		for _, p := range s.GetLayout(shard) {
+			if p != nil && p.IsRunning() && (p.GetGroup(shard) == nil || p.GetGroup(shard).GetAppliedMeta().Config == nil) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *scenario) startMissingNode(p *promotion) {
+	p.missingNode.Start()
+	p.missingNode = nil
+	s.RunFor(time.Second)
 }
 
 func (s *scenario) abandonCalls() {
@@ -160,9 +183,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 			s.Failf("I14: a refused promotion has started a generation: %s", result)
 		case p.missingNode != nil && refusal != nil:
 			s.counts["refusal: consistent promotion without a node"]++
-			p.missingNode.Start()
-			p.missingNode = nil
-			s.RunFor(time.Second)
+			s.startMissingNode(p)
 			s.requireSuccess(s.runCommand(fence...), nil)
 		case o.mayLackLease && errors.Is(refusal, failover.ErrUnprovenOrder):
 			s.counts["refusal: consistent promotion without a lease or a barrier"]++
