@@ -65,7 +65,7 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		}
 	}
 	for _, write := range lost {
-		if c.isExportRequired(site, write) || !export.namesIncompleteShard(write.Operation.Shard) {
+		if c.mustContainWrite(export, site, write) {
 			c.checkLostWriteExported(write, export, partialShards[write.Operation.Shard])
 			c.counts["exported write"]++
 		}
@@ -79,6 +79,29 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 
 func namesStore(failure error, p *Process) bool {
 	return strings.HasPrefix(failure.Error(), fmt.Sprintf("store %s: ", p))
+}
+
+// mustContainWrite is false if no disk shows what lost wrote, and export names its shard. It is also false after the rollback
+// of every disk of site that had its entry, which leaves no witness.
+func (c *Cluster) mustContainWrite(export *collectedExport, site base.SiteID, lost LostWrite) bool {
+	wasRolledBack := func(p *Process) bool {
+		return p.store != nil && slices.ContainsFunc(p.store.lostImages, func(image *DiskImage) bool { return c.holdsLostWrite(image, lost) })
+	}
+	isHolder := func(p *Process) bool {
+		return p.InspectDisk().Identity.Generation == lost.Acknowledgment.Generation && c.holdsLostWrite(p.InspectDisk(), lost)
+	}
+	if c.isExportRequired(site, lost) {
+		return true
+	}
+	nodes := c.GetSiteNodes(site)
+	return !export.namesIncompleteShard(lost.Operation.Shard) && (!slices.ContainsFunc(nodes, wasRolledBack) || slices.ContainsFunc(nodes, isHolder))
+}
+
+func (c *Cluster) holdsLostWrite(image *DiskImage, lost LostWrite) bool {
+	return slices.ContainsFunc(c.appendedAttempts, func(a *Attempt) bool {
+		return a.Operation == lost.Operation && base.ComputeVersion(a.Entry.Term, a.Entry.Index) == lost.Acknowledgment.Result.Version &&
+			image.HoldsEntry(lost.Operation.Shard, a.Entry)
+	})
 }
 
 // namesIncompleteShard reports whether the operator learns that writes of shard may be missing.
@@ -102,10 +125,7 @@ func (c *Cluster) isExportRequired(site base.SiteID, lost LostWrite) bool {
 			return false
 		}
 		group := image.recoverGroup(shard)
-		return group != nil && !group.IsLogOnly() && slices.ContainsFunc(c.appendedAttempts, func(a *Attempt) bool {
-			return a.Operation == lost.Operation && base.ComputeVersion(a.Entry.Term, a.Entry.Index) == lost.Acknowledgment.Result.Version &&
-				image.HoldsEntry(shard, a.Entry)
-		})
+		return group != nil && !group.IsLogOnly() && c.holdsLostWrite(image, lost)
 	})
 	c.counts[fmt.Sprintf("lost write beside a damaged disk: required=%t", isRequired)]++
 	return isRequired
@@ -138,7 +158,7 @@ func (c *Cluster) checkExportWithoutEngine(plan *failoverpb.Plan, site base.Site
 		partialShards[shard] = withoutVictim
 	}
 	for _, write := range lost {
-		if c.isExportRequired(site, write) || !export.namesIncompleteShard(write.Operation.Shard) {
+		if c.mustContainWrite(export, site, write) {
 			c.checkLostWriteExported(write, export, partialShards[write.Operation.Shard])
 		}
 	}
