@@ -20,6 +20,10 @@ import (
 // stepCount is the number of random steps of a seed.
 const stepCount = 20
 
+// maxShardCount is the number of shards that a backup reads from one node at once. Its random order of shards would decide
+// which further one waits, and a seed would not replay.
+const maxShardCount = 4
+
 // scenario is one seed. The model outlives a cluster, because a restore may replace that.
 type scenario struct {
 	*sim.Cluster
@@ -72,6 +76,7 @@ func runScenario(seed uint64) seedResult {
 	for s.Cluster == nil || s.isClusterLost {
 		options := sim.DrawOptions(random.Uint64())
 		options.Settings.HistoryRetention = []time.Duration{10 * time.Second, time.Hour, time.Hour}[random.IntN(3)]
+		options.ShardCount = min(options.ShardCount, maxShardCount)
 		if script := scripts[*scriptName]; script != nil {
 			s.nextSteps, s.remainingStepCount, options.Settings.HistoryRetention = []func(){func() { script(s) }}, 0, time.Hour
 		}
