@@ -60,11 +60,14 @@ func TestRandomRecoveries(t *testing.T) {
 		})
 	}
 	var mutex sync.Mutex
-	counts := map[string]int{}
+	counts, hasFailed := map[string]int{}, t.Failed
 	t.Cleanup(func() { checkCoverage(t, counts) })
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if hasFailed() && flag.Lookup("test.failfast").Value.String() == "true" { // That flag stops no parallel subtest.
+				t.Skip("an earlier seed has failed")
+			}
 			result := runChild(t, seed)
 			mutex.Lock()
 			defer mutex.Unlock()
