@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -62,6 +63,9 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 		return ctx.Err()
 	}}
 	coordinator.RecordSkippedRemoval = failoverclient.NewCoordinator(ctx, endpoints, describeLocalUser()).RecordSkippedRemoval
+	if version.Version(status.ClusterVersion) < version.V4 {
+		coordinator.MaxLostRequestsEnd = time.Now()
+	}
 	namesByID := map[base.NodeID]string{}
 	for _, node := range status.Nodes {
 		if node.Role != "storage" || node.State == "removed" || node.Health != "up" {

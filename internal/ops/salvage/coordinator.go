@@ -52,6 +52,9 @@ type Coordinator struct {
 	Sleep func(time.Duration) error
 	// RecordSkippedRemoval is that method of failover.Coordinator.
 	RecordSkippedRemoval func(base.ShardID) error
+	// MaxLostRequestsEnd, unless it is zero, refuses a shard that would lose a request ID which clients may retry after that time.
+	// It is the current time below version.V4, where a shard cannot fail such a retry.
+	MaxLostRequestsEnd time.Time
 }
 
 // ShardLoss is what the salvage of one shard would lose.
@@ -146,7 +149,19 @@ func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err er
 	if size := len(plan.Encode()); size > command.MaxRequestSize {
 		return plan, fmt.Errorf("the list of lost records has %d bytes, and the limit is %d", size, command.MaxRequestSize)
 	}
-	return plan, err
+	return plan, cmp.Or(err, c.checkLostRequests(plan.Loss, replicas))
+}
+
+func (c *Coordinator) checkLostRequests(loss kv.Loss, replicas []*replica) error {
+	var ends []time.Time
+	for _, r := range replicas {
+		ends = append(ends, r.ComputeLostRequestsEnd(loss))
+	}
+	if end := slices.MaxFunc(ends, time.Time.Compare); !c.MaxLostRequestsEnd.IsZero() && end.After(c.MaxLostRequestsEnd) {
+		return fmt.Errorf("a retry with a lost request ID would apply again: run 'twinkv upgrade finalize', or send the shard no write until %s",
+			end.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // getFinalIndex orders the replicas that will receive a plan by the index at which they will stop. Records can be

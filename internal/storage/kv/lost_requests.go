@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -48,6 +49,19 @@ func (l lostRequests) containsSlot(slotID []byte) bool {
 // past if there are none.
 func (s *Image) GetLostRequestsEnd() time.Time {
 	return time.Unix(int64(s.record.clock.lost.endTime), 0)
+}
+
+// ComputeLostRequestsEnd returns the end of the deduplication window of the request IDs in loss that the replica has applied or
+// logged. It is in the past if loss has none.
+func (s *Survey) ComputeLostRequestsEnd(loss Loss) time.Time {
+	patch := SalvagePatch{Loss: loss, result: s.record}
+	var decoded command.Command
+	for _, entry := range s.Entries {
+		if entry.Kind == raft.EntryNormal && command.DecodeCommand(entry.Data, &decoded) == nil && len(decoded.RequestID) > 0 {
+			patch.result.clock.lastTime = max(patch.result.clock.lastTime, entry.Time)
+		}
+	}
+	return time.Unix(int64(patch.computeLostRequests(s.windowSeconds).endTime), 0)
 }
 
 // computeLostRequests returns the lostRequests of the shard after p.
