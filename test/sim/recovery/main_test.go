@@ -22,7 +22,7 @@ var (
 	seedCount  = flag.Uint64("seeds", 8, "number of random simulations")
 	firstSeed  = flag.Uint64("first-seed", 1, "seed of the first random simulation")
 	printsLog  = flag.Bool("log", false, "print commands, requests, faults and the logs of all processes")
-	scriptName = flag.String("script", "", "with -child, the element of scripts that replaces the random steps")
+	scriptName = flag.String("script", "", "the element of scripts that replaces the random steps")
 	isChild    = flag.Bool("child", false, "run only -first-seed, in this process and its working directory, and print a seedResult")
 )
 
@@ -68,7 +68,7 @@ func TestRandomRecoveries(t *testing.T) {
 			if hasFailed() && flag.Lookup("test.failfast").Value.String() == "true" { // That flag stops no parallel subtest.
 				t.Skip("an earlier seed has failed")
 			}
-			result := runChild(t, seed)
+			result := runChild(t, seed, "-script="+*scriptName)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, count := range result.Counts {
@@ -117,7 +117,7 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 		fmt.Fprintf(&summary, "\n%s: %d", name, counts[name])
 	}
 	t.Log(summary.String())
-	if counts["seed"] < minCoverageSeedCount {
+	if counts["seed"] < minCoverageSeedCount || *scriptName != "" {
 		return
 	}
 	for _, name := range requiredCounts {

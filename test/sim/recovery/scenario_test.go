@@ -77,8 +77,8 @@ func runScenario(seed uint64) seedResult {
 		options := sim.DrawOptions(random.Uint64())
 		options.Settings.HistoryRetention = []time.Duration{10 * time.Second, time.Hour, time.Hour}[random.IntN(3)]
 		options.ShardCount = min(options.ShardCount, maxShardCount)
-		if script := scripts[*scriptName]; script != nil {
-			s.nextSteps, s.remainingStepCount, options.Settings.HistoryRetention = []func(){func() { script(s) }}, 0, time.Hour
+		if *scriptName != "" {
+			options.Settings.HistoryRetention = time.Hour
 		}
 		if *printsLog {
 			options.Log = os.Stderr
@@ -101,6 +101,10 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	}
 	s.WaitUntilSettled()
 	s.runTraffic()
+	if *scriptName != "" {
+		scripts[*scriptName](s)
+		return
+	}
 	for s.remainingStepCount > 0 && !s.isClusterLost {
 		if len(s.nextSteps) == 0 {
 			s.remainingStepCount--
@@ -110,7 +114,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 		s.nextSteps = s.nextSteps[1:]
 		runStep()
 	}
-	if s.isClusterLost || *scriptName != "" {
+	if s.isClusterLost {
 		return
 	}
 	s.finishRecovery()

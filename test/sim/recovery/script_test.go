@@ -13,10 +13,18 @@ import (
 )
 
 // scripts replace the random steps, and have a history_retention of an hour. The key is the value of -script.
-var scripts = map[string]func(*scenario){"revert-after-removal": (*scenario).revertAfterRemoval}
+var scripts = map[string]func(*scenario){
+	"revert-after-removal": (*scenario).revertAfterRemoval,
+	"switchovers": func(s *scenario) { // A seed otherwise has one of these random steps, or none.
+		for range 5 {
+			s.interruptSwitchover()
+		}
+	},
+}
 
 func TestKnownIssueConsistentPromotionPreventsRevert(t *testing.T) {
 	result := runChild(t, 1, "-script=revert-after-removal")
+	assert.Positive(t, result.Counts["consistent promotion"])
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Positive(t, result.Counts["revert"], "count of successful reverts") })
 }
 
@@ -38,6 +46,7 @@ func (s *scenario) revertAfterRemoval() {
 	if s.requireSuccess(s.runCommand("dr", "promote", "--operator=simulation", "--consistent"), &report); report.Removal.ExportPath == "" {
 		s.Failf("the promotion has removed no write")
 	}
+	s.counts["consistent promotion"]++
 	if result := s.runCommand("revert", "--confirm", sim.ClusterName, "--all-keys", "--as-of="+formatTime(s.pastTimes[0])); result.exitCode == 0 {
 		s.counts["revert"]++
 	} else if !containsAny(result.stderr, "no replica has the history") {
