@@ -189,3 +189,14 @@ func TestUnchangedKeyMustBeInTheBase(t *testing.T) {
 		require.ErrorIs(t, err, ErrDamaged)
 	}
 }
+
+func TestSnapshotWithinReapplicationIsRefused(t *testing.T) {
+	backups := []*Backup{
+		writeLayer(t, 0, 1, &adminpb.CopySummary{Content: contentFull}),
+		writeLayer(t, 1, 5, &adminpb.CopySummary{Content: contentRevisions, FirstPartialEpoch: 3, LastPartialEpoch: 4}),
+	}
+	for epoch, expected := range map[int]error{2: nil, 3: ErrPartialTransactions, 4: ErrPartialTransactions, 5: nil} {
+		selected := &chain{backups: backups, snapshot: makeSnapshot(epoch)}
+		require.ErrorIs(t, selected.checkRewinds(0, nil), expected, "epoch=%d", epoch)
+	}
+}

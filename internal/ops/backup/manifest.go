@@ -89,6 +89,9 @@ type shardEntry struct {
 	Content             adminpb.CopyContent `json:"content,omitempty"`
 	OldestRequestPeriod uint32              `json:"oldest_request_period,omitempty"`
 	NewestRequestPeriod uint32              `json:"newest_request_period,omitempty"`
+	// The snapshots from FirstPartialEpoch to LastPartialEpoch may have only some parts of a reapplied transaction.
+	FirstPartialEpoch base.Epoch `json:"first_partial_epoch,omitempty"`
+	LastPartialEpoch  base.Epoch `json:"last_partial_epoch,omitempty"`
 	// RequestOffset is the end of the last frame with a key.
 	RequestOffset int64 `json:"request_offset,omitempty"`
 	// KeyVersion is unused, but part of the checksum in format version 2.

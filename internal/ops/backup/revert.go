@@ -171,7 +171,7 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 		return totals, err
 	}
 	if summary.HasUnfinishedRewind && !r.AllowPartialTransactions {
-		return totals, fmt.Errorf("%w: a restore or a revert was unfinished at that time", ErrPartialTransactions)
+		return totals, fmt.Errorf("%w: a `dr reconcile apply`, a restore or a revert was unfinished at that time", ErrPartialTransactions)
 	}
 	if len(summary.SplitKey) > 0 {
 		r.recordKey(&r.report.Split, summary.SplitKey)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -49,6 +50,7 @@ func makeShardEntry(summary *adminpb.CopySummary) shardEntry {
 	return shardEntry{
 		Version: summary.Version, Content: summary.Content,
 		OldestRequestPeriod: summary.OldestRequestPeriod, NewestRequestPeriod: summary.NewestRequestPeriod,
+		FirstPartialEpoch: base.Epoch(summary.FirstPartialEpoch), LastPartialEpoch: base.Epoch(summary.LastPartialEpoch),
 	}
 }
 

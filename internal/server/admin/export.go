@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -237,6 +238,11 @@ func (e *shardExport) copyShard() (err error) {
 	}
 	state := e.view.GetState()
 	e.summary.Version = uint64(base.ComputeVersion(state.Applied.Term, state.Applied.Index))
+	firstPartial, lastPartial, err := e.view.FindPartialEpochs(cmp.Or(e.first.Epoch, e.last.Epoch), e.last.Epoch)
+	if err != nil {
+		return err
+	}
+	e.summary.FirstPartialEpoch, e.summary.LastPartialEpoch = uint64(firstPartial), uint64(lastPartial)
 	firstEpoch := e.first.Epoch
 	switch {
 	case firstEpoch <= state.RecoveredEpoch || e.first.Generation != e.last.Generation:
@@ -388,7 +394,11 @@ func (e *shardExport) findPartialTransactions() error {
 	if err != nil {
 		return err
 	}
-	e.summary.HasUnfinishedRewind = rewinds.FindUnfinished(e.request.Prefix) != nil
+	partialEpoch, _, err := e.view.FindPartialEpochs(e.first.Epoch, e.first.Epoch)
+	if err != nil {
+		return err
+	}
+	e.summary.HasUnfinishedRewind = partialEpoch != 0 || rewinds.FindUnfinished(e.request.Prefix) != nil
 	e.summary.SplitKey, err = e.view.FindSplitKey(e.first.Epoch, e.last.Epoch, e.request.Prefix)
 	return err
 }

@@ -427,8 +427,11 @@ type CopySummary struct {
 	NewestRequestPeriod uint32 `protobuf:"varint,4,opt,name=newest_request_period,json=newestRequestPeriod,proto3" json:"newest_request_period,omitempty"`
 	// For ListDifferences: a key outside the prefix that a transaction may have written together with one inside it.
 	SplitKey []byte `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
-	// For ListDifferences: at base_snapshot, a restore or a revert had changed only some of the keys.
+	// For ListDifferences: at base_snapshot, a restore, a revert or a reapplication had changed only some of the keys.
 	HasUnfinishedRewind bool `protobuf:"varint,6,opt,name=has_unfinished_rewind,json=hasUnfinishedRewind,proto3" json:"has_unfinished_rewind,omitempty"`
+	// For CopyShard: the bounds of the copied snapshots that have only some parts of a reapplied transaction, or zero.
+	FirstPartialEpoch uint64 `protobuf:"varint,8,opt,name=first_partial_epoch,json=firstPartialEpoch,proto3" json:"first_partial_epoch,omitempty"`
+	LastPartialEpoch  uint64 `protobuf:"varint,9,opt,name=last_partial_epoch,json=lastPartialEpoch,proto3" json:"last_partial_epoch,omitempty"`
 	// For lists_deleted_keys: the list lacks the deletes before this epoch, which requests that a client may retry precede.
 	HistoryStartEpoch uint64 `protobuf:"varint,7,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -505,6 +508,20 @@ func (x *CopySummary) GetHasUnfinishedRewind() bool {
 		return x.HasUnfinishedRewind
 	}
 	return false
+}
+
+func (x *CopySummary) GetFirstPartialEpoch() uint64 {
+	if x != nil {
+		return x.FirstPartialEpoch
+	}
+	return 0
+}
+
+func (x *CopySummary) GetLastPartialEpoch() uint64 {
+	if x != nil {
+		return x.LastPartialEpoch
+	}
+	return 0
 }
 
 func (x *CopySummary) GetHistoryStartEpoch() uint64 {
@@ -1359,7 +1376,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\tkey_count\x18\x02 \x01(\x03R\bkeyCount\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x03R\frequestCount\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\xc6\x02\n" +
+	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\xa4\x03\n" +
 	"\vCopySummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x122\n" +
@@ -1367,6 +1384,8 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x15newest_request_period\x18\x04 \x01(\rR\x13newestRequestPeriod\x12\x1b\n" +
 	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\x122\n" +
 	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\x12.\n" +
+	"\x13first_partial_epoch\x18\b \x01(\x04R\x11firstPartialEpoch\x12,\n" +
+	"\x12last_partial_epoch\x18\t \x01(\x04R\x10lastPartialEpoch\x12.\n" +
 	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"X\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
 	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\x12!\n" +

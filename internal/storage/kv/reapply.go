@@ -21,6 +21,8 @@ import (
 //     that was not applied, so they conflict too. The fingerprint holds the command.Status of the conflict.
 //   - nothing, and then a position, for the conflict of that Reapplication. The fingerprint holds its command.Status,
 //     and above that the index of its key. These records need version.V4.
+//   - nothing, and then a zero byte and a version, for a transaction of several parts. The fingerprint is the epoch of its
+//     first applied part, and the record's epoch that of the latest. These records need version.V4 too.
 //
 // The period also holds the tombstones.
 const reapplicationPeriod = 0
@@ -67,6 +69,11 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	result, err := r.findConflict(conflicts, last.result.Version, hasPassed(r.Version, r.RemainingPartCount))
 	if err != nil || result.Replayed || r.IsDryRun {
 		return result, err
+	}
+	if result.Status == command.StatusApplicable && r.HasVersion4 && (r.RemainingPartCount > 0 || last.result.Version == r.Version) {
+		if err := r.recordPart(); err != nil {
+			return command.Result{}, err
+		}
 	}
 	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
 	if result.Status == command.StatusApplicable {

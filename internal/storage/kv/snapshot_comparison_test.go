@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 )
@@ -29,4 +30,32 @@ func TestSplitKeyAcrossPartsOfReapplication(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, string(splitKey), prefix)
 	}
+}
+
+func TestPartialEpochsOfReapplication(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.store.RaiseVersion(version.V4)
+	shard.applyCommand(command.AppendPromotionMarker(nil))
+	applyPart := func(epoch base.Epoch, transaction base.Version, remainingPartCount uint64) {
+		shard.epoch = epoch
+		part := makeReapplication(transaction, "", command.ReapplicationRules{HasVersion4: true})
+		part.Writes[0].Key, part.Requests, part.RemainingPartCount = []byte{byte(epoch)}, nil, remainingPartCount
+		require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
+	}
+	findEpochs := func(first, last base.Epoch) []base.Epoch {
+		image, err := shard.store.OpenView(0)
+		require.NoError(t, err)
+		defer image.Close()
+		lowest, highest, err := image.FindPartialEpochs(first, last)
+		require.NoError(t, err)
+		return []base.Epoch{lowest, highest}
+	}
+	applyPart(10, 1, 2)
+	applyPart(20, 1, 1)
+	require.Equal(t, []base.Epoch{11, 25}, findEpochs(1, 25))
+	applyPart(30, 1, 0)
+	applyPart(40, 2, 0)
+	require.Equal(t, []base.Epoch{11, 30}, findEpochs(1, 50))
+	require.Equal(t, []base.Epoch{0, 0}, findEpochs(1, 10))
+	require.Equal(t, []base.Epoch{0, 0}, findEpochs(31, 50))
 }
