@@ -3,11 +3,13 @@ package kv
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestSplitKeyAcrossPartsOfReapplication(t *testing.T) {
@@ -58,4 +60,18 @@ func TestPartialEpochsOfReapplication(t *testing.T) {
 	require.Equal(t, []base.Epoch{11, 30}, findEpochs(1, 50))
 	require.Equal(t, []base.Epoch{0, 0}, findEpochs(1, 10))
 	require.Equal(t, []base.Epoch{0, 0}, findEpochs(31, 50))
+}
+
+func TestKnownIssueVersion3ApplyRecordsNoPartialEpochs(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.applyCommand(command.AppendPromotionMarker(nil))
+	part := makeReapplication(1, "first", conditionalRules)
+	part.RemainingPartCount = 1
+	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
+	image, err := shard.store.OpenView(0)
+	require.NoError(t, err)
+	defer image.Close()
+	lowest, _, err := image.FindPartialEpochs(shard.epoch+1, shard.epoch+1)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, lowest) })
 }
