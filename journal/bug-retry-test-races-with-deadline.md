@@ -11,6 +11,6 @@
 
 **Elsewhere.** `TestAppendedAttemptMakesLaterFailureUnknown` had the same race, and moved likewise. So did one code in `TestClientFollowsPromotion`, which `TestOldGenerationCannotAcknowledge` checks.
 
-**Test.** `TestUnansweredRetryOfBlockedShardIsUnknown` produces the observed result deterministically.
+**Test.** `TestUnansweredRetryOfBlockedShardIsUnknown` produces the observed result deterministically. With the process paused for 60 ms at a time, the old test failed in 1 of 15 runs, and the new one in none.
 
 **Cost.** None.

@@ -148,7 +148,7 @@ func (m *memoryClient) applyFaultyAddition(transaction *client.Transaction, faul
 		*addition.Min = math.MinInt64
 	}
 	if fault == "refused within the bound" {
-		*addition.Min = 500
+		*addition.Min = math.MaxInt64 // The order of the writes varies, so the balance can skip any narrower range.
 	}
 	originalItems := maps.Clone(m.items)
 	result, err := m.applyTransaction(transaction)
