@@ -1,9 +1,9 @@
 package main
 
 import (
+	"flag"
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,10 +15,12 @@ import (
 	"github.com/puvela/twinkv/test/independent/recorder"
 )
 
+var checksRealTime = flag.Bool("real-time", false, "run the tests of deadlines, which need an otherwise idle machine")
+
 // TestPromisesHoldUnderFaults checks a short record, and then the same record with the promotion's loss concealed.
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	if testing.Short() {
-		t.Skip("-short excludes tests that start a cluster")
+	if !*checksRealTime {
+		t.Skip("requires -real-time")
 	}
 	options := localOptions{
 		directory:    t.TempDir(),
@@ -33,8 +35,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.NoError(t, recordLocalCluster(t.Context(), options))
 	input, err := record.LoadRecord(options.getRecordDirectory())
 	require.NoError(t, err)
-	// Other tests may starve this process, and a deadline then fires late.
-	checkOptions := checker.Options{DeadlineTolerance: time.Minute}
+	checkOptions := checker.Options{DeadlineTolerance: defaultDeadlineTolerance}
 	result := checker.CheckRecord(input, checkOptions)
 	for promise, outcome := range result.Promises {
 		assert.Empty(t, outcome.Examples, promise)

@@ -79,7 +79,7 @@ func TestConversionSurvivesFullDiskAndPowerLoss(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, volume.Remove()) })
 	require.NoError(t, volume.FillSpace(c.Context))
-	c.requireStartRefusal(c.newRelease, `needs \d+ MB of free space, and the disk has`)
+	c.requireStartRefusal(c.newRelease, `needs [\d.]+ [kM]?B of free space, and the disk has`)
 	require.NoError(t, volume.FreeSpace(c.Context))
 	c.startAndSettle(c.oldRelease, convertedName)
 	require.NoError(t, c.Cluster.KillProcesses(c.Context, convertedName))
