@@ -76,3 +76,17 @@ func TestLargeWritesOfStallAreNotRefused(t *testing.T) {
 		require.Zero(t, m.queue.writes.size)
 	}
 }
+
+func TestLargeWritesBehindBacklogOfOutageAreNotRefused(t *testing.T) {
+	const offeredRate, linkRate = 5_000_000, 6_000_000
+	m := linkModel{queue: newRequestQueue(), write: make([]byte, 100_000)}
+	m.runFor(5*time.Second, offeredRate, linkRate)
+	m.runFor(300*time.Millisecond, offeredRate, 0)
+	m.isFailingOver = true
+	m.runFor(2700*time.Millisecond, offeredRate, 0)
+	m.isFailingOver = false
+	m.runFor(2*time.Second, offeredRate, linkRate/3) // The backlogs of other nodes use the rest.
+	m.runFor(30*time.Second, offeredRate, linkRate)
+	require.Zero(t, m.refusedCount)
+	require.Zero(t, m.queue.writes.size)
+}

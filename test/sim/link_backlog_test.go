@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // TestMarkerWaitsForBacklogInConnections ends a maintenance while 8 s of writes are queued for the link.
@@ -75,5 +77,56 @@ func TestLargeWritesOnSlowLinkStayInSync(t *testing.T) {
 			})
 		}
 		require.EqualValues(t, 1, c.GetStateID())
+	})
+}
+
+// TestBlockedShardDoesNotFillByteWindow checks the allowance of the queue that all shards of a node share.
+func TestBlockedShardDoesNotFillByteWindow(t *testing.T) {
+	t.Parallel()
+	settings := topology.MakeDefaultSettings()
+	settings.AsyncPolicy = topology.AsyncManual
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, Settings: settings, CheckpointSize: 16 << 20}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		heal := c.Network.CutLink()
+		c.RunFor(settings.MaxWriteStall + 2*time.Second)
+		leader := c.FindLeader(0)
+		getStartSize := func() int {
+			writes, _ := leader.GetNode().GetAllowances()
+			return writes.StartSize
+		}
+		idleSize := getStartSize()
+		for range 10 {
+			attempt := c.StartAttempt(leader, c.newIncompressiblePut(100_000), c.CompleteOperation)
+			c.RunFor(100 * time.Millisecond)
+			require.Nil(t, attempt.Response)
+			require.Equal(t, idleSize, getStartSize())
+		}
+		c.PollUntil("the blocked shard", 2*time.Second, func() bool { return c.GetSummary().BlockedShardCount == 1 })
+		heal()
+		c.WaitUntilSettled()
+		c.RunFor(10 * time.Second)
+		require.Equal(t, idleSize, getStartSize())
+	})
+}
+
+// The writes use 60% of each connection, so the outage's backlog needs another 4 s to cross.
+func TestKnownIssueShortCutOnBusyLinkStartsAsync(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, CheckpointSize: 16 << 20}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		leader := c.FindLeader(0)
+		c.limitConnections(leader)
+		runWrites := func(duration time.Duration) {
+			for deadline := c.now + duration; c.now < deadline; c.RunFor(100 * time.Millisecond) {
+				c.StartAttempt(leader, c.newIncompressiblePut(12_000), c.CompleteOperation)
+			}
+		}
+		runWrites(5 * time.Second)
+		require.EqualValues(t, 1, c.GetStateID())
+		heal := c.Network.CutLink()
+		runWrites(2800 * time.Millisecond)
+		heal()
+		runWrites(8 * time.Second)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.EqualValues(t, 1, c.GetStateID()) })
 	})
 }

@@ -105,7 +105,7 @@ func (r repairReplica) DropWrites(through base.LogIndex) {
 	p := r.partition
 	for l := r.leadership; l != nil && len(l.writes) > 0 && l.writes[0].index <= through; {
 		p.respond(&l.writes[0].waiter, p.makeFailure(r.replica, command.CodeLeadershipLost))
-		p.load.ReleaseRequest(l.writes[0].size)
+		p.releaseWrite(&l.writes[0])
 		l.writes = dropFront(l.writes, 1)
 	}
 }

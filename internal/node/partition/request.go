@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // waiter is a client request that the node has accepted. Its responder is nil once it is answered.
@@ -24,6 +25,8 @@ type pendingWrite struct {
 	index            base.LogIndex
 	size             int
 	requireBothSites bool
+	// exemptSize is size if sendsToRemoteVoter was false at the acceptance, and otherwise zero.
+	exemptSize int
 	// result is set once the entry is applied.
 	result command.Result
 }
@@ -186,22 +189,45 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 		return command.CodeNotLeader
 	}
 	r.trackReappliedParts(request.Command)
-	r.leadership.writes = append(r.leadership.writes,
-		pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites})
+	write := pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites}
+	if !r.sendsToRemoteVoter() {
+		write.exemptSize = write.size
+	}
+	r.leadership.writes = append(r.leadership.writes, write)
 	laggingSize := uint64(0)
 	if r.leadership.status.has(statusLagging) {
 		laggingSize = uint64(len(request.Command))
 	}
 	if output := r.getStripe().output; output != nil {
 		output.acceptedSizes = append(output.acceptedSizes, len(request.Command))
+		output.exemptSize += write.exemptSize
 		output.laggingWriteSize += laggingSize
 	} else {
 		r.partition.statistics.laggingWriteSize += laggingSize
 		r.partition.load.AcceptRequest(len(request.Command))
+		r.partition.load.AddExemptSize(write.exemptSize)
 	}
 	r.needsVisit = r.needsVisit || w.deadline.Sub(w.acceptedAt) < maxCountdownDuration
 	r.markWriteProgress()
 	return command.CodeOK
+}
+
+// sendsToRemoteVoter reports whether a new entry goes to a voter with data in the other site. Otherwise its latency says
+// nothing about the link, and it may stay blocked, so it must not use the byte window that all shards of the node share.
+func (r *replica) sendsToRemoteVoter() bool {
+	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		if !member.Voter || member.LogOnly || member.Site == r.partition.options.Self.Site {
+			return false
+		}
+		progress, _ := r.group.GetProgress(member.ID)
+		return progress.State != raft.ProgressCatchUp && r.IsReachable(member.ID)
+	})
+}
+
+// releaseWrite ends a write that is not acknowledged.
+func (p *Partition) releaseWrite(write *pendingWrite) {
+	p.load.ReleaseRequest(write.size)
+	p.load.AddExemptSize(-write.exemptSize)
 }
 
 // expireRequests fails the requests whose deadline has passed, and reports whether any still wait. Without
@@ -240,7 +266,7 @@ func (r *replica) endLeadership(readCode command.Code) {
 	}
 	for _, write := range l.writes {
 		p.respond(&write.waiter, p.makeFailure(r, command.CodeLeadershipLost))
-		p.load.ReleaseRequest(write.size)
+		p.releaseWrite(&write)
 	}
 	for _, read := range slices.Concat(l.unconfirmedReads, l.unstartedReads) {
 		read.endWithFailure(readCode)

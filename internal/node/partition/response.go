@@ -91,6 +91,7 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 	response.BothSites = write.requireBothSites || p.isInSync()
 	response.MayBeRevived = a.mayBeRevived && !response.BothSites
 	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
+	p.load.AddExemptSize(-write.exemptSize)
 	if write.requireBothSites && write.responder != nil && !p.isInBothSites(&a.exposed) {
 		p.waitForFloor(&write.waiter, response, a.exposed, 0, true)
 		return

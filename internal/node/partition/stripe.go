@@ -49,6 +49,8 @@ type stripeOutput struct {
 	acknowledgments []acknowledgment
 	// acceptedSizes are those of the new writes, which the limiter must count.
 	acceptedSizes []int
+	// exemptSize is the sum of their pendingWrite.exemptSize.
+	exemptSize int
 	// laggingWriteSize is the increment of statistics.laggingWriteSize.
 	laggingWriteSize uint64
 	// unflushed lists the dirty replicas that only the serial stripe may flush.
@@ -124,8 +126,9 @@ func (p *Partition) mergeStripes(stripes []*stripe) {
 		}
 		drainItems(&s.output.committed, p.queueCommittedEntries)
 		drainItems(&s.output.acceptedSizes, func(size *int) { p.load.AcceptRequest(*size) })
+		p.load.AddExemptSize(s.output.exemptSize)
 		p.statistics.laggingWriteSize += s.output.laggingWriteSize
-		s.output.laggingWriteSize = 0
+		s.output.exemptSize, s.output.laggingWriteSize = 0, 0
 		moveItems(&p.serial.dirty, &s.output.unflushed)
 		moveItems(&p.serial.watched, &s.watched)
 		p.serial.waitingLeaderCount += s.waitingLeaderCount

@@ -17,6 +17,8 @@ const (
 	byteWindowDelay = 750 * time.Millisecond
 	// maxWaitingDelay bounds the queue in front of a window that has been full for rampTime.
 	maxWaitingDelay = 2 * time.Second
+	// backlogDuration is the time in which a link with 75% load carries the backlog of an outage of 3 s.
+	backlogDuration = 9 * time.Second
 )
 
 // byteWindow bounds the bytes of the requests that a node runs at once. A few large writes can hold many seconds of the
@@ -36,6 +38,8 @@ type byteWindow struct {
 	progressAt, fullSince, updatedAt env.Instant
 	isFailingOver                    bool
 	congestedUntil                   env.Instant
+	// backlogUntil is backlogDuration after the last failover. Until then, its backlog may explain a full window.
+	backlogUntil env.Instant
 	// largestSize is that of the largest recent request, which was accepted at about largestAt.
 	largestSize int
 	largestAt   env.Instant
@@ -89,7 +93,10 @@ func (w *byteWindow) updateWindow(now env.Instant, runningSize, waitingCount int
 	if isFailingOver || now.Sub(w.progressAt) >= rampTime {
 		w.blockedSize, w.blockedAt, w.progressAt, isFull = runningSize, now, now, false
 	}
-	if !isFull || isStarved { // The bursts of a starved node say little about its capacity.
+	if isFailingOver {
+		w.backlogUntil = now.Add(backlogDuration)
+	}
+	if !isFull || now < w.backlogUntil || isStarved { // The bursts of a starved node say little about its capacity.
 		w.fullSince = now
 	}
 }

@@ -70,6 +70,8 @@ type Limiter struct {
 	waitingCount int
 	concurrency  concurrencyWindow
 	bytes        byteWindow
+	// exemptSize is the part of acceptedSize that bytes does not count.
+	exemptSize int
 	// limit is zero unless load is being shed.
 	limit int
 	// refusedAt is when limit was set, or last refused a request.
@@ -120,7 +122,7 @@ func (l *Limiter) GetAllowance() Allowance {
 		freeCount := max(l.limit-l.acceptedCount, 0)
 		allowance = Allowance{StartCount: freeCount, QueueCount: freeCount}
 	}
-	allowance.StartSize, allowance.QueueSize = l.bytes.getAllowedSizes(l.acceptedSize)
+	allowance.StartSize, allowance.QueueSize = l.bytes.getAllowedSizes(l.acceptedSize - l.exemptSize)
 	return allowance
 }
 
@@ -138,6 +140,9 @@ func (l *Limiter) AcceptRequest(size int) {
 	l.acceptedSize += size
 	l.bytes.observeRequest(size)
 }
+
+// AddExemptSize excludes size bytes of accepted requests from Allowance.StartSize. The caller subtracts them when they end.
+func (l *Limiter) AddExemptSize(size int) { l.exemptSize += size }
 
 // ReleaseRequest ends a request without counting it towards the throughput.
 func (l *Limiter) ReleaseRequest(size int) {
@@ -166,7 +171,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	}
 	l.concurrency.updateSize(now, l.throughput, l.acceptedCount, isFailingOver)
 	l.concurrency.updateBlockedCount(now, l.acceptedCount, l.completedCount, isFailingOver)
-	l.bytes.updateWindow(now, l.acceptedSize, l.waitingCount, isFailingOver, isStarved)
+	l.bytes.updateWindow(now, l.acceptedSize-l.exemptSize, l.waitingCount, isFailingOver, isStarved)
 	isFailingOver = isFailingOver && !isStarved
 	isStalled := isFailingOver && l.completedCount == 0
 	if !isStalled {
