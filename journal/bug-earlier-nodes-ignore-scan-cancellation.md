@@ -6,10 +6,10 @@
 
 **Cause.** Those nodes keep an unknown option bit in the tag by which they find the scan.
 
-**Fix.** The client omits that bit from the scans of a node.
+**Fix.** The cancellation names the tag with that bit, and current nodes remove it from both. A [first attempt](bug-scans-miss-lowered-max-write-stall.md) omitted the bit from scans.
 
 **The same mistake elsewhere.** Only writes have the bits of the generation, and nothing else refers to a request by its tag.
 
 **Tests.** stream: `TestNodeScanTagIsCancelableAtVersion3`.
 
-**Cost.** A client that sends only ordered scans learns a changed `max_write_stall` with its next shard map or retry.
+**Cost.** None.

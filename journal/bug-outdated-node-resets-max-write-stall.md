@@ -8,8 +8,8 @@
 
 **Fix.** It ignores the value in a response with an earlier state ID, and only a leader's success raises it.
 
-**The same mistake elsewhere.** A shard map from a cut-off node still has the previous value. The next response of a current leader corrects that.
+**The same mistake elsewhere.** A [shard map](bug-shard-map-resets-max-write-stall.md) from a cut-off node has the previous value too.
 
 **Tests.** router: `TestOutdatedNodeDoesNotReplaceMaxWriteStall`.
 
-**Cost.** A client that only reads snapshots, or gets only refusals, learns a higher value with its next shard map.
+**Cost.** A client that only reads snapshots, or gets only refusals, learns a higher value with the next change of the shard map.

@@ -48,3 +48,18 @@ func TestOutdatedNodeDoesNotReplaceMaxWriteStall(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyNewerShardMapRaisesMaxWriteStall(t *testing.T) {
+	cluster := &testCluster{}
+	requestRouter, stop := cluster.startRouter(10 * time.Second)
+	defer stop()
+	requestRouter.SetTopology(cluster.topology, 20*time.Second)
+	require.Equal(t, 9*time.Second, requestRouter.GetMaxTimeout())
+	requestRouter.SetTopology(cluster.topology, 5*time.Second)
+	require.Equal(t, 4500*time.Millisecond, requestRouter.GetMaxTimeout())
+
+	newer := *cluster.topology
+	newer.Version++
+	requestRouter.SetTopology(&newer, 20*time.Second)
+	require.Equal(t, 18*time.Second, requestRouter.GetMaxTimeout())
+}

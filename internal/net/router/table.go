@@ -32,7 +32,7 @@ func (r *Router) GetTopology() *topology.Topology {
 }
 
 // SetTopology adopts next if it is newer, and maxWriteStall unless next is older. It ignores the topology
-// of another cluster.
+// of another cluster. With Options.AdoptsMaxWriteStall, only a newer topology raises maxWriteStall.
 func (r *Router) SetTopology(next *topology.Topology, maxWriteStall time.Duration) {
 	if next != r.GetTopology() || int64(maxWriteStall) != r.maxWriteStall.Load() {
 		closePeers(r.replaceTable(next, maxWriteStall))
@@ -51,8 +51,12 @@ func (r *Router) replaceTable(next *topology.Topology, maxWriteStall time.Durati
 	if next.ClusterID != known.ClusterID || len(next.Layouts) != len(known.Layouts) || IsNewer(known.Generation, known.Version, next) {
 		return nil
 	}
-	r.maxWriteStall.Store(int64(maxWriteStall))
-	if r.closed.Load() || !IsNewer(next.Generation, next.Version, known) {
+	isNewer := IsNewer(next.Generation, next.Version, known)
+	// A node that is cut off from the controllers confirms the known topology with an outdated setting.
+	if isNewer || !r.options.AdoptsMaxWriteStall || int64(maxWriteStall) < r.maxWriteStall.Load() {
+		r.maxWriteStall.Store(int64(maxWriteStall))
+	}
+	if r.closed.Load() || !isNewer {
 		return nil
 	}
 	table := &routingTable{topology: next, targets: make([]atomic.Uint32, len(next.Layouts))}

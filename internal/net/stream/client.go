@@ -27,9 +27,10 @@ func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 // SendRequest queues a copy of request and never blocks. It ignores request.Responder, and its Tag must have none of optionTagBits.
 func (c *Client) SendRequest(request *command.Request) {
 	tagged := *request
-	tagged.Tag |= expiryTagBit | uint64(request.Generation)<<generationTagShift&generationTagBits
-	if !request.Query.IsNodeScan() { // A server that does not know the bit would match no cancellation with the tag.
-		tagged.Tag |= stallTagBit
+	tagged.Tag |= expiryTagBit | stallTagBit | uint64(request.Generation)<<generationTagShift&generationTagBits
+	if scanTag, isCancellation := request.Query.GetCanceledTag(); isCancellation {
+		// A server that does not know stallTagBit keeps it in the tag by which it finds the scan.
+		tagged.Query = command.MakeScanCancellation(scanTag | stallTagBit)
 	}
 	if request.AllowsDeferral {
 		tagged.Tag |= deferralTagBit

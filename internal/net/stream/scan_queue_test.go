@@ -44,12 +44,17 @@ func TestExcessScansAreRefusedInsteadOfTimingOut(t *testing.T) {
 }
 
 func TestCanceledScanEndsWithoutItsShards(t *testing.T) {
+	checkScanCancellation(t, 1)
+	checkScanCancellation(t, 1|stallTagBit)
+}
+
+func checkScanCancellation(t *testing.T, scanTag uint64) {
 	f := newFixture(t)
 	connection, reader := f.connect(testClusterID)
 	query := command.Query{Kind: command.QueryScan, Limit: 1, Scope: &command.ScanScope{Shards: []base.ShardID{0}}}
 	f.send(connection, appendRequest(nil, &command.Request{Tag: 1 | optionTagBits, Query: query}))
 	<-f.requests
-	f.send(connection, appendRequest(nil, &command.Request{Tag: 2, Query: command.MakeScanCancellation(1)}))
+	f.send(connection, appendRequest(nil, &command.Request{Tag: 2, Query: command.MakeScanCancellation(scanTag)}))
 	codesByTag := map[uint64]command.Code{}
 	for range 2 {
 		tag, response := f.receive(reader)

@@ -5,7 +5,7 @@ import "github.com/puvela/twinkv/internal/core/command"
 // answerStreamQuery answers request if it concerns no shard, and reports whether it did.
 func (s *session) answerStreamQuery(request *command.Request) bool {
 	if scanTag, isCancellation := request.Query.GetCanceledTag(); isCancellation {
-		s.server.scans.cancelScan(scanID{s, scanTag})
+		s.server.scans.cancelScan(scanID{s, scanTag &^ optionTagBits})
 		s.Respond(request.Tag, &command.Response{})
 		return true
 	}
