@@ -126,7 +126,12 @@ func parseAuthorities(contents []byte) (*x509.CertPool, error) {
 			validCount++
 		}
 	}
-	if count := bytes.Count(contents, []byte("-----BEGIN CERTIFICATE-")); count > validCount {
+	marker := []byte("-----BEGIN CERTIFICATE-")
+	count, lastLine := bytes.Count(contents, marker), contents[bytes.LastIndexByte(contents, '\n')+1:]
+	if len(lastLine) > 0 && len(lastLine) < len(marker) && bytes.HasPrefix(marker, lastLine) {
+		count++
+	}
+	if count > validCount {
 		return nil, fmt.Errorf("holds %d PEM certificates, of which %d are truncated or malformed", count, count-validCount)
 	}
 	if validCount == 0 {

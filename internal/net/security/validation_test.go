@@ -59,7 +59,9 @@ func TestTruncatedAuthorityFileIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(files.Authority, slices.Concat([]byte("# Comment\n"), authority, authority), 0o600))
 	_, err = security.LoadClient(files)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(files.Authority, slices.Concat(authority, authority[:len(authority)/2]), 0o600))
-	_, err = security.LoadClient(files)
-	require.ErrorContains(t, err, "truncated")
+	for size := 1; size < len(authority)-len("\n"); size++ {
+		require.NoError(t, os.WriteFile(files.Authority, slices.Concat(authority, authority[:size]), 0o600))
+		_, err = security.LoadClient(files)
+		require.ErrorContains(t, err, "truncated", "size=%d", size)
+	}
 }

@@ -39,6 +39,12 @@ type Authority struct {
 // CreateAuthority generates a new signing key in directory. The authorities that the directory already
 // trusts remain trusted until RetireOthers.
 func CreateAuthority(directory, clusterName string) (*Authority, error) {
+	return createNamedAuthority(directory, clusterName, generateAuthorityName())
+}
+
+func generateAuthorityName() string { return "twinkv authority " + rand.Text()[:8] }
+
+func createNamedAuthority(directory, clusterName, commonName string) (*Authority, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
@@ -48,7 +54,7 @@ func CreateAuthority(directory, clusterName string) (*Authority, error) {
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "twinkv authority " + rand.Text()[:8], Organization: []string{clusterName}},
+		Subject:  pkix.Name{CommonName: commonName, Organization: []string{clusterName}},
 		NotAfter: time.Now().Add(authorityLifetime), NotBefore: time.Now().Add(-backdating),
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}

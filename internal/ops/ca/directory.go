@@ -126,30 +126,41 @@ func CreateMissingCertificates(cluster *config.Cluster, expiresAt time.Time) err
 }
 
 // incompleteMarkerName is the file that exists from before the first authority until after the first operator certificate.
+// It contains the common name of that authority.
 const incompleteMarkerName = ".incomplete"
 
 // createFirstAuthority creates the authority and the operator identity, unless a run has completed that.
 func createFirstAuthority(cluster *config.Cluster, expiresAt time.Time) error {
 	directory := cluster.Security.CertificateDirectory
 	markerPath := filepath.Join(directory, incompleteMarkerName)
-	if !HasCertificate(directory, security.AuthorityName) {
-		if err := cmp.Or(os.MkdirAll(directory, 0o755), atomicfile.Write(markerPath, nil, 0o644)); err != nil {
+	hasAuthority := HasCertificate(directory, security.AuthorityName)
+	if !hasAuthority {
+		if err := cmp.Or(os.MkdirAll(directory, 0o755), atomicfile.Write(markerPath, []byte(generateAuthorityName()), 0o644)); err != nil {
 			return err
 		}
-	} else if _, err := os.Lstat(markerPath); errors.Is(err, os.ErrNotExist) {
+	}
+	commonName, err := os.ReadFile(markerPath)
+	if errors.Is(err, os.ErrNotExist) {
 		return nil
-	} else if summaries, err := ListCertificates(directory); err != nil {
+	} else if err != nil {
 		return err
-	} else if slices.ContainsFunc(summaries, func(summary Summary) bool { return !summary.IsAuthority }) {
-		// The marker has outlived its run, because the authority is in use.
-		return cmp.Or(os.Remove(markerPath), disk.SyncPath(directory))
+	}
+	if hasAuthority {
+		summaries, err := ListCertificates(directory)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(summaries, func(summary Summary) bool { return summary.Name != string(commonName) }) {
+			// The marker has outlived its run: its authority is in use, or another one has replaced it.
+			return cmp.Or(os.Remove(markerPath), disk.SyncPath(directory))
+		}
 	}
 	authority, err := OpenClusterAuthority(cluster)
 	if errors.Is(err, os.ErrNotExist) { // An authority whose key was never written has signed nothing.
 		if err := os.RemoveAll(security.LocateFiles(directory, security.AuthorityName).Authority); err != nil {
 			return err
 		}
-		authority, err = CreateAuthority(directory, cluster.Name)
+		authority, err = createNamedAuthority(directory, cluster.Name, string(commonName))
 	}
 	if err != nil {
 		return err

@@ -51,3 +51,19 @@ func TestMarkerOfFailedCreationReplacesNoAuthorityInUse(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestMarkerOfFailedCreationReplacesNoCopiedAuthority(t *testing.T) {
+	directory, expiresAt := t.TempDir(), time.Now().Add(DefaultLifetime)
+	cluster := &config.Cluster{Name: "payments", Security: config.Security{CertificateDirectory: directory}}
+	require.ErrorContains(t, CreateMissingCertificates(cluster, expiresAt.Add(authorityLifetime)), "after its authority")
+	original, err := CreateAuthority(t.TempDir(), cluster.Name)
+	require.NoError(t, err)
+	files, expected := security.LocateFiles(directory, security.AuthorityName), encodeCertificate(original.certificate.Raw)
+	require.NoError(t, os.Remove(files.Key))
+	require.NoError(t, os.WriteFile(files.Authority, expected, 0o600))
+
+	require.ErrorIs(t, CreateMissingCertificates(cluster, expiresAt), os.ErrNotExist)
+	actual, err := os.ReadFile(files.Authority)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
