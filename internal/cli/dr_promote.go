@@ -94,7 +94,9 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	flags.addOperatorFlag(command)
 	options := failover.PromoteOptions{ExportParts: exportfile.Parts{}}
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
-	isConsistent := command.Flags().Bool("consistent", false, "return to the newest consistent point and export the later writes, or else promote nothing")
+	isConsistent := command.Flags().Bool("consistent", false,
+		"return to the newest consistent point and export the later writes, or else promote nothing; "+
+			"only a shard with over 8 MiB of such writes can fail after the others serve")
 	exportDirectory := command.Flags().String("export-directory", ".", "directory for the export of --consistent")
 	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
