@@ -22,7 +22,7 @@ func drawClusterID(t *rapid.T) base.ClusterID {
 func TestSimultaneousRestoresStartAtDifferentTerms(t *testing.T) {
 	terms := map[uint32]bool{}
 	for target := range base.ClusterID(100) {
-		terms[computeMinTerm(1, target, time.Unix(1_800_000_000, 0))] = true
+		terms[computeMinTerm(1, 2*target+1, time.Unix(1_800_000_000, 0))] = true
 	}
 	require.Len(t, terms, 100)
 }
@@ -30,7 +30,7 @@ func TestSimultaneousRestoresStartAtDifferentTerms(t *testing.T) {
 func TestKnownIssueSimultaneousRestoresShareVersions(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) {
-		assert.NotEqual(t, computeMinTerm(1, 1, now), computeMinTerm(1, 1+targetOffsetCount, now))
+		assert.NotEqual(t, computeMinTerm(1, 1, now), computeMinTerm(1, 1+2*targetOffsetCount, now))
 	})
 }
 
