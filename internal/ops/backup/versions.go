@@ -20,7 +20,7 @@ const (
 	skippedTermCount = (laterPromotionCount + 1) * termsPerGeneration
 	// targetOffsetCount is the number of terms over which the targets of simultaneous restores are spread. Restores that
 	// are fewer seconds apart have no order. The number is odd because every cluster ID is, so that all offsets occur.
-	targetOffsetCount = 101
+	targetOffsetCount = 99
 )
 
 // ErrNotInSync refuses to raise the versions of a cluster that holds keys, while a promotion could lower them again.
