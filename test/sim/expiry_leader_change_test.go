@@ -59,3 +59,17 @@ func TestExpiryBlocksNoReadOfNewLeader(t *testing.T) {
 		c.Converge()
 	})
 }
+
+func TestKeyExpiresInIdleShardWithoutSecondaryReplicas(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunOperations(time.Second, c.NewExpiringPut(0, 1, 5*time.Second))
+		layout := c.GetLayout(0)
+		heal := c.Network.Block(layout[2:], c.GetSite(east))
+		c.RunFor(15 * time.Second)
+		require.Empty(t, c.runSingleAttempt(c.NewGet(0, 1)).Response.Page.Items)
+		heal()
+		c.Converge()
+	})
+}

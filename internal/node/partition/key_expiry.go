@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -92,10 +93,11 @@ func (e *keyExpirer) advanceExpiry() {
 }
 
 // canProposeExpiration ignores overload and full disks, which expiry relieves. It is false while the two-site rule blocks
-// every commit, because an uncommitted command would keep the next leader from serving reads.
+// every commit under the manual policy, because an uncommitted command would keep the next leader from serving reads.
+// Under the automatic policy, that command starts async.
 func (r *replica) canProposeExpiration() bool {
 	return r.partition.checkLeader(r) == command.CodeOK && r.checkAppend() == command.CodeOK && !r.partition.isBackpressured() &&
-		(!r.group.IsTwoSiteRuleActive() || r.reachesRemoteMember())
+		(r.partition.settings.AsyncPolicy != topology.AsyncManual || !r.group.IsTwoSiteRuleActive() || r.reachesRemoteMember())
 }
 
 func (r *replica) maybeStartExpiryStep() (isStarted bool) {
