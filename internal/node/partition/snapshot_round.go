@@ -74,10 +74,14 @@ func (p *Partition) isSnapshotCoordinator() bool {
 	return r != nil && r.leadership != nil
 }
 
-// collectCoordinatorNeighbors visits the nodes that a coordinator must exchange messages with.
+// collectCoordinatorNeighbors visits the nodes that a coordinator must exchange messages with. All leaders can be in
+// the secondary site after a forced recovery.
 func (p *Partition) collectCoordinatorNeighbors(visit func(base.NodeID)) {
-	if p.isSnapshotCoordinator() {
-		for _, node := range placement.ListStorageNodes(p.topology.Nodes, p.topology.PrimarySite) {
+	if !p.isSnapshotCoordinator() {
+		return
+	}
+	for _, site := range slices.Compact([]base.SiteID{p.topology.PrimarySite, p.options.Self.Site}) {
+		for _, node := range placement.ListStorageNodes(p.topology.Nodes, site) {
 			visit(node.ID)
 		}
 	}
