@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -118,8 +119,19 @@ func TestVerifyDetectsDamage(t *testing.T) {
 
 func TestVerifyRefusesNewerFormat(t *testing.T) {
 	directory, m, _ := buildBackup(t)
-	m.FormatVersion++
+	m.FormatVersion = partialFormatVersion + 1
 	require.NoError(t, writeManifest(directory, m))
 	_, err := verifyDirectory(t, directory)
-	require.ErrorContains(t, err, "format_version=4")
+	require.ErrorContains(t, err, "format_version=5")
+}
+
+func TestOnlyPartialEpochsRaiseFormatVersion(t *testing.T) {
+	for epoch, expected := range map[base.Epoch]int{0: 3, 7: 4} {
+		directory, m, _ := buildBackup(t)
+		m.Shards[1].FirstPartialEpoch, m.Shards[1].LastPartialEpoch = epoch, epoch
+		require.NoError(t, writeManifest(directory, m))
+		stored, err := readManifest(directory)
+		require.NoError(t, err)
+		require.Equal(t, expected, stored.FormatVersion)
+	}
 }

@@ -23,7 +23,10 @@ const (
 	// FormatVersion is the version of the manifest and of the shard files. Version 1 has only keys, which are
 	// not those of one snapshot. Version 2 has no adminpb.Request with an annotation.
 	FormatVersion = 3
-	manifestName  = "manifest.json"
+	// partialFormatVersion replaces FormatVersion only in a manifest with a FirstPartialEpoch, whose checksum a program
+	// without that field cannot compute.
+	partialFormatVersion = 4
+	manifestName         = "manifest.json"
 	// unfinishedName is an empty file that exists until the manifest does. It tells a backup that was killed from one
 	// that has lost its manifest.
 	unfinishedName = "unfinished"
@@ -137,6 +140,9 @@ func (m *manifest) computeTotals() (totals Totals) {
 }
 
 func writeManifest(directory disk.FS, m *manifest) (err error) {
+	if slices.ContainsFunc(m.Shards, func(entry shardEntry) bool { return entry.FirstPartialEpoch != 0 }) {
+		m.FormatVersion = partialFormatVersion
+	}
 	m.Checksum, err = m.computeChecksum()
 	if err != nil {
 		return err
@@ -166,8 +172,8 @@ func readManifest(directory disk.FS) (*manifest, error) {
 	if err := json.Unmarshal(data, m); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
 	}
-	if m.FormatVersion < 1 || m.FormatVersion > FormatVersion {
-		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, FormatVersion)
+	if m.FormatVersion < 1 || m.FormatVersion > partialFormatVersion {
+		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, partialFormatVersion)
 	}
 	if m.ShardCount < 1 || len(m.Shards) != m.ShardCount || m.computeTotals() != m.Totals {
 		return nil, fmt.Errorf("%w: the shards of %s do not add up to its totals", ErrDamaged, manifestName)

@@ -92,6 +92,11 @@ func (s *backupService) ListSnapshots(
 			return
 		}
 		response.BaseUnknown = found != interval.first
+		// A command of cluster version 3 sets no keeps_expiry, and ignores base_unknown. found is zero if the base precedes the catalog.
+		if response.BaseUnknown && !found.IsZero() && !request.KeepsExpiry {
+			done(status.Errorf(codes.FailedPrecondition, "the cluster does not know base snapshot=%s; take a full backup", interval.first))
+			return
+		}
 		done(nil)
 	})
 	if err != nil {
