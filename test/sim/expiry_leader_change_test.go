@@ -65,6 +65,7 @@ func TestKeyExpiresInIdleShardWithoutSecondaryReplicas(t *testing.T) {
 	runScenario(t, Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		c.RunOperations(time.Second, c.NewExpiringPut(0, 1, 5*time.Second))
+		c.RunFor(2 * time.Second)
 		layout := c.GetLayout(0)
 		heal := c.Network.Block(layout[2:], c.GetSite(east))
 		c.RunFor(15 * time.Second)
