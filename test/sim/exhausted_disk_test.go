@@ -130,8 +130,14 @@ func TestExhaustedDiskDoesNotStopFloor(t *testing.T) {
 		c.startAllExcept()
 		c.WaitUntilSettled()
 		c.RunFor(5 * time.Second)
+		if slices.Contains(c.GetSiteNodes(west), p) {
+			// Without the reports of the other secondary node, the floor cannot pass p before p has returned.
+			others := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(west)), func(other *Process) bool { return other == p })
+			c.Schedule(6*time.Second, c.Network.Block(others, c.GetControllers()))
+			c.RunFor(2 * time.Second)
+		}
 		p.Kill()
-		c.RunFor(1200 * time.Millisecond) // p returns before the floor has passed it.
+		c.RunFor(1200 * time.Millisecond)
 		c.runBlockedCatchUp(p)
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // L hears no controller, so it replicates after its removal. It stops as soon as it learns of that.
@@ -64,11 +66,20 @@ func TestUninformedLeaderDoesNotPromoteRemovedLearner(t *testing.T) {
 		defer c.Network.Block([]*Process{l}, c.GetControllers())()
 		c.RunFor(2 * time.Second)
 		defer c.Network.Block([]*Process{b}, c.GetControllers())()
+		// A learns of the removal only after its restart. As the leader, it would remove L from the configuration.
+		reconnectA := c.Network.Block([]*Process{a}, c.GetControllers())
+		members := slices.Clone(a.GetGroup(0).GetConfig().Members)
 		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: l.Spec.Name, ConfirmDataLoss: ClusterName})
 		a.Kill()
+		reconnectA()
+		c.Network.Filter = func(frame *Frame) bool { // B receives no vote request before its own campaign.
+			return frame.Header.Kind != wire.KindShardMessages || frame.From != s || b.GetGroup(0).GetRole() != raft.RoleFollower
+		}
 		c.PollUntil("B to lead", 2*time.Second, func() bool { return b.GetGroup(0).HasCommittedInTerm() })
+		c.Network.Filter = nil
 		a.Start()
 		c.RunFor(time.Second)
+		require.Equal(t, members, b.GetGroup(0).GetConfig().Members)
 		s.Kill()
 		defer s.Start()
 		require.False(t, c.RunUntil(2*time.Second, func() bool { return isVoterIn(b.GetGroup(0), l) }))

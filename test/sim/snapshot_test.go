@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -209,4 +210,38 @@ func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 			voter.WaitForSnapshotCode(voter.GetNode().CollectReport().StoredFloor, 0, command.CodeNotServing)
 		})
 	}
+}
+
+// The secondary replicas lose the raft.MessageCommit of the last write, so their stored commit indexes are below it.
+func TestRestartedSecondarySiteServesSnapshotAboveCommitIndex(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.runPuts(1)
+		c.RunFor(2 * time.Second)
+		c.WaitBetweenSnapshotRounds()
+		members, index := c.GetSiteNodes(west), c.FindLeader(0).GetGroup(0).GetLastID().Index+1
+		c.Network.Filter = func(frame *Frame) bool {
+			return frame.Header.Kind != wire.KindShardMessages || !slices.Contains(members, frame.To) ||
+				frame.To.GetGroup(0).GetLastID().Index < index
+		}
+		c.runPuts(1)
+		writeEpoch := c.FindLeader(0).GetGroup(0).GetAppliedEpoch()
+		c.RunFor(time.Second)
+		c.Network.Filter = nil
+		for _, p := range members {
+			c.PollUntil("a floor above the write", 5*time.Second, func() bool { return p.GetNode().CollectReport().StoredFloor.Epoch > writeEpoch })
+		}
+		c.Network.CutLink()
+		for _, p := range c.GetSite(west) {
+			p.CutPower()
+			p.Start()
+		}
+		c.RunFor(3 * time.Second)
+		for _, p := range members {
+			require.Less(t, p.GetGroup(0).GetCommitIndex(), index)
+			p.WaitForSnapshotCode(p.GetNode().CollectReport().StoredFloor, 0, command.CodeOK)
+			require.Equal(t, index, p.GetGroup(0).GetAppliedMeta().Index)
+		}
+	})
 }
