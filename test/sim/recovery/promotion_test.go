@@ -87,6 +87,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	stoppedAt := s.GetTime()
 	s.abandonCalls()
 	s.recordOutdatedStores()
+	knownStores := s.listKnownStores(o.primarySite.GetOther())
 	p := &promotion{fencedSite: o.primarySite, reconciliation: makeReconciliation()}
 	if s.Options.NodeCount > 2 && o.diverged != nil && s.DrawChance(0.8) {
 		p.missingNode = s.GetLayout(s.computeShard(o.diverged.account))[topology.SlotSecondaryVoter]
@@ -117,6 +118,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		p.lostDisk.WipeDisk()
 	}
 	s.promoteSite(p, o, fence)
+	s.recordUnknownStores(p, knownStores)
 	s.areWritesHeld = s.areWritesHeld || mayKeepHold && p.report.HoldWrites
 	if p.report.HoldWrites != s.areWritesHeld {
 		s.Failf("the report has hold_writes=%t, expected %t", p.report.HoldWrites, s.areWritesHeld)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,9 @@ const clusterFilePath = "cluster.toml"
 type storeModel struct {
 	// mayBeKept has the stores from before a confirmed loss, or from before the promotion that precedes the last one.
 	mayBeKept map[*disk.Memory]bool
+	// unknownStores has the stores that joined a fenced site without the knowledge of any node that took part in the promotion.
+	// A purge must keep them.
+	unknownStores []*disk.Memory
 	// lossStateID is that of the last confirmed loss.
 	lossStateID base.StateID
 	// onlyCopies has the acknowledged transactions that `dr recover` took back.
@@ -57,6 +61,29 @@ func (s *scenario) recordOutdatedStores() {
 	}
 }
 
+// listKnownStores returns, for each running node of site, the stores in its topology.
+func (s *scenario) listKnownStores(site base.SiteID) map[*sim.Process][]base.StoreID {
+	knownStores := map[*sim.Process][]base.StoreID{}
+	for _, p := range s.listRunningNodes(site) {
+		for _, node := range p.GetNode().GetTopology().Nodes {
+			knownStores[p] = append(knownStores[p], node.GetStore())
+		}
+	}
+	return knownStores
+}
+
+// recordUnknownStores takes the result of listKnownStores for the promoted site, from before the fence.
+func (s *scenario) recordUnknownStores(p *promotion, knownStores map[*sim.Process][]base.StoreID) {
+	delete(knownStores, p.missingNode)
+	known := slices.Concat(slices.Collect(maps.Values(knownStores))...)
+	for _, fenced := range s.GetSiteNodes(p.fencedSite) {
+		if store := fenced.InspectDisk().Identity.Store; store != 0 && !slices.Contains(known, store) {
+			s.unknownStores = append(s.unknownStores, fenced.Storage.Log)
+			s.Logf("store=%s is unknown to the promoted site", store)
+		}
+	}
+}
+
 func hasQuarantinedStore(p *sim.Process) bool { return len(p.Quarantined) > 0 }
 
 // purgeStores runs `node purge` on each node. It must keep a copy of each acknowledged write, and may keep a store only for a
@@ -87,11 +114,17 @@ func (s *scenario) purgeNode(p *sim.Process) {
 	result := s.runCommand("node", "purge", p.String(), "--config="+clusterFilePath)
 	var kept []sim.Storage
 	for index, storage := range p.Quarantined {
+		isUnknown := slices.Contains(s.unknownStores, storage.Log)
 		if _, err := os.Stat(paths[index]); err != nil {
+			if isUnknown {
+				s.Failf("a purge has deleted %s, whose store the promoted site did not know: %s", paths[index], result)
+			}
 			s.deleteStore(storage.Log)
 			continue
 		}
-		if kept = append(kept, storage); !s.mayBeKept[storage.Log] {
+		if kept = append(kept, storage); isUnknown {
+			s.counts["unknown store kept by a purge"]++
+		} else if !s.mayBeKept[storage.Log] {
 			s.Failf("unpredicted refusal to delete %s: %s", paths[index], result)
 		}
 		s.counts["store kept by a purge"]++
