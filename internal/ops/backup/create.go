@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -124,7 +126,7 @@ func (c *creator) copySnapshot(ctx context.Context) (err error) {
 	releaseHold := c.nodes.holdHistory(ctx, cmp.Or(baseSnapshot, snapshot))
 	defer releaseHold()
 	if c.previous != nil {
-		if err := c.nodes.callReplica(ctx, int(command.CoordinatorShard), time.Time{}, c.listEarlierSnapshots); err != nil {
+		if err := c.verifyBase(ctx); err != nil {
 			return err
 		}
 	}
@@ -161,6 +163,29 @@ func (c *creator) copyShard(attempt *nodeAttempt) error {
 		c.primaryShardCount.Add(1)
 	}
 	c.manifest.Shards[shard] = entry
+	return nil
+}
+
+// verifyBase sets c.verifiedBase if a replica of the coordinator's shard has the base in its catalog. One that lacks it
+// does not decide that: a coordinator that stops right after a round can remain the only node with its snapshot.
+func (c *creator) verifyBase(ctx context.Context) error {
+	const shard = int(command.CoordinatorShard)
+	if err := c.nodes.callReplica(ctx, shard, time.Time{}, c.listEarlierSnapshots); err != nil || c.verifiedBase != "" {
+		return err
+	}
+	requireBase := func(attempt *nodeAttempt) error {
+		if err := c.listEarlierSnapshots(attempt); err != nil || c.verifiedBase != "" {
+			return err
+		}
+		return status.Error(codes.Unavailable, "the catalog lacks the base snapshot")
+	}
+	// A node answers only once it knows the new snapshot.
+	for startedAt := time.Now(); time.Since(startedAt) < snapshotPropagationTimeout; time.Sleep(minRetryDelay) {
+		current, candidates := c.nodes.listCandidates(shard, false)
+		if isRetryable, err := c.nodes.tryNodes(ctx, current, shard, candidates, requireBase); !isRetryable {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -80,6 +80,9 @@ func runScenario(seed uint64) seedResult {
 		if *scriptName != "" {
 			options.Settings.HistoryRetention = time.Hour
 		}
+		if strings.HasPrefix(*scriptName, "base-on-") {
+			options.ShardCount = 1
+		}
 		if *printsLog {
 			options.Log = os.Stderr
 		}
