@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/test/e2e"
 )
 
@@ -26,6 +27,8 @@ func TestUnknownValuesAreShownAsUnknown(t *testing.T) {
 			}
 		}, e2e.Timeout, 100*time.Millisecond)
 	}
+	// Without the cut, a leader can see its voter die before its learner. The entries of that swap count as writes.
+	require.NoError(t, f.Cluster.CutLink(t.Context(), link.Cut{}))
 	require.NoError(t, f.Cluster.KillProcesses(t.Context(), "west"))
 	waitForText("/v1/status", `"unprotected_shard_count":64`, `"severity":"critical"`)
 	waitForText("/readyz", "ok")
