@@ -94,21 +94,25 @@ func ReadFile(directory FS, name string) (data []byte, err error) {
 	return data, ClassifyReadError(err)
 }
 
-// ReplaceFile atomically and durably sets the contents of a file.
+// ReplaceFile atomically and durably sets the contents of a file. It waits for space as RetryWhileFull does.
 func ReplaceFile(directory FS, name string, data []byte) error {
 	temporaryName := name + ".tmp"
-	file, err := directory.CreateFile(temporaryName)
-	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(data, 0); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err := RetryWhileFull(func() error { return writeNewFile(directory, temporaryName, data) }); err != nil {
 		return err
 	}
 	if err := directory.RenameFile(temporaryName, name); err != nil {
 		return err
 	}
 	return directory.SyncDirectory()
+}
+
+func writeNewFile(directory FS, name string, data []byte) error {
+	file, err := directory.CreateFile(name)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }

@@ -19,6 +19,8 @@ import (
 type cleaning struct {
 	*job
 	version *version
+	// skippedKeys are those of the cleanExclusion under which outputs were planned.
+	skippedKeys map[*run]RangeSet
 	// outputs have the address ranges of the groups. writers is parallel to them.
 	outputs extentList
 	writers []valueFileWriter
@@ -51,6 +53,7 @@ func (j *job) runCleaning() error {
 	if len(c.outputs) == 0 {
 		return nil
 	}
+	c.skippedKeys = planner.exclusion.skippedKeys
 	for range c.outputs {
 		file, err := j.createFile(fileValues)
 		if err != nil {
@@ -135,6 +138,9 @@ func (c *cleaning) openIterators() (iterators []*iterator) {
 		if kind := &c.database.options.Kinds[kindIndex]; len(runs) > 0 {
 			records := &iterator{}
 			records.openSources(nil, kind, kind.getRange(), nil, runs)
+			for index, r := range runs {
+				records.sources[index].hidden = records.sources[index].hidden.AddRanges(c.skippedKeys[r]...)
+			}
 			records.seekKey(kind.getRange().Start)
 			iterators = append(iterators, records)
 		}

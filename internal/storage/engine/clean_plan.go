@@ -53,9 +53,10 @@ type extentTotals struct {
 	logSegmentCount, smallFileCount int
 }
 
-// canClean reports whether no later flush can refer to e, and no earlier cleaning has just failed to read it.
+// canClean reports whether no later flush and no skipped record can refer to e, and no earlier cleaning has just failed to read it.
 func (p *planner) canClean(e *extent) bool {
-	return !e.isInLog && (!e.file.isDamaged.Load() || timestamp(e.file.failedCopyAt.Load()).getAge(p.conditions.getTimestamp()) >= p.options.CleanupDelay)
+	return !e.isInLog && !p.exclusion.keptExtents[e.start] &&
+		(!e.file.isDamaged.Load() || timestamp(e.file.failedCopyAt.Load()).getAge(p.conditions.getTimestamp()) >= p.options.CleanupDelay)
 }
 
 // isSmallPair reports whether the extent at index and its successor are small value files that can be combined.
@@ -136,13 +137,9 @@ type extentGroup struct {
 	isDamaged               bool
 }
 
-// planCleaning returns no groups while keys of a Kind with separated values are unreadable, because their bodies are unknown.
+// planCleaning sets p.exclusion, which the cleaning must respect.
 func (p *planner) planCleaning() (plan cleanPlan) {
-	for kindIndex, t := range p.version.trees {
-		if damaged, _ := t.runs.listDamagedRanges(); len(damaged) > 0 && p.options.Kinds[kindIndex].Separation != SeparateNothing {
-			return plan
-		}
-	}
+	p.exclusion = p.computeCleanExclusion()
 	totals, fileSize := p.sumExtents(), p.options.getValueFileSize()
 	var groups []extentGroup
 	var urgentSize int64

@@ -20,12 +20,23 @@ type fileWriter struct {
 }
 
 func (j *job) createFile(fileType fileType) (*fileWriter, error) {
-	file, err := j.database.files.createFile(fileType)
+	var file *storedFile
+	err := j.runWrite(func() (err error) {
+		file, err = j.database.files.createFile(fileType)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	j.unlistedFiles = append(j.unlistedFiles, file)
 	return &fileWriter{job: j, file: file, info: fileInfo{fileType: fileType, number: file.number}}, nil
+}
+
+func (j *job) runWrite(write func() error) error {
+	if j.waitsForSpace {
+		return disk.RetryWhileFull(write)
+	}
+	return write()
 }
 
 func (w *fileWriter) getSize() int64 { return w.info.size + int64(len(w.buffer)) }
@@ -55,7 +66,11 @@ func (w *fileWriter) appendSeparately(contents []byte) table.Section {
 
 func (w *fileWriter) writeBuffer() {
 	if w.job.err == nil {
-		if _, err := w.file.handle.WriteAt(w.buffer, w.info.size); err != nil {
+		err := w.job.runWrite(func() error {
+			_, err := w.file.handle.WriteAt(w.buffer, w.info.size)
+			return err
+		})
+		if err != nil {
 			w.job.err = fmt.Errorf("write %s: %w", w.file.name, err)
 		}
 	}

@@ -138,7 +138,7 @@ func (f *flush) writeRunsInParallel(current *version, runs []*run) error {
 	f.database.options.RunParallel(len(runs), func(index int) {
 		part := &parts[index]
 		*part = flush{sealed: f.sealed, logExtents: f.logExtents}
-		part.job = &job{database: f.database, yield: func(Step) bool { return true }}
+		part.job = &job{database: f.database, yield: func(Step) bool { return true }, waitsForSpace: true}
 		runs[index], errs[index] = part.writeRun(current, index)
 		errs[index] = part.finishValueFiles(errs[index])
 	})

@@ -16,6 +16,8 @@ type job struct {
 	yield    func(Step) bool
 	// remainingCost is what the current step may still use.
 	remainingCost int
+	// waitsForSpace is set in a flush, whose failure stops the engine. Any other job gives up its space instead.
+	waitsForSpace bool
 	// err is the first failed write of a fileWriter, or errClosed.
 	err error
 	// unlistedFiles were created by the job, and are not in a version.
@@ -76,7 +78,7 @@ func (d *database) RunStep(work Work) (Step, error) {
 	}
 	if !w.isRunning.Swap(true) {
 		w.resume, w.stop = iter.Pull(func(yield func(Step) bool) {
-			j := job{database: d, worker: w, yield: yield, remainingCost: d.options.getStepCost()}
+			j := job{database: d, worker: w, yield: yield, remainingCost: d.options.getStepCost(), waitsForSpace: work == WorkFlush}
 			w.result = j.runWork(work)
 			for _, file := range j.unlistedFiles {
 				d.files.markObsolete(file)

@@ -161,13 +161,18 @@ func (d *database) SetConditions(conditions Conditions) {
 	d.updatePlans()
 }
 
+// makePlanner requires planMutex.
+func (d *database) makePlanner(current *version) planner {
+	return planner{options: &d.options, version: current, conditions: d.conditions, running: d.merges[:]}
+}
+
 // updatePlans computes the debts that follow from the current version and conditions.
 func (d *database) updatePlans() {
 	d.planMutex.Lock()
 	defer d.planMutex.Unlock()
 	current := d.buffer.acquireVersion()
 	defer current.releaseReader()
-	p, summary := planner{&d.options, current, d.conditions, d.merges[:]}, &planSummary{}
+	p, summary := d.makePlanner(current), &planSummary{}
 	now, cleaning := d.conditions.getTimestamp(), p.planCleaning()
 	summary.debts[WorkClean], summary.usage.CompactionDebt = cleaning.debt, cleaning.dueSize
 	for _, work := range [...]Work{WorkMerge, WorkLongMerge} {
@@ -230,7 +235,7 @@ func (d *database) claimMerge(work Work) *mergePlan {
 	defer d.planMutex.Unlock()
 	current := d.buffer.acquireVersion()
 	defer current.releaseReader()
-	p := planner{&d.options, current, d.conditions, d.merges[:]}
+	p := d.makePlanner(current)
 	plan, _ := p.planMerge(work)
 	if plan != nil {
 		plan.outputID, d.merges[work] = d.makeRunID(), plan

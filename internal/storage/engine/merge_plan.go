@@ -44,7 +44,8 @@ type planner struct {
 	version    *version
 	conditions Conditions
 	// running are the merges in progress. An element may be nil.
-	running []*mergePlan
+	running   []*mergePlan
+	exclusion cleanExclusion
 }
 
 // isCleanupDue reports whether garbage from since has waited as long as rewriting size bytes at rate takes.

@@ -117,7 +117,7 @@ func (l *Log) Append(payload []byte) (base.LogSequence, error) {
 			}
 			continue
 		}
-		if err := active.file.WriteDurably(buffer, offset); err != nil {
+		if err := writeDurably(active.file, buffer, offset); err != nil {
 			return 0, l.recordFailure(fmt.Errorf("write batch %d: %w", sequence, err))
 		}
 		l.announceBatch(active, offset, payload)

@@ -65,9 +65,13 @@ func (l *Log) hasLargeBatches() bool {
 // getZeros returns a buffer that all logs share and none changes.
 var getZeros = sync.OnceValue(func() []byte { return disk.MakeAlignedBuffer(zeroingSize) })
 
+func writeDurably(file disk.File, data []byte, offset int64) error {
+	return disk.RetryWhileFull(func() error { return file.WriteDurably(data, offset) })
+}
+
 func writeZeros(file disk.File, start, end int64) error {
 	for ; start < end; start += zeroingSize {
-		if err := file.WriteDurably(getZeros()[:min(zeroingSize, end-start)], start); err != nil {
+		if err := writeDurably(file, getZeros()[:min(zeroingSize, end-start)], start); err != nil {
 			return err
 		}
 	}

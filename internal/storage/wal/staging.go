@@ -60,11 +60,13 @@ func (l *Log) PrepareStep() error {
 // fillStagingFile creates the file if necessary, and gives it at least size zeros. It requires manifestMutex.
 func (l *Log) fillStagingFile(size int64) error {
 	if l.stagingFile == nil {
-		created, err := l.directory.CreateFile(stagingName)
+		err := disk.RetryWhileFull(func() (err error) {
+			l.stagingFile, err = l.directory.CreateFile(stagingName)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		l.stagingFile = created
 	}
 	if size <= l.stagedSize {
 		return nil
@@ -83,7 +85,7 @@ func (l *Log) takeStagingFile(name string, size int64, needsZeros bool) (file di
 	if needsZeros {
 		err = l.fillStagingFile(size)
 	} else if err = l.fillStagingFile(0); err == nil {
-		err = l.stagingFile.Allocate(size)
+		err = disk.RetryWhileFull(func() error { return l.stagingFile.Allocate(size) })
 	}
 	if err == nil {
 		err = l.closeStagingFile()
