@@ -36,8 +36,8 @@ func ListEngineKinds() []engine.Kind {
 	}
 }
 
-// getUndoLifetime implements engine.Kind.GetLifetime. A kindUndo key is written twice only after an undo command, which
-// makes all snapshots up to its epoch unreadable.
+// getUndoLifetime implements engine.Kind.GetLifetime. A kindUndo key is written twice only in the epoch of an undo command.
+// Its first value then equals the second, or belongs to no snapshot that can still be read.
 func getUndoLifetime(key []byte, record engine.Record) engine.Lifetime {
 	replaced, err := decodeHeader(key, record)
 	if err != nil || len(key) < epochSize {

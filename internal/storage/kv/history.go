@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -41,16 +42,29 @@ type HistoryBounds struct {
 	expiredBefore, lastChangeEpoch base.Epoch
 	// undoneTo is the target of the last undo command.
 	undoneTo base.Epoch
+	// The snapshots from preUndoStart, unless that is zero, to undoneTo keep their history below HistoryStart, which is then
+	// the epoch after that undo. Only a comparison with a later snapshot reads them. It needs version.V4.
+	preUndoStart base.Epoch
 	// PendingUndo is the undo that follows the applied entry, or zero. It is set from cluster version 3 on, by the annotation
 	// of a forced configuration and by each step that changes records.
 	PendingUndo command.Undo
 }
 
-// These tags are no valid epochs. Encoded HistoryBounds start with one and the target of PendingUndo, unless that is zero.
+// These tags are no valid epochs. Encoded HistoryBounds start with a tagged target of PendingUndo, and a tagged preUndoStart,
+// each unless it is zero.
 const (
 	releasedUndoTag = 2*uint64(base.MaxEpoch) + iota
 	heldUndoTag
+	preUndoStartTag
 )
+
+// getOldestEpoch returns the epoch of the oldest snapshot whose history is stored.
+func (h *HistoryBounds) getOldestEpoch() base.Epoch { return cmp.Or(h.preUndoStart, h.HistoryStart) }
+
+// dropSnapshotsThrough gives up the snapshots up to last, which must not precede the last undo command.
+func (h *HistoryBounds) dropSnapshotsThrough(last base.Epoch) {
+	h.HistoryStart, h.preUndoStart = max(h.HistoryStart, last+1), 0
+}
 
 // NeedsExpiry reports whether the replica may store history that no snapshot from epoch on needs.
 func (h *HistoryBounds) NeedsExpiry(epoch base.Epoch) bool {
@@ -72,6 +86,9 @@ func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
 		}
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, tag), bounds.PendingUndo.Target)
 	}
+	if bounds.preUndoStart != 0 {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, preUndoStartTag), bounds.preUndoStart)
+	}
 	for _, epoch := range bounds.listFields() {
 		buffer = codec.AppendUvarint(buffer, *epoch)
 	}
@@ -83,6 +100,10 @@ func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
 	if tag := lookahead.ReadUvarint(); tag == releasedUndoTag || tag == heldUndoTag {
 		*reader = lookahead
 		bounds.PendingUndo = command.Undo{Target: base.ReadEpoch(reader), IsHeld: tag == heldUndoTag}
+	}
+	if lookahead = *reader; lookahead.ReadUvarint() == preUndoStartTag {
+		*reader = lookahead
+		bounds.preUndoStart = base.ReadEpoch(reader)
 	}
 	for _, epoch := range bounds.listFields() {
 		*epoch = base.ReadEpoch(reader)
@@ -185,7 +206,9 @@ func (b *Batch) loadReplacedRecords(handle *shardHandle, writes []command.Write)
 }
 
 // needsHistory is false if every readable snapshot contains the entry that is being applied.
-func (b *Batch) needsHistory(handle *shardHandle) bool { return b.epoch >= max(handle.HistoryStart, 1) }
+func (b *Batch) needsHistory(handle *shardHandle) bool {
+	return b.epoch >= max(handle.getOldestEpoch(), 1)
+}
 
 // writeKey performs one write of the entry that is being applied, and records its history.
 func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base.Version) error {
@@ -196,7 +219,7 @@ func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base
 func (b *Batch) writeExpiringKey(handle *shardHandle, write *command.Write, version base.Version, expiry storedExpiry) error {
 	if err := b.recordHistory(handle, write, version); errors.Is(err, ErrCorrupt) {
 		// The write replaces the unreadable value, so only the snapshots that contain that value are lost.
-		handle.HistoryStart = b.epoch + 1
+		handle.dropSnapshotsThrough(b.epoch)
 	} else if err != nil {
 		return err
 	}

@@ -24,6 +24,11 @@ func (b *Batch) ExpireHistory(shard base.ShardID, epoch base.Epoch) {
 	if len(handle.recentChanges) == 0 {
 		handle.recentChanges = nil
 	}
+	if epoch > handle.undoneTo {
+		handle.preUndoStart = 0
+	} else if handle.preUndoStart != 0 {
+		handle.preUndoStart = max(handle.preUndoStart, epoch)
+	}
 	handle.HistoryStart, handle.expiredBefore = max(handle.HistoryStart, epoch), max(handle.expiredBefore, epoch)
 }
 
@@ -34,9 +39,9 @@ func (r *shardRecord) isExpired(key []byte) bool {
 	}
 	switch keyKind(key[0]) {
 	case kindChanges:
-		return base.Epoch(binary.BigEndian.Uint64(key[keyspacePrefixSize:])) < r.HistoryStart
+		return base.Epoch(binary.BigEndian.Uint64(key[keyspacePrefixSize:])) < r.getOldestEpoch()
 	case kindUndo:
-		return base.Epoch(binary.BigEndian.Uint64(key[len(key)-epochSize:])) < r.HistoryStart
+		return base.Epoch(binary.BigEndian.Uint64(key[len(key)-epochSize:])) < r.getOldestEpoch()
 	default:
 		return false
 	}

@@ -55,7 +55,8 @@ func (s *Image) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, e
 // base.MaxEpoch stands for the current state. It reads no other key, and it stops after an error.
 func (s *Image) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
 	return func(yield func(command.Item, error) bool) {
-		err := pastReader{s.view, &s.record, target}.visitDifferences(origin, prefix, func(key []byte, value storedValue) bool {
+		record := s.record.includePreUndoHistory(min(origin, target), max(origin, target))
+		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, func(key []byte, value storedValue) bool {
 			return yield(s.record.makeItem(key, value), nil)
 		})
 		if err != nil {
@@ -80,6 +81,17 @@ func (r *shardRecord) checkReadable(epoch base.Epoch) error {
 		return fmt.Errorf("%w: shard=%d, epoch=%d, expected at least %d", ErrHistoryExpired, r.Shard, epoch, r.HistoryStart)
 	}
 	return r.checkFault()
+}
+
+// includePreUndoHistory returns r, or a copy that can compare the snapshots first and last if the last undo lies between them.
+// The undo has restored each key that it removed a write of, so the remaining changes are the whole difference.
+func (r *shardRecord) includePreUndoHistory(first, last base.Epoch) *shardRecord {
+	if r.preUndoStart == 0 || first > r.undoneTo || last < r.HistoryStart {
+		return r
+	}
+	extended := *r
+	extended.HistoryStart, extended.undoEpoch = r.preUndoStart, r.HistoryStart-1
+	return &extended
 }
 
 // isCurrent reports whether no key has changed since p.epoch.
@@ -181,6 +193,9 @@ func (p pastReader) scanChanges(first, end base.Epoch, visit func(change)) error
 		next, found, err := changes.readNext()
 		if !found || next.epoch >= end {
 			return err
+		}
+		if p.record.undoneTo <= next.epoch && next.epoch < p.record.undoEpoch {
+			continue
 		}
 		if len(next.key) == 0 {
 			listedVersion, highestVersion = next.version, max(highestVersion, next.version)

@@ -176,7 +176,7 @@ func makeLossRewind(lostKeys Loss, lastEpoch base.Epoch) *command.Rewind {
 
 // discardHistory makes every snapshot up to the applied entry unreadable. It would show a lost key as absent.
 func (b *Batch) discardHistory(handle *shardHandle) {
-	handle.HistoryStart = max(handle.HistoryStart, handle.Applied.Epoch+1)
+	handle.dropSnapshotsThrough(handle.Applied.Epoch)
 	handle.recentChanges = nil
 	for _, kind := range [...]keyKind{kindChanges, kindUndo} {
 		deletePrefix(b.writes, appendKeyspacePrefix(nil, kind, handle.Shard, handle.keyspace))

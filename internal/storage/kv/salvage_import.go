@@ -88,7 +88,7 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 	}
 	record := merged.patch.result
 	record.Shard, record.Applied, record.PendingUndo = shard, last, command.Undo{}
-	record.HistoryStart = max(record.HistoryStart, last.Epoch+1)
+	record.dropSnapshotsThrough(last.Epoch)
 	if stopped[0].Store.hasVersion4.Load() {
 		record.clock.lost = merged.patch.computeLostRequests(merged.target.windowSeconds)
 	}

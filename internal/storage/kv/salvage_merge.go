@@ -188,7 +188,7 @@ func (m *merger) listPossibleRecords() Loss {
 func (m *merger) adoptRecord(source *SalvageSource) {
 	m.handle.shardRecord = shardRecord{exists: true, clock: source.record.clock}
 	m.handle.Applied, m.handle.HistoryBounds = source.record.Applied, source.record.HistoryBounds
-	m.handle.HistoryStart = base.MaxEpoch // A write then needs no earlier value.
+	m.handle.HistoryStart, m.handle.preUndoStart = base.MaxEpoch, 0 // A write then needs no earlier value.
 }
 
 // loadUnknownRecords takes from source what the target cannot read and what entries read, except for excluded.

@@ -38,6 +38,8 @@ type shardRecord struct {
 	listed listedCommand
 	// No entry from deleteFreeEpoch on has deleted a key. It is not stored, and zero means unknown.
 	deleteFreeEpoch base.Epoch
+	// undoEpoch is that of the last undo command, and can have changes from before and after it. Only includePreUndoHistory sets it.
+	undoEpoch base.Epoch
 	// discarded holds the records that DiscardRange has removed. It is empty without FaultDiscarded.
 	discarded Loss
 	// replacementCount counts the creations and installations of the shard in this process. It is not stored.

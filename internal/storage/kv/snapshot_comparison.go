@@ -101,7 +101,7 @@ func (s *Image) FindSplitKey(first, end base.Epoch, prefix []byte) (splitKey []b
 		return nil, err
 	}
 	inEpoch, inRewinds, epoch := splitFinder{}, splitFinder{}, first
-	err = pastReader{s.view, &s.record, end}.scanChanges(first, end, func(c change) {
+	err = pastReader{s.view, s.record.includePreUndoHistory(first, end), end}.scanChanges(first, end, func(c change) {
 		if c.epoch != epoch {
 			inEpoch, epoch = splitFinder{}, c.epoch
 		}

@@ -210,7 +210,7 @@ func (b *Batch) addRequestDeletions(handle *shardHandle, step *undoStep) error {
 	})
 }
 
-// undoEntries applies an undo command. Repeating the command changes nothing. Earlier snapshots cannot be read afterwards.
+// undoEntries applies an undo command. Repeating the command changes nothing.
 func (b *Batch) undoEntries(handle *shardHandle, target base.Epoch) (err error) {
 	b.beforeWait.Call()
 	for isDone := false; !isDone && err == nil; {
@@ -219,7 +219,11 @@ func (b *Batch) undoEntries(handle *shardHandle, target base.Epoch) (err error) 
 	handle.undo = nil
 	b.markChanged(handle)
 	if err == nil && handle.undoneTo != target {
-		handle.undoneTo, handle.HistoryStart = target, max(handle.HistoryStart, b.epoch+1)
+		start := max(handle.HistoryStart, 1)
+		handle.dropSnapshotsThrough(b.epoch)
+		if handle.undoneTo = target; b.store.hasVersion4.Load() {
+			handle.preUndoStart = start
+		}
 	}
 	if err == nil {
 		handle.PendingUndo = command.Undo{}

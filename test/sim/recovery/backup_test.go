@@ -234,6 +234,10 @@ func (s *scenario) revertKeys() {
 		s.checkRefusal("revert to a time without history", result, "snapshot_expired", "no replica has the history")
 		return
 	}
+	s.checkRevert(result, selected, startedAt, asOf)
+}
+
+func (s *scenario) checkRevert(result commandResult, selected []*account, startedAt, asOf time.Duration) {
 	var report struct {
 		AsOf time.Time `json:"as_of"`
 	}

@@ -44,7 +44,6 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 	s.waitForCalls()
 	startedAt := s.GetTime()
 	o.destroyDuringCommand(arguments...)
-	o.needsEarlierHistory = arguments[0] == "revert"
 	s.promoteAfterOutage(o)
 	s.counts["disaster during a restore or a revert"]++
 	s.accounts, s.promotion.mayDropRewind = accounts, true

@@ -21,8 +21,6 @@ type outage struct {
 	isDuringSwitchover bool
 	// hasWipedDisk is set if a primary node has lost its disk.
 	hasWipedDisk bool
-	// needsEarlierHistory rules out a consistent promotion; see TestKnownIssueConsistentPromotionPreventsRevert.
-	needsEarlierHistory bool
 	// diverged may be nil.
 	diverged *divergedAttempt
 }

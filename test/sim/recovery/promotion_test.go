@@ -174,7 +174,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 		promote = append(promote, "--hold-writes")
 		s.counts["promotion with held writes"]++
 	}
-	for isConsistent := s.DrawChance(0.6) && !o.needsEarlierHistory; isConsistent; {
+	for isConsistent := s.DrawChance(0.6); isConsistent; {
 		result := s.runWithFaults(append(promote, "--consistent")...)
 		refusal := findRefusal(result)
 		if refusal != nil {

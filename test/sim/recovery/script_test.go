@@ -8,7 +8,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -24,10 +23,10 @@ var scripts = map[string]func(*scenario){
 	},
 }
 
-func TestKnownIssueConsistentPromotionPreventsRevert(t *testing.T) {
+func TestRevertReturnsToTimeBeforeConsistentPromotion(t *testing.T) {
 	result := runChild(t, 1, "-script=revert-after-removal")
 	assert.Positive(t, result.Counts["consistent promotion"])
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Positive(t, result.Counts["revert"], "count of successful reverts") })
+	assert.Positive(t, result.Counts["revert"])
 }
 
 // revertAfterRemoval reverts to a time in sync, after a consistent promotion has removed a later write.
@@ -49,9 +48,6 @@ func (s *scenario) revertAfterRemoval() {
 		s.Failf("the promotion has removed no write")
 	}
 	s.counts["consistent promotion"]++
-	if result := s.runCommand("revert", "--confirm", sim.ClusterName, "--all-keys", "--as-of="+formatTime(s.pastTimes[0])); result.exitCode == 0 {
-		s.counts["revert"]++
-	} else if !containsAny(result.stderr, "no replica has the history") {
-		s.requireSuccess(result, nil)
-	}
+	startedAt, asOf := s.GetTime(), s.pastTimes[0]
+	s.checkRevert(s.runCommand("revert", "--confirm", sim.ClusterName, "--all-keys", "--as-of="+formatTime(asOf)), s.accounts, startedAt, asOf)
 }
