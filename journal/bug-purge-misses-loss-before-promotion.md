@@ -20,8 +20,8 @@ A trimmed audit log and a store of an older generation were already refused.
 
 ## Test
 
-`TestPurgeKeepsStoreThatWasReplacedBeforePromotion` in internal/ops/quarantine, and `TestPromotionEventListsCurrentStores` in test/sim.
+`TestPurgeKeepsStoreThatWasReplacedBeforePromotion` and `TestPurgeKeepsStoreFromBeforeVersion3Promotion` in internal/ops/quarantine, and `TestPromotionEventListsCurrentStores` in test/sim.
 
 ## Cost
 
-A store that was replaced harmlessly before a promotion needs the confirmation too. A promotion under a controller binary of cluster version 3 lists no stores, and is not covered.
+A store that was replaced harmlessly before a promotion needs the confirmation too. A promotion under a controller binary of cluster version 3 lists no stores, so every store from before it does.

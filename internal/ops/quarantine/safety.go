@@ -94,9 +94,10 @@ func (c Cluster) checkPurge(identity raftlog.Identity) error {
 			return fmt.Errorf("it may predate a confirmed loss (%.200s)", event.Detail)
 		}
 		// The promoted controllers may lack the last events of the generation, such as a loss that this store predates.
-		isNextPromotion := event.Kind == controlpb.EventPromotion && event.Generation == generation+1 && len(event.CurrentStores) > 0
+		// The event of a controller of cluster version 3 lists no stores, and so excludes that for none.
+		isNextPromotion := event.Kind == controlpb.EventPromotion && event.Generation == generation+1
 		if isNextPromotion && !slices.Contains(event.CurrentStores, uint32(identity.Store)+uint32(base.StoreSerialGap)) {
-			return errors.New("it was not its node's known store at the promotion, and the audit log may lack a loss from before that")
+			return errors.New("the promotion did not record it as its node's store, and the audit log may lack a loss from before that")
 		}
 	}
 	return nil

@@ -3,13 +3,11 @@ package quarantine
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -91,9 +89,9 @@ func TestPurgeKeepsStoreThatWasReplacedBeforePromotion(t *testing.T) {
 }
 
 // The store was retired by a recovery that the audit log lacks.
-func TestKnownIssuePurgeTrustsAuditOfVersion3Promotion(t *testing.T) {
+func TestPurgeKeepsStoreFromBeforeVersion3Promotion(t *testing.T) {
 	cluster := makeHealthyCluster()
 	cluster.Events = append(cluster.Events, &twinkvv1.AuditEvent{Kind: controlpb.EventPromotion, Generation: 3})
 	err := cluster.checkPurge(raftlog.Identity{ClusterID: 7, Generation: 2, Store: 5, StateID: 4})
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+	require.ErrorContains(t, err, "audit log may lack a loss")
 }
