@@ -9,11 +9,14 @@ current command and nodes of that release. Its controllers also audited no summa
 
 **Fix.** From cluster version 4 on, a node refuses the earlier command; see bug-earlier-commands-change-finalized-cluster.md. Below it, the retirement's event has the summary too.
 
-The bug is open below version 4 while an earlier binary takes part. An earlier node cannot be made to skip epochs. If only the upgraded nodes refused, the earlier
-command would force some shards and print no report. A refusal by the current command would keep shards down until their nodes are upgraded.
+Below version 4, an upgraded node computes the epoch itself if the command sends none, from its newest snapshot and the active state ID. Without a controller leader it cannot know that ID,
+and refuses. No base from below version 4 is trusted by an incremental backup; see bug-earlier-binary-continues-skipped-base.md.
+
+An earlier node cannot be made to skip epochs, and a refusal by the current command would keep shards down until their nodes are upgraded. It continues above every snapshot in its
+catalog, so only a token that it did not know can read other values. `TestKnownIssueEarlierNodeServesLostSnapshot` shows that such a node serves unknown tokens.
 
 **Elsewhere.** `dr import` has the same check. A promotion starts a generation, and needs none.
 
-**Test.** `TestFinalizedClusterRefusesEarlierCommands` and `TestKnownIssueEarlierBinaryForcesShardBelowPublishedSnapshot`.
+**Test.** `TestFinalizedClusterRefusesEarlierCommands`, `TestEarlierCommandForcesShardAbovePublishedSnapshot` and `TestNodeWithoutControllerRefusesForceOfEarlierCommand`.
 
-**Cost.** None. A first fix refused only the request without a minimum epoch, by when the command had retired the dead nodes' disks.
+**Cost.** The refusal below version 4 comes after the dead nodes are retired, and before that node forces a shard. The current command finishes the recovery.

@@ -63,8 +63,25 @@ func (c *Coordinator) readForcedEpoch(view *clusterView) (base.Epoch, error) {
 	nodes, err := c.runStep(view, view.listIntact(0, 1), &failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{}}})
 	var highest base.Epoch
 	for _, node := range nodes {
-		stateID := base.StateID(max(node.State.ActiveStateId, node.State.ControllerStateId))
-		highest = max(highest, base.Epoch(node.State.Epoch), stateID.GetFirstEpoch())
+		highest = max(highest, base.Epoch(node.State.Epoch), computeFirstEpoch(node.State))
 	}
 	return highest.SkipUnknownRounds(), err
+}
+
+// computeFirstEpoch returns the first epoch of the highest state ID that a node knows.
+func computeFirstEpoch(state *failoverpb.NodeState) base.Epoch {
+	return base.StateID(max(state.ActiveStateId, state.ControllerStateId)).GetFirstEpoch()
+}
+
+// resolveForcedEpoch returns requested unless it is zero, as in a command of cluster version 3. The node then replaces
+// readForcedEpoch, for which it needs the active state ID.
+func (p *Participant) resolveForcedEpoch(state *failoverpb.NodeState, requested base.Epoch) (base.Epoch, error) {
+	if requested != 0 {
+		return requested, nil
+	}
+	if !p.host.HasControllerContact() {
+		return 0, errors.New("the command is of an earlier release, and the node reaches no controller leader; run it again with the node's binary")
+	}
+	// The node's own epoch would skip again for each shard of an import.
+	return max(p.host.GetNewestSnapshot().Epoch, computeFirstEpoch(state)).SkipUnknownRounds(), nil
 }

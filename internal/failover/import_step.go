@@ -54,10 +54,15 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 			done(err)
 			return
 		}
+		minEpoch, err := p.resolveForcedEpoch(state, min(base.Epoch(chunk.MinEpoch), base.MaxEpoch-1))
+		if err != nil {
+			done(err)
+			return
+		}
 		meta := log.computeLatest()
 		p.installers[log.Shard] = p.host.BeginImport(ImportedShard{
 			Shard: log.Shard, Log: log, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*serialGap,
-			MinEpoch: min(base.Epoch(chunk.MinEpoch), base.MaxEpoch-1),
+			MinEpoch: minEpoch,
 		})
 	}
 	installer := p.installers[log.Shard]

@@ -36,6 +36,9 @@ type Host interface {
 	ListLogs() []ReplicaLog
 	ListRemovedShards() []base.ShardID
 	FindHighestEpoch() base.Epoch
+	GetNewestSnapshot() base.Snapshot
+	// HasControllerContact reports whether a controller leader answers the node's reports.
+	HasControllerContact() bool
 	// ReadLogStarts describes each log-only replica.
 	ReadLogStarts(done func([]*failoverpb.LogStart))
 	// SurveyEpochs and ReadChanges describe the replicas as if their whole logs were applied.
@@ -377,6 +380,17 @@ func (p *Participant) forceShards(state *failoverpb.NodeState, message *failover
 	if err != nil {
 		done(err)
 		return
+	}
+	minEpoch := base.Epoch(message.GetMinEpoch())
+	for _, choice := range choices {
+		if choice == nil || choice.Log.ID.GetStore() != base.StoreID(state.Store) {
+			continue
+		}
+		if minEpoch, err = p.resolveForcedEpoch(state, minEpoch); err != nil {
+			done(err)
+			return
+		}
+		choice.MinEpoch = minEpoch
 	}
 	p.host.ForceShards(choices, done)
 }

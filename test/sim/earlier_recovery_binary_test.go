@@ -4,15 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
-// removeMinEpoch models a command or a node of cluster version 3, which does not know that field.
+// removeMinEpoch models a command of cluster version 3, which does not know that field.
 func removeMinEpoch(request *failoverpb.Request) bool {
 	if choices := request.GetForce(); choices != nil {
 		choices.MinEpoch = 0
@@ -23,20 +22,49 @@ func removeMinEpoch(request *failoverpb.Request) bool {
 	return false
 }
 
-func TestKnownIssueEarlierBinaryForcesShardBelowPublishedSnapshot(t *testing.T) {
+// runAfterUnknownSnapshot calls script with a cut link, once the primary nodes have published a snapshot and died.
+func runAfterUnknownSnapshot(t *testing.T, script func(c *Cluster, layout shardLayout, published base.Snapshot, heal func())) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: version.Range{Min: version.V3, Max: version.V3}}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		layout, heal := c.GetLayout(0), c.Network.CutLink()
 		c.RunFor(20 * time.Second)
 		published := layout[0].GetNode().GetSnapshotCatalog().GetNewest()
-		deadNodes := holdDownNodes(layout[:2]...)
+		holdDownNodes(layout[:2]...)
 		c.RunFor(2 * maxRetransmissionTime)
+		script(c, layout, published, heal)
+	})
+}
+
+func TestEarlierCommandForcesShardAbovePublishedSnapshot(t *testing.T) {
+	runAfterUnknownSnapshot(t, func(c *Cluster, layout shardLayout, published base.Snapshot, heal func()) {
 		heal()
-		_, err := c.NewCoordinator(removeMinEpoch).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+		c.WaitUntil("contact with a controller leader", time.Minute, layout[2].GetNode().GetAgent().HasControllerContact)
+		_, err := c.NewCoordinator(removeMinEpoch).RecoverShards(c.MakeRecoverOptions(layout[0].Spec.Name, layout[1].Spec.Name))
 		require.NoError(t, err)
 		forced := layout[2].GetGroup(0)
 		require.EqualValues(t, 1, forced.GetLastID().Term.GetRecoveryNumber())
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, forced.GetEpoch(), published.Epoch) })
+		require.Greater(t, forced.GetEpoch(), published.Epoch)
+	})
+}
+
+func TestNodeWithoutControllerRefusesForceOfEarlierCommand(t *testing.T) {
+	runAfterUnknownSnapshot(t, func(c *Cluster, layout shardLayout, published base.Snapshot, heal func()) {
+		options := c.MakeRecoverOptions(layout[0].Spec.Name, layout[1].Spec.Name)
+		heal()
+		isCut := false
+		_, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetForce() != nil && !isCut {
+				heal, isCut = c.Network.CutLink(), true
+				c.RunFor(5 * time.Second)
+			}
+			return removeMinEpoch(request)
+		}).RecoverShards(options)
+		require.ErrorContains(t, err, "reaches no controller leader")
+		require.Zero(t, layout[2].GetGroup(0).GetLastID().Term.GetRecoveryNumber())
+		heal()
+		_, err = c.NewCoordinator(nil).RecoverShards(options)
+		require.NoError(t, err)
+		require.Greater(t, layout[2].GetGroup(0).GetEpoch(), published.Epoch)
 	})
 }

@@ -53,6 +53,7 @@ func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err err
 		return slices.Contains(offer.ImportedShards, shard) || slices.Contains(r.corruptShards, shard)
 	})
 	sendChunk := func(_ base.ShardID, chunk *failoverpb.ImportChunk) error {
+		chunk.MinEpoch = 1 // No epoch is skipped: the missing shard has prevented every snapshot of this generation.
 		return call(&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}}).Err
 	}
 	corruptShards, err := sendShards(r.Source, controlpb.ConvertIDs[base.ShardID](granted), sendChunk)
