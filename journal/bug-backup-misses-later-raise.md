@@ -19,6 +19,9 @@ restored prefix instead. `--known-version`, or a backup after the raise, supplie
 
 A raise from the same directory is in its record, and is passed.
 
+A restore into a cluster from copied disks raised nothing once that cluster's versions had passed the backup's. It now also raises them if the nodes' catalogs skip the backup's snapshot:
+`TestRestoreRaisesVersionsOfCopiedDisksThatHavePassedBackup`. That evidence lasts for 131,072 snapshots. A backup from before the copies is a true past state of the target, so nothing shows that another cluster has continued it.
+
 ## Test
 
 `TestKnownIssueBackupMissesLaterRaiseOfVersions` in test/e2e/snapshots is expected to fail.

@@ -12,9 +12,7 @@ The coordinator publishes a snapshot before another node has its record, and a n
 
 ## Fix
 
-After such an answer, the command asks all replicas of shard 0 for 2 s. One that has exactly the base verifies it, as it would have if it had answered first.
-
-The gap in the catalogs is still open: if the former coordinator is down, has lost the record or no longer has shard 0, every shard is copied whole. Closing it needs a further phase of the snapshot round, which stores the record on a majority before it is published. That was not attempted.
+A majority of each shard now [stores the snapshot during its round](bug-later-token-on-copied-disks.md), and those nodes [register the backup](bug-weekly-incremental-backup-is-full.md). The next backup asks all nodes. A first fix, which asked the replicas of shard 0 for their catalogs, failed while the former coordinator was down.
 
 ## The same mistake elsewhere
 
@@ -22,8 +20,8 @@ The gap in the catalogs is still open: if the former coordinator is down, has lo
 
 ## Test
 
-`TestIncrementalBackupFindsBaseOnFormerCoordinator` and, for the open part, `TestKnownIssueIncrementalBackupLosesBaseWithCoordinator`, in test/sim/recovery.
+`TestIncrementalBackupFindsBaseOnFormerCoordinator` and `TestIncrementalBackupFindsBaseWithoutFormerCoordinator` in test/sim/recovery.
 
 ## Cost
 
-A backup whose base is really unknown starts 2 s later, plus 15 s for each hung replica of shard 0. No format or protocol changes.
+Two more calls to each node for an incremental backup.

@@ -24,4 +24,4 @@ The command asks for the base before it copies. If the catalog lacks it, every s
 
 ## Cost
 
-An incremental backup whose base is older than the catalog, about 36 hours, has the size of a full one. The command and the answering node must both be of this release.
+An incremental backup whose base was older than the catalog had the size of a full one, until [nodes registered backups](bug-weekly-incremental-backup-is-full.md).

@@ -12,10 +12,12 @@ Without a shared record, the first term depended only on the backup and the time
 
 ## Fix
 
-The term also gains the target's random cluster ID modulo 99, an odd number because cluster IDs are odd. Two such restores start at the same term with a probability of 1 in 100, instead of always.
+The term also gains the target's random cluster ID, without its constant lowest bit, modulo 100. Two such restores start at the same term with a probability of 1 in 100, instead of always.
 
 No rule can exclude it: the two commands share nothing, and 2^64 cluster IDs do not fit into disjoint ranges below 2^53. A wider spread would make it rarer, but would give up
-that a restore has higher versions than one that is 100 s older. `--known-version` remains the way to be certain.
+that a restore has higher versions than one that is 100 s older. Terms cannot grow faster than one a second either, or restores within 12 days could overlap after a forced recovery.
+So 100 offsets are the maximum, and the test requires all of them together with that order. Clusters that start a few terms apart can still reach each other's versions after as many elections.
+`--known-version` remains the way to be certain, and the manual requires it for these restores.
 
 ## The same mistake elsewhere
 

@@ -89,6 +89,9 @@ func (n *Node) EndVerification(verification *partition.Verification) {
 // GetGroup returns the Raft state of the node's replica of shard, or nil. The caller must not change it.
 func (n *Node) GetGroup(shard base.ShardID) *raft.Group { return n.partition.GetGroup(shard) }
 
+// GetSnapshotLineage returns the proof of the snapshots that the cluster has had. The caller must not keep it.
+func (n *Node) GetSnapshotLineage() *epoch.Lineage { return n.partition.GetSnapshotLineage() }
+
 // GetSnapshotCatalog returns the snapshots that the node knows. The caller must not keep it.
 func (n *Node) GetSnapshotCatalog() *epoch.Catalog { return n.partition.GetSnapshotCatalog() }
 

@@ -35,9 +35,6 @@ func (e *historyExpirer) advanceExpiry() {
 		return
 	}
 	e.stepAt = p.now.Add(expiryStepInterval)
-	if p.isServing { // Otherwise the settings may be outdated.
-		p.snapshots.machine.ExpireSnapshots(p.environment.GetWallTime(), p.settings.HistoryRetention)
-	}
 	epoch := e.UpdateBound(retention.Conditions{
 		Now: p.now, Retention: p.settings.HistoryRetention, Disk: p.space.GetUsage(), IsInSecondarySite: p.isInSecondarySite(),
 		SiteEpoch: p.GetSnapshotProgress().Snapshot.Epoch, CurrentEpoch: p.snapshots.machine.GetEpoch(),
@@ -45,6 +42,9 @@ func (e *historyExpirer) advanceExpiry() {
 			return p.GetSnapshotCatalog().FindOldestRetained(p.environment.GetWallTime(), duration)
 		},
 	})
+	if p.isServing { // Otherwise the settings may be outdated.
+		p.snapshots.machine.ExpireSnapshots(e.GetOldestRetained())
+	}
 	shardCount := len(p.replicas)
 	if p.space.GetUsage().Level < space.LevelLow {
 		shardCount = (shardCount + expiryStepCount - 1) / expiryStepCount

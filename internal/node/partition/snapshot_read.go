@@ -217,7 +217,7 @@ func (p *Partition) isForeignSnapshot(snapshot base.Snapshot) bool {
 }
 
 func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) command.Code {
-	switch {
+	switch isKnown := p.GetSnapshotLineage().HasSnapshot(snapshot); {
 	case !p.servesSnapshots():
 		return command.CodeNotServing
 	case p.isForeignSnapshot(snapshot):
@@ -226,6 +226,10 @@ func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) comman
 		return command.CodeSnapshotUnavailable
 	case snapshot.Epoch < p.history.GetOldestRetained():
 		return command.CodeSnapshotExpired
+	case !isKnown && snapshot.Epoch > p.GetSnapshotCatalog().GetNewest().Epoch:
+		return command.CodeSnapshotUnavailable
+	case !isKnown:
+		return command.CodeSnapshotExpired // A replica that took part in its round may still serve it.
 	case r == nil || r.hasConflict || r.isInstalling || p.IsDiskStalled() || !r.applyThroughSnapshot(snapshot.Epoch):
 		return command.CodeSnapshotUnavailable
 	default:

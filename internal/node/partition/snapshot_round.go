@@ -136,6 +136,9 @@ func (p *Partition) GetCompleteEpoch(shard base.ShardID) base.Epoch {
 	return p.findReplica(shard).epochs.GetCompleteEpoch()
 }
 
+// GetSnapshotLineage returns the proof of the snapshots that the cluster has had. The caller must not keep it.
+func (p *Partition) GetSnapshotLineage() *epoch.Lineage { return p.snapshots.machine.GetLineage() }
+
 // GetSnapshotCatalog returns the snapshots that the partition knows. The caller must not keep it.
 func (p *Partition) GetSnapshotCatalog() *epoch.Catalog { return p.snapshots.machine.GetCatalog() }
 

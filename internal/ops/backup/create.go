@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -38,7 +36,7 @@ type creator struct {
 	limiter       *rate.Limiter
 	isUnthrottled bool
 	snapshot      base.Snapshot
-	// verifiedBase is the token of the snapshot of previous if the cluster has had it. Otherwise every shard is copied whole.
+	// verifiedBase is the token of the snapshot of previous if a node has registered it. Otherwise every shard is copied whole.
 	verifiedBase string
 	// createdAt is the local time of the snapshot.
 	createdAt         time.Time
@@ -125,6 +123,7 @@ func (c *creator) copySnapshot(ctx context.Context) (err error) {
 	c.createdAt = time.Now()
 	releaseHold := c.nodes.holdHistory(ctx, cmp.Or(baseSnapshot, snapshot))
 	defer releaseHold()
+	c.nodes.registerBackup(ctx, m.Snapshot)
 	if c.previous != nil {
 		if err := c.verifyBase(ctx); err != nil {
 			return err
@@ -166,37 +165,23 @@ func (c *creator) copyShard(attempt *nodeAttempt) error {
 	return nil
 }
 
-// verifyBase sets c.verifiedBase if a replica of the coordinator's shard has the base in its catalog. One that lacks it
-// does not decide that: a coordinator that stops right after a round can remain the only node with its snapshot.
+// verifyBase sets c.verifiedBase if a node has registered the backup of the base.
 func (c *creator) verifyBase(ctx context.Context) error {
-	const shard = int(command.CoordinatorShard)
-	if err := c.nodes.callReplica(ctx, shard, time.Time{}, c.listEarlierSnapshots); err != nil || c.verifiedBase != "" {
+	if err := c.nodes.callReplica(ctx, int(command.CoordinatorShard), time.Time{}, c.listEarlierSnapshots); err != nil {
 		return err
 	}
-	requireBase := func(attempt *nodeAttempt) error {
-		if err := c.listEarlierSnapshots(attempt); err != nil || c.verifiedBase != "" {
-			return err
-		}
-		return status.Error(codes.Unavailable, "the catalog lacks the base snapshot")
-	}
-	// A node answers only once it knows the new snapshot.
-	for startedAt := time.Now(); time.Since(startedAt) < snapshotPropagationTimeout; time.Sleep(minRetryDelay) {
-		current, candidates := c.nodes.listCandidates(shard, false)
-		if isRetryable, err := c.nodes.tryNodes(ctx, current, shard, candidates, requireBase); !isRetryable {
-			return err
-		}
+	if c.nodes.fetchEvidence(ctx, c.manifest.BaseSnapshot) == adminpb.SnapshotEvidence_SNAPSHOT_EVIDENCE_REGISTERED {
+		c.verifiedBase = c.manifest.BaseSnapshot
 	}
 	return nil
 }
 
-// listEarlierSnapshots records the snapshots since the base of an incremental backup, and sets c.verifiedBase.
+// listEarlierSnapshots records the snapshots since the base of an incremental backup.
 func (c *creator) listEarlierSnapshots(attempt *nodeAttempt) error {
 	request := c.makeRequest(attempt)
 	request.BaseSnapshot = c.manifest.BaseSnapshot
 	response, err := attempt.client.ListSnapshots(attempt.ctx, request)
-	if err == nil && !response.BaseUnknown {
-		c.verifiedBase, c.manifest.EarlierSnapshots = request.BaseSnapshot, response.Snapshots
-	}
+	c.manifest.EarlierSnapshots = response.GetSnapshots()
 	return err
 }
 

@@ -78,9 +78,9 @@ func TestRestorePassesPromotionsOfRecordedRestoreWithoutTarget(t *testing.T) {
 
 func TestCopiesOfRecordWithoutTargetGetDifferentTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		earlier := planRestoreTerm(t, "\n80000000", 2)
+		earlier := planRestoreTerm(t, "\n80000000", 5)
 		require.NotEqual(t, earlier, planRestoreTerm(t, "\n80000000", 3))
 		time.Sleep(time.Hour)
-		require.Equal(t, earlier+3600, planRestoreTerm(t, "\n80000000", 2))
+		require.Equal(t, earlier+3600, planRestoreTerm(t, "\n80000000", 5))
 	})
 }

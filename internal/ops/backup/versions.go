@@ -19,8 +19,8 @@ const (
 	// skippedTermCount passes the versions that a cluster issues through laterPromotionCount promotions.
 	skippedTermCount = (laterPromotionCount + 1) * termsPerGeneration
 	// targetOffsetCount is the number of terms over which the targets of simultaneous restores are spread. Restores that
-	// are fewer seconds apart have no order. The number is odd because every cluster ID is, so that all offsets occur.
-	targetOffsetCount = 99
+	// are fewer seconds apart have no order.
+	targetOffsetCount = 100
 )
 
 // ErrNotInSync refuses to raise the versions of a cluster that holds keys, while a promotion could lower them again.
@@ -61,21 +61,35 @@ func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 	return nil
 }
 
-// isTargetBehind reports whether a shard of the target issues lower versions than it had in m, which has the target's
-// cluster ID. A cluster that starts from copies of all its disks keeps that ID.
+// isTargetBehind reports whether a shard of the target may issue lower versions than the cluster of m, which has the
+// target's cluster ID. A cluster that starts from copies of all its disks keeps that ID.
 func (r *restorer) isTargetBehind(ctx context.Context, m *manifest) (bool, error) {
 	if len(m.Shards) != len(r.plans) {
 		return true, nil
 	}
+	var floorVersion base.Version
+	if r.hasLostSnapshot(ctx, m.getSnapshot()) {
+		floorTerm, err := computeFloorTerm(m, 0)
+		if err != nil {
+			return false, err
+		}
+		floorVersion = base.ComputeVersion(base.Term(floorTerm), 0) // Only an earlier restore has passed it.
+	}
 	var isBehind atomic.Bool
 	err := r.runTargetShards(ctx, "compared the versions of", func(ctx context.Context, shard int) (Totals, error) {
 		response, err := r.nodes.importRequests(ctx, shard, &adminpb.ImportRequestsRequest{})
-		if version := response.GetVersion(); version != 0 && version <= m.Shards[shard].Version {
+		if version := response.GetVersion(); version != 0 && version <= max(m.Shards[shard].Version, uint64(floorVersion)) {
 			isBehind.Store(true)
 		}
 		return Totals{}, err
 	})
 	return isBehind.Load(), err
+}
+
+// hasLostSnapshot reports whether snapshot is of the target's generation, and is known to be no past state of the target.
+func (r *restorer) hasLostSnapshot(ctx context.Context, snapshot base.Snapshot) bool {
+	return snapshot.Generation == r.replaced.Generation && (snapshot.Epoch >= r.replaced.Epoch ||
+		r.nodes.fetchEvidence(ctx, snapshot.String()) == adminpb.SnapshotEvidence_SNAPSHOT_EVIDENCE_SKIPPED)
 }
 
 // raiseVersions includes the shards that get no key: the lost cluster may have written to them after the backup.
@@ -136,7 +150,8 @@ func computeFloorTerm(m *manifest, knownVersion base.Version) (uint32, error) {
 // random ID of target separates restores at the same time. The offset wraps around after one generation's versions
 // (203 days), so that versions stay below 2^53.
 func computeMinTerm(floorTerm uint32, target base.ClusterID, now time.Time) uint32 {
-	return floorTerm + uint32((uint64(now.Unix())+uint64(target)%targetOffsetCount)%termsPerGeneration)
+	targetOffset := uint64(target>>1) % targetOffsetCount // Every cluster ID is odd.
+	return floorTerm + uint32((uint64(now.Unix())+targetOffset)%termsPerGeneration)
 }
 
 func formatClusterID(id base.ClusterID) string { return fmt.Sprintf("%016x", id) }

@@ -19,12 +19,20 @@ func drawClusterID(t *rapid.T) base.ClusterID {
 	return base.ClusterID(rapid.Uint64().Draw(t, "clusterID"))
 }
 
+// Terms grow by one a second, so the order of restores that are 100 s apart leaves room for exactly 100 terms.
 func TestSimultaneousRestoresStartAtDifferentTerms(t *testing.T) {
-	terms := map[uint32]bool{}
-	for target := range base.ClusterID(99) {
-		terms[computeMinTerm(1, 2*target+1, time.Unix(1_800_000_000, 0))] = true
-	}
-	require.Len(t, terms, 99)
+	rapid.Check(t, func(t *rapid.T) {
+		firstTarget := drawClusterID(t)>>1 | 1
+		now := time.Unix(rapid.Int64Range(0, int64(termsPerGeneration)-200).Draw(t, "unixSeconds"), 0)
+		var terms, laterTerms []uint32
+		for index := range base.ClusterID(100) {
+			terms = append(terms, computeMinTerm(1, firstTarget+2*index, now))
+			laterTerms = append(laterTerms, computeMinTerm(1, firstTarget+2*index, now.Add(100*time.Second)))
+		}
+		require.Greater(t, slices.Min(laterTerms), slices.Max(terms))
+		slices.Sort(terms)
+		require.Len(t, slices.Compact(terms), 100)
+	})
 }
 
 func TestKnownIssueSimultaneousRestoresShareVersions(t *testing.T) {
@@ -60,8 +68,8 @@ func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
 func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
 	m, now := &manifest{Summary: Summary{Generation: 1}}, time.Unix(1_800_000_000, 0)
 	floorTerm, _ := computeFloorTerm(m, 0)
-	earlier := computeMinTerm(floorTerm, targetOffsetCount-1, now)
-	require.Equal(t, earlier+3600, computeMinTerm(floorTerm, targetOffsetCount-1, now.Add(time.Hour)))
+	earlier := computeMinTerm(floorTerm, 2*targetOffsetCount-1, now)
+	require.Equal(t, earlier+3600, computeMinTerm(floorTerm, 2*targetOffsetCount-1, now.Add(time.Hour)))
 	require.Greater(t, computeMinTerm(floorTerm, 0, now.Add(100*time.Second)), earlier)
 
 	promotedVersion := base.ComputeVersion(base.MakeRecoveryTerm(9*base.RecoveriesPerGeneration)+base.Term(earlier), 1)

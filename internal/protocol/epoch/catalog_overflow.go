@@ -3,14 +3,14 @@ package epoch
 import (
 	"slices"
 	"strconv"
-	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // Requested snapshots can fill the ring of a Catalog in less than the history's retention. A chunk that the ring evicts
-// therefore moves to an overflow slot, where it stays until it is older than the retention.
+// therefore moves to an overflow slot, where it stays until its history has expired.
 
 // maxOverflowCount covers the longest retention at the highest rate of snapshots.
 const maxOverflowCount = int(topology.MaxHistoryRetention / timing.MinSnapshotInterval / chunkLength)
@@ -49,11 +49,11 @@ func (c *Catalog) saveOverflow(storage Records) {
 	}
 }
 
-// ExpireSnapshots drops the overflow chunks whose snapshots are all older than retention.
-func (m *Machine) ExpireSnapshots(now time.Time, retention time.Duration) {
+// ExpireSnapshots drops the overflow chunks whose snapshots are all older than the epoch oldestRetained.
+func (m *Machine) ExpireSnapshots(oldestRetained base.Epoch) {
 	c := &m.catalog
 	if usedCount := len(c.overflow.used); usedCount > 0 {
-		expiredCount := max(c.countThrough(c.FindOldestRetained(now, retention))-1, 0) / chunkLength
+		expiredCount := max(c.countThrough(oldestRetained)-1, 0) / chunkLength
 		count := min(max(expiredCount, usedCount-maxOverflowCount), usedCount)
 		c.records, c.firstChunk = c.records[count*chunkLength:], c.firstChunk+count
 		c.overflow.releaseSlots(count)

@@ -23,7 +23,7 @@ func TestFrequentSnapshotsKeepWholeRetention(t *testing.T) {
 	for added := range slices.Chunk(records, 4000) {
 		catalog.addRecords(n, added)
 		newest := catalog.GetNewest()
-		n.machine.ExpireSnapshots(newest.GetTime(), time.Hour)
+		n.machine.ExpireSnapshots(catalog.FindOldestRetained(newest.GetTime(), time.Hour))
 		if newest.Epoch%40_000 == 0 { // A restart.
 			n.syncRecords()
 			var loaded Catalog

@@ -145,7 +145,7 @@ func (m *Machine) handleLeaders(from base.NodeID, answer *message) {
 		if c.requestedNumber >= c.roundNumber {
 			c.holdLimit = timing.MaxResponseHold
 		}
-		begin := message{kind: kindBegin, epoch: c.snapshot.Epoch, count: uint32(c.holdLimit.Microseconds())}
+		begin := message{kind: kindBegin, epoch: c.snapshot.Epoch, id: uint64(c.snapshot.UnixMilli), count: uint64(c.holdLimit.Microseconds())}
 		m.startPhase(phaseBegin, addressMessage(begin, c.leaders), c.holdLimit)
 	}
 }

@@ -207,7 +207,7 @@ func TestCatalogSurvivesWrapAroundAndPromotion(t *testing.T) {
 	for added := range slices.Chunk(records, 300) {
 		catalog.addRecords(n, added)
 	}
-	n.machine.ExpireSnapshots(time.Unix(1<<40, 0), time.Hour)
+	n.machine.ExpireSnapshots(catalog.FindOldestRetained(time.Unix(1<<40, 0), time.Hour))
 	requireStored()
 	require.Zero(t, catalog.FindByTime(900_000))
 	require.EqualValues(t, 5000, catalog.FindByTime(5_000_999).Epoch)

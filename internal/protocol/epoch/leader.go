@@ -46,10 +46,10 @@ func (m *Machine) handlePoll(from base.NodeID, poll *message) {
 	}
 	count := len(l.polled.leaderships)
 	l.isPollUnused = count > 0
-	m.sendMessage(from, message{kind: kindLeaders, id: poll.id, epoch: m.epoch, count: uint32(count)})
+	m.sendMessage(from, message{kind: kindLeaders, id: poll.id, epoch: m.epoch, count: uint64(count)})
 }
 
-func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch, holdLimit time.Duration) {
+func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch, unixMilli int64, holdLimit time.Duration) {
 	l := &m.leader
 	if epoch <= m.epoch || !l.isPollUnused { // Entries of that epoch may have been exposed already.
 		m.sendMessage(from, message{kind: kindReport, epoch: epoch})
@@ -57,7 +57,7 @@ func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch, holdLimit time
 	}
 	m.endHold()
 	m.epoch = epoch
-	l.round = &round{roster: l.polled, coordinator: from, epoch: epoch, rejecters: map[int]uint16{}}
+	l.round = &round{roster: l.polled, coordinator: from, epoch: epoch, unixMilli: unixMilli, rejecters: map[int]uint16{}}
 	l.isPollUnused, l.holdDeadline = false, m.now.Add(min(holdLimit, timing.MaxResponseHold))
 	m.sendMessage(from, message{kind: kindBegun, epoch: epoch, id: uint64(m.incarnation)})
 }
@@ -82,7 +82,7 @@ func (m *Machine) handleRelease(from base.NodeID, release *message) {
 }
 
 func (m *Machine) sendClaims(member *memberNode) {
-	claims := message{kind: kindClaims, epoch: m.leader.round.epoch, id: member.list.hash}
+	claims := message{kind: kindClaims, epoch: m.leader.round.epoch, id: member.list.hash, count: uint64(m.leader.round.unixMilli)}
 	if m.leader.knownLists[member.id] != member.list.hash {
 		claims.data = member.list.data
 	}
@@ -110,7 +110,7 @@ func (m *Machine) handleSupport(from base.NodeID, support *message) {
 	r.addSupport(member, support.data)
 	if r.isConfirmed {
 		m.leader.confirmed = r
-		m.sendMessage(r.coordinator, message{kind: kindReport, epoch: r.epoch, count: uint32(len(r.leaderships))})
+		m.sendMessage(r.coordinator, message{kind: kindReport, epoch: r.epoch, count: uint64(len(r.leaderships))})
 	} else if r.version != m.host.GetReplicaVersion() && r.hasLostLeadership() {
 		m.sendMessage(r.coordinator, message{kind: kindReport, epoch: r.epoch})
 	}

@@ -57,6 +57,7 @@ type Machine struct {
 	epoch, savedEpoch, durableEpoch base.Epoch
 
 	catalog     Catalog
+	lineage     Lineage
 	coordinator coordinator
 	leader      leaderState
 	member      memberState
@@ -78,7 +79,7 @@ func Open(host Host, records Records, self base.NodeID) (*Machine, error) {
 		m.epoch = base.ReadEpoch(&reader)
 		m.savedEpoch, m.durableEpoch = m.epoch, m.epoch
 	}
-	if err := errors.Join(reader.Finish(), m.catalog.loadChunks(records), m.loadProgress()); err != nil {
+	if err := errors.Join(reader.Finish(), m.catalog.loadChunks(records), m.lineage.loadLists(&m.catalog, records), m.loadProgress()); err != nil {
 		return nil, fmt.Errorf("decode the snapshot records: %w", err)
 	}
 	m.RaiseEpoch(m.catalog.GetNewest().Epoch)
@@ -117,6 +118,9 @@ func (m *Machine) RaiseEpoch(epoch base.Epoch) { m.epoch = max(m.epoch, epoch) }
 // GetCatalog returns the snapshots that the node knows.
 func (m *Machine) GetCatalog() *Catalog { return &m.catalog }
 
+// GetLineage returns the node's proof of the snapshots that its cluster has had.
+func (m *Machine) GetLineage() *Lineage { return &m.lineage }
+
 // ReceiveMessage processes a message from another node. It does not retain data.
 func (m *Machine) ReceiveMessage(now env.Instant, from base.NodeID, data []byte) error {
 	received, err := decodeMessage(data)
@@ -134,7 +138,7 @@ func (m *Machine) handleMessage(from base.NodeID, received *message) {
 	case kindPoll:
 		m.handlePoll(from, received)
 	case kindBegin:
-		m.handleBegin(from, received.epoch, time.Duration(received.count)*time.Microsecond)
+		m.handleBegin(from, received.epoch, int64(received.id), time.Duration(received.count)*time.Microsecond)
 	case kindRelease, kindAbort:
 		m.handleRelease(from, received)
 	case kindLeaders, kindBegun, kindReport:

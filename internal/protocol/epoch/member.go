@@ -72,6 +72,9 @@ func (m *Machine) handleClaims(from base.NodeID, claims *message) {
 	support := message{kind: kindSupport, epoch: claims.epoch, id: claims.id, data: m.findRejectedClaims(list)}
 	m.member.unsynced = slices.DeleteFunc(m.member.unsynced, func(earlier addressedMessage) bool { return earlier.to == from })
 	m.member.unsynced = append(m.member.unsynced, addressedMessage{from, support})
+	if claims.count != 0 {
+		m.lineage.addRound(m.catalog.makeSnapshot(record{epoch: claims.epoch, unixMilli: int64(claims.count)}))
+	}
 	m.RaiseEpoch(claims.epoch)
 	if m.savedEpoch < claims.epoch {
 		m.saveEpoch()

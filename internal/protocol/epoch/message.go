@@ -15,7 +15,8 @@ const (
 	kindPoll messageKind = iota + 1
 	// kindLeaders has the count of shards that the sender leads, and its epoch.
 	kindLeaders
-	// kindBegin starts epoch, and a hold of at most count microseconds.
+	// kindBegin starts epoch, and a hold of at most count microseconds. id is the base.Snapshot.UnixMilli of the
+	// round, or zero from a binary below cluster version 4.
 	// kindBegun confirms it, with the sender's incarnation in id.
 	kindBegin
 	kindBegun
@@ -26,7 +27,7 @@ const (
 	// kindReport has the count of shards that the sender has confirmed in epoch. Zero fails the round.
 	kindReport
 	// kindClaims lists the sender's leaderships of shards that have a member on the receiver. id is the hash of the
-	// list. data is the list, or empty if the receiver is known to have it.
+	// list. data is the list, or empty if the receiver is known to have it. count is the id of kindBegin.
 	kindClaims
 	// kindSupport answers kindClaims once epoch is durable. data is a Bitmap of the rejected claims.
 	kindSupport
@@ -46,7 +47,7 @@ type message struct {
 	// catalogEpoch is that of the sender's newest snapshot. A receiver that is behind fetches the difference.
 	catalogEpoch base.Epoch
 	id           uint64
-	count        uint32
+	count        uint64
 	data         []byte
 }
 
@@ -63,7 +64,7 @@ func decodeMessage(data []byte) (message, error) {
 		epoch:        base.ReadEpoch(&reader),
 		catalogEpoch: base.ReadEpoch(&reader),
 		id:           reader.ReadUvarint(),
-		count:        uint32(reader.ReadUvarint()),
+		count:        reader.ReadUvarint(),
 		data:         reader.ReadBytes(),
 	}
 	if m.kind < kindPoll || m.kind > kindRecords {

@@ -12,6 +12,8 @@ type round struct {
 	*roster
 	coordinator base.NodeID
 	epoch       base.Epoch
+	// unixMilli is the time of the round's snapshot, or zero if the coordinator has sent none.
+	unixMilli int64
 	// hasClaims is set once the round was released, and has sent the claims of its roster.
 	hasClaims bool
 	// supporters are the nodes that have answered the claims. rejecters has, by the index of a leadership, the members

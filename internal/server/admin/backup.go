@@ -43,16 +43,11 @@ func (s *backupService) checkTarget(target *adminpb.ShardTarget) error {
 func (s *backupService) HoldHistory(
 	ctx context.Context, request *adminpb.HoldHistoryRequest,
 ) (*adminpb.HoldHistoryResponse, error) {
-	snapshot, err := base.ParseSnapshot(request.Snapshot)
-	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
-	}
 	duration := adminpb.HistoryHoldDuration
 	if request.Release {
 		duration = 0
 	}
-	target := &adminpb.ShardTarget{ClusterId: uint64(snapshot.Cluster), Generation: uint32(snapshot.Generation)}
-	return &adminpb.HoldHistoryResponse{}, s.awaitTarget(ctx, target, func(done func(error)) {
+	return &adminpb.HoldHistoryResponse{}, s.awaitSnapshotTarget(ctx, request.Snapshot, func(snapshot base.Snapshot, done func(error)) {
 		s.node.HoldHistory(request.HoldId, snapshot.Epoch, duration)
 		done(nil)
 	})
@@ -91,9 +86,8 @@ func (s *backupService) ListSnapshots(
 			done(status.Errorf(codes.FailedPrecondition, "the cluster has lost base snapshot=%s", interval.first))
 			return
 		}
-		response.BaseUnknown = found != interval.first
-		// A command of cluster version 3 sets no keeps_expiry, and ignores base_unknown. found is zero if the base precedes the catalog.
-		if response.BaseUnknown && !found.IsZero() && !request.KeepsExpiry {
+		// A command of cluster version 3 sets no keeps_expiry, and does not call DescribeSnapshot.
+		if !request.KeepsExpiry && s.node.GetSnapshotLineage().SkipsSnapshot(interval.first) {
 			done(status.Errorf(codes.FailedPrecondition, "the cluster does not know base snapshot=%s; take a full backup", interval.first))
 			return
 		}
@@ -106,6 +100,16 @@ func (s *backupService) ListSnapshots(
 		response.Snapshots = append(response.Snapshots, snapshot.String())
 	}
 	return response, nil
+}
+
+// awaitSnapshotTarget is awaitTarget for the cluster and the generation of the snapshot with token.
+func (s *backupService) awaitSnapshotTarget(ctx context.Context, token string, start func(snapshot base.Snapshot, done func(error))) error {
+	snapshot, err := base.ParseSnapshot(token)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	target := &adminpb.ShardTarget{ClusterId: uint64(snapshot.Cluster), Generation: uint32(snapshot.Generation)}
+	return s.awaitTarget(ctx, target, func(done func(error)) { start(snapshot, done) })
 }
 
 // awaitTarget runs start on the node's thread if the node serves target, and returns the argument of done.

@@ -73,6 +73,62 @@ func (CopyContent) EnumDescriptor() ([]byte, []int) {
 	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{0}
 }
 
+// A higher SnapshotEvidence of one node overrides a lower one of another.
+type SnapshotEvidence int32
+
+const (
+	SnapshotEvidence_SNAPSHOT_EVIDENCE_NONE SnapshotEvidence = 0
+	// The node lacks the snapshot between two others, as after a start from copies of all disks that precede it.
+	SnapshotEvidence_SNAPSHOT_EVIDENCE_SKIPPED SnapshotEvidence = 1
+	// The cluster has had the snapshot.
+	SnapshotEvidence_SNAPSHOT_EVIDENCE_KNOWN SnapshotEvidence = 2
+	// The cluster has had the snapshot, and RegisterBackup has recorded it.
+	SnapshotEvidence_SNAPSHOT_EVIDENCE_REGISTERED SnapshotEvidence = 3
+)
+
+// Enum value maps for SnapshotEvidence.
+var (
+	SnapshotEvidence_name = map[int32]string{
+		0: "SNAPSHOT_EVIDENCE_NONE",
+		1: "SNAPSHOT_EVIDENCE_SKIPPED",
+		2: "SNAPSHOT_EVIDENCE_KNOWN",
+		3: "SNAPSHOT_EVIDENCE_REGISTERED",
+	}
+	SnapshotEvidence_value = map[string]int32{
+		"SNAPSHOT_EVIDENCE_NONE":       0,
+		"SNAPSHOT_EVIDENCE_SKIPPED":    1,
+		"SNAPSHOT_EVIDENCE_KNOWN":      2,
+		"SNAPSHOT_EVIDENCE_REGISTERED": 3,
+	}
+)
+
+func (x SnapshotEvidence) Enum() *SnapshotEvidence {
+	p := new(SnapshotEvidence)
+	*p = x
+	return p
+}
+
+func (x SnapshotEvidence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotEvidence) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_server_adminpb_backup_proto_enumTypes[1].Descriptor()
+}
+
+func (SnapshotEvidence) Type() protoreflect.EnumType {
+	return &file_internal_server_adminpb_backup_proto_enumTypes[1]
+}
+
+func (x SnapshotEvidence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotEvidence.Descriptor instead.
+func (SnapshotEvidence) EnumDescriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{1}
+}
+
 type ItemKind int32
 
 const (
@@ -109,11 +165,11 @@ func (x ItemKind) String() string {
 }
 
 func (ItemKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_server_adminpb_backup_proto_enumTypes[1].Descriptor()
+	return file_internal_server_adminpb_backup_proto_enumTypes[2].Descriptor()
 }
 
 func (ItemKind) Type() protoreflect.EnumType {
-	return &file_internal_server_adminpb_backup_proto_enumTypes[1]
+	return &file_internal_server_adminpb_backup_proto_enumTypes[2]
 }
 
 func (x ItemKind) Number() protoreflect.EnumNumber {
@@ -122,7 +178,7 @@ func (x ItemKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ItemKind.Descriptor instead.
 func (ItemKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{1}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{2}
 }
 
 type ShardTarget struct {
@@ -534,9 +590,7 @@ func (x *CopySummary) GetHistoryStartEpoch() uint64 {
 type ListSnapshotsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Tokens, in the order of their epochs.
-	Snapshots []string `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// Set if the catalog lacks base_snapshot. The cluster may then have started from copies of its disks that precede it.
-	BaseUnknown   bool `protobuf:"varint,2,opt,name=base_unknown,json=baseUnknown,proto3" json:"base_unknown,omitempty"`
+	Snapshots     []string `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,11 +632,129 @@ func (x *ListSnapshotsResponse) GetSnapshots() []string {
 	return nil
 }
 
-func (x *ListSnapshotsResponse) GetBaseUnknown() bool {
+type SnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A token.
+	Snapshot      string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRequest) ProtoMessage() {}
+
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
 	if x != nil {
-		return x.BaseUnknown
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+type RegisterBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterBackupResponse) Reset() {
+	*x = RegisterBackupResponse{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterBackupResponse) ProtoMessage() {}
+
+func (x *RegisterBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterBackupResponse.ProtoReflect.Descriptor instead.
+func (*RegisterBackupResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{7}
+}
+
+type DescribeSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Evidence      SnapshotEvidence       `protobuf:"varint,1,opt,name=evidence,proto3,enum=twinkv.backup.SnapshotEvidence" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeSnapshotResponse) Reset() {
+	*x = DescribeSnapshotResponse{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeSnapshotResponse) ProtoMessage() {}
+
+func (x *DescribeSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*DescribeSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DescribeSnapshotResponse) GetEvidence() SnapshotEvidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return SnapshotEvidence_SNAPSHOT_EVIDENCE_NONE
 }
 
 type FindRetainedSnapshotRequest struct {
@@ -595,7 +767,7 @@ type FindRetainedSnapshotRequest struct {
 
 func (x *FindRetainedSnapshotRequest) Reset() {
 	*x = FindRetainedSnapshotRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +779,7 @@ func (x *FindRetainedSnapshotRequest) String() string {
 func (*FindRetainedSnapshotRequest) ProtoMessage() {}
 
 func (x *FindRetainedSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +792,7 @@ func (x *FindRetainedSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRetainedSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FindRetainedSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindRetainedSnapshotRequest) GetTarget() *ShardTarget {
@@ -648,7 +820,7 @@ type FindRetainedSnapshotResponse struct {
 
 func (x *FindRetainedSnapshotResponse) Reset() {
 	*x = FindRetainedSnapshotResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +832,7 @@ func (x *FindRetainedSnapshotResponse) String() string {
 func (*FindRetainedSnapshotResponse) ProtoMessage() {}
 
 func (x *FindRetainedSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +845,7 @@ func (x *FindRetainedSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRetainedSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FindRetainedSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindRetainedSnapshotResponse) GetSnapshot() string {
@@ -696,7 +868,7 @@ type HoldHistoryRequest struct {
 
 func (x *HoldHistoryRequest) Reset() {
 	*x = HoldHistoryRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +880,7 @@ func (x *HoldHistoryRequest) String() string {
 func (*HoldHistoryRequest) ProtoMessage() {}
 
 func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +893,7 @@ func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryRequest.ProtoReflect.Descriptor instead.
 func (*HoldHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldHistoryRequest) GetSnapshot() string {
@@ -753,7 +925,7 @@ type HoldHistoryResponse struct {
 
 func (x *HoldHistoryResponse) Reset() {
 	*x = HoldHistoryResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +937,7 @@ func (x *HoldHistoryResponse) String() string {
 func (*HoldHistoryResponse) ProtoMessage() {}
 
 func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +950,7 @@ func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryResponse.ProtoReflect.Descriptor instead.
 func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 type PauseExpiryRequest struct {
@@ -790,7 +962,7 @@ type PauseExpiryRequest struct {
 
 func (x *PauseExpiryRequest) Reset() {
 	*x = PauseExpiryRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +974,7 @@ func (x *PauseExpiryRequest) String() string {
 func (*PauseExpiryRequest) ProtoMessage() {}
 
 func (x *PauseExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +987,7 @@ func (x *PauseExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseExpiryRequest.ProtoReflect.Descriptor instead.
 func (*PauseExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PauseExpiryRequest) GetTarget() *ShardTarget {
@@ -833,7 +1005,7 @@ type PauseExpiryResponse struct {
 
 func (x *PauseExpiryResponse) Reset() {
 	*x = PauseExpiryResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1017,7 @@ func (x *PauseExpiryResponse) String() string {
 func (*PauseExpiryResponse) ProtoMessage() {}
 
 func (x *PauseExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1030,7 @@ func (x *PauseExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseExpiryResponse.ProtoReflect.Descriptor instead.
 func (*PauseExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 // Item is a key, or has only request and epoch.
@@ -882,7 +1054,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1066,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1079,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Item) GetKey() []byte {
@@ -997,7 +1169,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1181,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1194,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Request) GetId() []byte {
@@ -1095,7 +1267,7 @@ type ImportKeysRequest struct {
 
 func (x *ImportKeysRequest) Reset() {
 	*x = ImportKeysRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1279,7 @@ func (x *ImportKeysRequest) String() string {
 func (*ImportKeysRequest) ProtoMessage() {}
 
 func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1292,7 @@ func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
 func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportKeysRequest) GetTarget() *ShardTarget {
@@ -1155,7 +1327,7 @@ type ImportKeysResponse struct {
 
 func (x *ImportKeysResponse) Reset() {
 	*x = ImportKeysResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1339,7 @@ func (x *ImportKeysResponse) String() string {
 func (*ImportKeysResponse) ProtoMessage() {}
 
 func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1352,7 @@ func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
 func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ImportKeysResponse) GetConflictIndexes() []uint32 {
@@ -1211,7 +1383,7 @@ type ImportRequestsRequest struct {
 
 func (x *ImportRequestsRequest) Reset() {
 	*x = ImportRequestsRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[16]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1395,7 @@ func (x *ImportRequestsRequest) String() string {
 func (*ImportRequestsRequest) ProtoMessage() {}
 
 func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[16]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1408,7 @@ func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ImportRequestsRequest) GetTarget() *ShardTarget {
@@ -1284,7 +1456,7 @@ type ImportRequestsResponse struct {
 
 func (x *ImportRequestsResponse) Reset() {
 	*x = ImportRequestsResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[17]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1468,7 @@ func (x *ImportRequestsResponse) String() string {
 func (*ImportRequestsResponse) ProtoMessage() {}
 
 func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[17]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1481,7 @@ func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportRequestsResponse) GetStateId() uint64 {
@@ -1386,10 +1558,14 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\x12.\n" +
 	"\x13first_partial_epoch\x18\b \x01(\x04R\x11firstPartialEpoch\x12,\n" +
 	"\x12last_partial_epoch\x18\t \x01(\x04R\x10lastPartialEpoch\x12.\n" +
-	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"X\n" +
+	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"5\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
-	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\x12!\n" +
-	"\fbase_unknown\x18\x02 \x01(\bR\vbaseUnknown\"t\n" +
+	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"-\n" +
+	"\x0fSnapshotRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"\x18\n" +
+	"\x16RegisterBackupResponse\"W\n" +
+	"\x18DescribeSnapshotResponse\x12;\n" +
+	"\bevidence\x18\x01 \x01(\x0e2\x1f.twinkv.backup.SnapshotEvidenceR\bevidence\"t\n" +
 	"\x1bFindRetainedSnapshotRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -1449,16 +1625,23 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\vCopyContent\x12\x15\n" +
 	"\x11COPY_CONTENT_FULL\x10\x00\x12\x15\n" +
 	"\x11COPY_CONTENT_KEYS\x10\x01\x12\x1a\n" +
-	"\x16COPY_CONTENT_REVISIONS\x10\x02*N\n" +
+	"\x16COPY_CONTENT_REVISIONS\x10\x02*\x8c\x01\n" +
+	"\x10SnapshotEvidence\x12\x1a\n" +
+	"\x16SNAPSHOT_EVIDENCE_NONE\x10\x00\x12\x1d\n" +
+	"\x19SNAPSHOT_EVIDENCE_SKIPPED\x10\x01\x12\x1b\n" +
+	"\x17SNAPSHOT_EVIDENCE_KNOWN\x10\x02\x12 \n" +
+	"\x1cSNAPSHOT_EVIDENCE_REGISTERED\x10\x03*N\n" +
 	"\bItemKind\x12\x13\n" +
 	"\x0fITEM_KIND_VALUE\x10\x00\x12\x14\n" +
 	"\x10ITEM_KIND_ABSENT\x10\x01\x12\x17\n" +
-	"\x13ITEM_KIND_UNCHANGED\x10\x022\xaa\x06\n" +
+	"\x13ITEM_KIND_UNCHANGED\x10\x022\xe0\a\n" +
 	"\x06Backup\x12P\n" +
 	"\tCopyShard\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12O\n" +
 	"\bListKeys\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
-	"\rListSnapshots\x12\x1f.twinkv.backup.CopyShardRequest\x1a$.twinkv.backup.ListSnapshotsResponse\x12o\n" +
+	"\rListSnapshots\x12\x1f.twinkv.backup.CopyShardRequest\x1a$.twinkv.backup.ListSnapshotsResponse\x12W\n" +
+	"\x0eRegisterBackup\x12\x1e.twinkv.backup.SnapshotRequest\x1a%.twinkv.backup.RegisterBackupResponse\x12[\n" +
+	"\x10DescribeSnapshot\x12\x1e.twinkv.backup.SnapshotRequest\x1a'.twinkv.backup.DescribeSnapshotResponse\x12o\n" +
 	"\x14FindRetainedSnapshot\x12*.twinkv.backup.FindRetainedSnapshotRequest\x1a+.twinkv.backup.FindRetainedSnapshotResponse\x12T\n" +
 	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12T\n" +
 	"\vPauseExpiry\x12!.twinkv.backup.PauseExpiryRequest\x1a\".twinkv.backup.PauseExpiryResponse\x12Q\n" +
@@ -1478,66 +1661,75 @@ func file_internal_server_adminpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_server_adminpb_backup_proto_rawDescData
 }
 
-var file_internal_server_adminpb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_server_adminpb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_server_adminpb_backup_proto_goTypes = []any{
 	(CopyContent)(0),                     // 0: twinkv.backup.CopyContent
-	(ItemKind)(0),                        // 1: twinkv.backup.ItemKind
-	(*ShardTarget)(nil),                  // 2: twinkv.backup.ShardTarget
-	(*CopyShardRequest)(nil),             // 3: twinkv.backup.CopyShardRequest
-	(*CopyShardResponse)(nil),            // 4: twinkv.backup.CopyShardResponse
-	(*FilePage)(nil),                     // 5: twinkv.backup.FilePage
-	(*CopySummary)(nil),                  // 6: twinkv.backup.CopySummary
-	(*ListSnapshotsResponse)(nil),        // 7: twinkv.backup.ListSnapshotsResponse
-	(*FindRetainedSnapshotRequest)(nil),  // 8: twinkv.backup.FindRetainedSnapshotRequest
-	(*FindRetainedSnapshotResponse)(nil), // 9: twinkv.backup.FindRetainedSnapshotResponse
-	(*HoldHistoryRequest)(nil),           // 10: twinkv.backup.HoldHistoryRequest
-	(*HoldHistoryResponse)(nil),          // 11: twinkv.backup.HoldHistoryResponse
-	(*PauseExpiryRequest)(nil),           // 12: twinkv.backup.PauseExpiryRequest
-	(*PauseExpiryResponse)(nil),          // 13: twinkv.backup.PauseExpiryResponse
-	(*Item)(nil),                         // 14: twinkv.backup.Item
-	(*Request)(nil),                      // 15: twinkv.backup.Request
-	(*ImportKeysRequest)(nil),            // 16: twinkv.backup.ImportKeysRequest
-	(*ImportKeysResponse)(nil),           // 17: twinkv.backup.ImportKeysResponse
-	(*ImportRequestsRequest)(nil),        // 18: twinkv.backup.ImportRequestsRequest
-	(*ImportRequestsResponse)(nil),       // 19: twinkv.backup.ImportRequestsResponse
+	(SnapshotEvidence)(0),                // 1: twinkv.backup.SnapshotEvidence
+	(ItemKind)(0),                        // 2: twinkv.backup.ItemKind
+	(*ShardTarget)(nil),                  // 3: twinkv.backup.ShardTarget
+	(*CopyShardRequest)(nil),             // 4: twinkv.backup.CopyShardRequest
+	(*CopyShardResponse)(nil),            // 5: twinkv.backup.CopyShardResponse
+	(*FilePage)(nil),                     // 6: twinkv.backup.FilePage
+	(*CopySummary)(nil),                  // 7: twinkv.backup.CopySummary
+	(*ListSnapshotsResponse)(nil),        // 8: twinkv.backup.ListSnapshotsResponse
+	(*SnapshotRequest)(nil),              // 9: twinkv.backup.SnapshotRequest
+	(*RegisterBackupResponse)(nil),       // 10: twinkv.backup.RegisterBackupResponse
+	(*DescribeSnapshotResponse)(nil),     // 11: twinkv.backup.DescribeSnapshotResponse
+	(*FindRetainedSnapshotRequest)(nil),  // 12: twinkv.backup.FindRetainedSnapshotRequest
+	(*FindRetainedSnapshotResponse)(nil), // 13: twinkv.backup.FindRetainedSnapshotResponse
+	(*HoldHistoryRequest)(nil),           // 14: twinkv.backup.HoldHistoryRequest
+	(*HoldHistoryResponse)(nil),          // 15: twinkv.backup.HoldHistoryResponse
+	(*PauseExpiryRequest)(nil),           // 16: twinkv.backup.PauseExpiryRequest
+	(*PauseExpiryResponse)(nil),          // 17: twinkv.backup.PauseExpiryResponse
+	(*Item)(nil),                         // 18: twinkv.backup.Item
+	(*Request)(nil),                      // 19: twinkv.backup.Request
+	(*ImportKeysRequest)(nil),            // 20: twinkv.backup.ImportKeysRequest
+	(*ImportKeysResponse)(nil),           // 21: twinkv.backup.ImportKeysResponse
+	(*ImportRequestsRequest)(nil),        // 22: twinkv.backup.ImportRequestsRequest
+	(*ImportRequestsResponse)(nil),       // 23: twinkv.backup.ImportRequestsResponse
 }
 var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
-	2,  // 0: twinkv.backup.CopyShardRequest.target:type_name -> twinkv.backup.ShardTarget
-	14, // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
-	6,  // 2: twinkv.backup.CopyShardResponse.summary:type_name -> twinkv.backup.CopySummary
-	5,  // 3: twinkv.backup.CopyShardResponse.page:type_name -> twinkv.backup.FilePage
+	3,  // 0: twinkv.backup.CopyShardRequest.target:type_name -> twinkv.backup.ShardTarget
+	18, // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
+	7,  // 2: twinkv.backup.CopyShardResponse.summary:type_name -> twinkv.backup.CopySummary
+	6,  // 3: twinkv.backup.CopyShardResponse.page:type_name -> twinkv.backup.FilePage
 	0,  // 4: twinkv.backup.CopySummary.content:type_name -> twinkv.backup.CopyContent
-	2,  // 5: twinkv.backup.FindRetainedSnapshotRequest.target:type_name -> twinkv.backup.ShardTarget
-	2,  // 6: twinkv.backup.PauseExpiryRequest.target:type_name -> twinkv.backup.ShardTarget
-	15, // 7: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
-	1,  // 8: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
-	2,  // 9: twinkv.backup.ImportKeysRequest.target:type_name -> twinkv.backup.ShardTarget
-	2,  // 10: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
-	15, // 11: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
-	3,  // 12: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 13: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 14: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 15: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
-	8,  // 16: twinkv.backup.Backup.FindRetainedSnapshot:input_type -> twinkv.backup.FindRetainedSnapshotRequest
-	10, // 17: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
-	12, // 18: twinkv.backup.Backup.PauseExpiry:input_type -> twinkv.backup.PauseExpiryRequest
-	16, // 19: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
-	18, // 20: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
-	4,  // 21: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
-	4,  // 22: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
-	4,  // 23: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
-	7,  // 24: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
-	9,  // 25: twinkv.backup.Backup.FindRetainedSnapshot:output_type -> twinkv.backup.FindRetainedSnapshotResponse
-	11, // 26: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
-	13, // 27: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
-	17, // 28: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
-	19, // 29: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 5: twinkv.backup.DescribeSnapshotResponse.evidence:type_name -> twinkv.backup.SnapshotEvidence
+	3,  // 6: twinkv.backup.FindRetainedSnapshotRequest.target:type_name -> twinkv.backup.ShardTarget
+	3,  // 7: twinkv.backup.PauseExpiryRequest.target:type_name -> twinkv.backup.ShardTarget
+	19, // 8: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
+	2,  // 9: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
+	3,  // 10: twinkv.backup.ImportKeysRequest.target:type_name -> twinkv.backup.ShardTarget
+	3,  // 11: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
+	19, // 12: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
+	4,  // 13: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
+	4,  // 14: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
+	4,  // 15: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
+	4,  // 16: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
+	9,  // 17: twinkv.backup.Backup.RegisterBackup:input_type -> twinkv.backup.SnapshotRequest
+	9,  // 18: twinkv.backup.Backup.DescribeSnapshot:input_type -> twinkv.backup.SnapshotRequest
+	12, // 19: twinkv.backup.Backup.FindRetainedSnapshot:input_type -> twinkv.backup.FindRetainedSnapshotRequest
+	14, // 20: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
+	16, // 21: twinkv.backup.Backup.PauseExpiry:input_type -> twinkv.backup.PauseExpiryRequest
+	20, // 22: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
+	22, // 23: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
+	5,  // 24: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	5,  // 25: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
+	5,  // 26: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
+	8,  // 27: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
+	10, // 28: twinkv.backup.Backup.RegisterBackup:output_type -> twinkv.backup.RegisterBackupResponse
+	11, // 29: twinkv.backup.Backup.DescribeSnapshot:output_type -> twinkv.backup.DescribeSnapshotResponse
+	13, // 30: twinkv.backup.Backup.FindRetainedSnapshot:output_type -> twinkv.backup.FindRetainedSnapshotResponse
+	15, // 31: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
+	17, // 32: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
+	21, // 33: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
+	23, // 34: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
+	24, // [24:35] is the sub-list for method output_type
+	13, // [13:24] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_adminpb_backup_proto_init() }
@@ -1545,15 +1737,15 @@ func file_internal_server_adminpb_backup_proto_init() {
 	if File_internal_server_adminpb_backup_proto != nil {
 		return
 	}
-	file_internal_server_adminpb_backup_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_server_adminpb_backup_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_server_adminpb_backup_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_server_adminpb_backup_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_backup_proto_rawDesc), len(file_internal_server_adminpb_backup_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   18,
+			NumEnums:      3,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,8 @@ const (
 	Backup_ListDifferences_FullMethodName      = "/twinkv.backup.Backup/ListDifferences"
 	Backup_ListKeys_FullMethodName             = "/twinkv.backup.Backup/ListKeys"
 	Backup_ListSnapshots_FullMethodName        = "/twinkv.backup.Backup/ListSnapshots"
+	Backup_RegisterBackup_FullMethodName       = "/twinkv.backup.Backup/RegisterBackup"
+	Backup_DescribeSnapshot_FullMethodName     = "/twinkv.backup.Backup/DescribeSnapshot"
 	Backup_FindRetainedSnapshot_FullMethodName = "/twinkv.backup.Backup/FindRetainedSnapshot"
 	Backup_HoldHistory_FullMethodName          = "/twinkv.backup.Backup/HoldHistory"
 	Backup_PauseExpiry_FullMethodName          = "/twinkv.backup.Backup/PauseExpiry"
@@ -48,6 +50,10 @@ type BackupClient interface {
 	ListKeys(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
 	// ListSnapshots returns the snapshots after base_snapshot and before snapshot.
 	ListSnapshots(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
+	// RegisterBackup durably records the snapshot of a backup that has not copied a shard yet. It needs cluster version 4.
+	RegisterBackup(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*RegisterBackupResponse, error)
+	// DescribeSnapshot tells whether the node's cluster has had a snapshot.
+	DescribeSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*DescribeSnapshotResponse, error)
 	// FindRetainedSnapshot returns a snapshot from before the last promotion that ListDifferences accepts as base_snapshot.
 	FindRetainedSnapshot(ctx context.Context, in *FindRetainedSnapshotRequest, opts ...grpc.CallOption) (*FindRetainedSnapshotResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
@@ -136,6 +142,26 @@ func (c *backupClient) ListSnapshots(ctx context.Context, in *CopyShardRequest, 
 	return out, nil
 }
 
+func (c *backupClient) RegisterBackup(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*RegisterBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RegisterBackupResponse)
+	err := c.cc.Invoke(ctx, Backup_RegisterBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) DescribeSnapshot(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (*DescribeSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DescribeSnapshotResponse)
+	err := c.cc.Invoke(ctx, Backup_DescribeSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) FindRetainedSnapshot(ctx context.Context, in *FindRetainedSnapshotRequest, opts ...grpc.CallOption) (*FindRetainedSnapshotResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FindRetainedSnapshotResponse)
@@ -204,6 +230,10 @@ type BackupServer interface {
 	ListKeys(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
 	// ListSnapshots returns the snapshots after base_snapshot and before snapshot.
 	ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error)
+	// RegisterBackup durably records the snapshot of a backup that has not copied a shard yet. It needs cluster version 4.
+	RegisterBackup(context.Context, *SnapshotRequest) (*RegisterBackupResponse, error)
+	// DescribeSnapshot tells whether the node's cluster has had a snapshot.
+	DescribeSnapshot(context.Context, *SnapshotRequest) (*DescribeSnapshotResponse, error)
 	// FindRetainedSnapshot returns a snapshot from before the last promotion that ListDifferences accepts as base_snapshot.
 	FindRetainedSnapshot(context.Context, *FindRetainedSnapshotRequest) (*FindRetainedSnapshotResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
@@ -236,6 +266,12 @@ func (UnimplementedBackupServer) ListKeys(*CopyShardRequest, grpc.ServerStreamin
 }
 func (UnimplementedBackupServer) ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
+func (UnimplementedBackupServer) RegisterBackup(context.Context, *SnapshotRequest) (*RegisterBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RegisterBackup not implemented")
+}
+func (UnimplementedBackupServer) DescribeSnapshot(context.Context, *SnapshotRequest) (*DescribeSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeSnapshot not implemented")
 }
 func (UnimplementedBackupServer) FindRetainedSnapshot(context.Context, *FindRetainedSnapshotRequest) (*FindRetainedSnapshotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindRetainedSnapshot not implemented")
@@ -320,6 +356,42 @@ func _Backup_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BackupServer).ListSnapshots(ctx, req.(*CopyShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_RegisterBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).RegisterBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_RegisterBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).RegisterBackup(ctx, req.(*SnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_DescribeSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).DescribeSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_DescribeSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).DescribeSnapshot(ctx, req.(*SnapshotRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -424,6 +496,14 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSnapshots",
 			Handler:    _Backup_ListSnapshots_Handler,
+		},
+		{
+			MethodName: "RegisterBackup",
+			Handler:    _Backup_RegisterBackup_Handler,
+		},
+		{
+			MethodName: "DescribeSnapshot",
+			Handler:    _Backup_DescribeSnapshot_Handler,
 		},
 		{
 			MethodName: "FindRetainedSnapshot",

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
@@ -32,6 +33,23 @@ func TestRestoreRaisesVersionsOfClusterFromCopiedDisks(t *testing.T) {
 	f.restartServers(func(name string) error { return f.Cluster.RestoreDisk(f.Context, name) })
 	f.RunCommand("restore", path)
 	require.Greater(t, f.issueVersion("lease"), lostVersion)
+}
+
+func TestRestoreRaisesVersionsOfCopiedDisksThatHavePassedBackup(t *testing.T) {
+	f := startSmallFixture(t, 1)
+	f.backUpKeys() // The copies get an earlier snapshot.
+	f.restartServers(func(name string) error { return f.Cluster.SaveDisk(f.Context, name) })
+	path := f.backUpKeys()
+	backupVersion := f.issueVersion("lease")
+	f.restartServers(func(name string) error { return f.Cluster.RestoreDisk(f.Context, name) })
+	for f.issueVersion("lease") <= backupVersion {
+		f.restartServers(func(string) error { return nil })
+	}
+	f.RunCommand("restore", path, "--overwrite")
+	restoredVersion := f.issueVersion("lease")
+	require.Greater(t, restoredVersion, backupVersion+3*uint64(base.VersionsPerGeneration))
+	f.RunCommand("restore", path, "--overwrite")
+	require.Less(t, f.issueVersion("lease"), restoredVersion+uint64(base.VersionsPerGeneration), "a repetition raises no version")
 }
 
 func TestKnownIssueBackupMissesLaterRaiseOfVersions(t *testing.T) {

@@ -57,16 +57,24 @@ func TestEarlierCommandCannotContinueSkippedBase(t *testing.T) {
 	c.runOldCommand("backup", t.TempDir(), "--incremental-from", fullPath)
 }
 
-func TestKnownIssueEarlierNodeContinuesSkippedBase(t *testing.T) {
+func TestBackupCopiesWholeShardsFromEarlierNodes(t *testing.T) {
 	c := startMixedCluster(t, version.V3, 4)
 	fullPath, _ := c.restartFromCopiedDisks(c.oldRelease)
 	summary := e2e.RunJSON[backup.Summary](c.Fixture, "backup", t.TempDir(), "--incremental-from", fullPath)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, summary.ShardCount, summary.ScannedShardCount) })
+	require.Equal(t, summary.ShardCount, summary.ScannedShardCount)
+	require.Equal(t, e2e.RunJSON[backup.Summary](c.Fixture, "backup", t.TempDir()).DataSize, summary.DataSize)
 }
 
-func TestKnownIssueCopiedDisksServeLaterToken(t *testing.T) {
+func TestCopiedDisksRefuseLaterToken(t *testing.T) {
 	c := startMixedCluster(t, version.V3, 4)
 	_, token := c.restartFromCopiedDisks(c.newRelease)
+	c.RequireRefusal(1, "snapshot_expired", "scan", "lost", "--snapshot", token)
+	c.RequireRefusal(1, "no replica has the history", "backup", t.TempDir(), "--snapshot", token)
+}
+
+func TestKnownIssueEarlierNodeServesLostSnapshot(t *testing.T) {
+	c := startMixedCluster(t, version.V3, 4)
+	_, token := c.restartFromCopiedDisks(c.oldRelease)
 	result := c.TryCommand("scan", "lost", "--snapshot", token)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, result.ExitCode) })
 }

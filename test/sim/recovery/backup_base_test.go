@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -15,9 +14,8 @@ func TestIncrementalBackupFindsBaseOnFormerCoordinator(t *testing.T) {
 	assert.Zero(t, runChild(t, 1, "-script=base-on-restarted-node").Counts["scanned shard"])
 }
 
-func TestKnownIssueIncrementalBackupLosesBaseWithCoordinator(t *testing.T) {
-	result := runChild(t, 1, "-script=base-on-stopped-node")
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, result.Counts["scanned shard"], "count of scanned shards") })
+func TestIncrementalBackupFindsBaseWithoutFormerCoordinator(t *testing.T) {
+	assert.Zero(t, runChild(t, 1, "-script=base-on-stopped-node").Counts["scanned shard"])
 }
 
 // continueBackupAfterCrash takes an incremental backup whose base is only in the catalog of a former snapshot coordinator.
