@@ -1,4 +1,4 @@
-# `dr reconcile apply` lists false `key_diverged` conflicts, and its dry run lists others
+# `dr reconcile apply` listed false `key_diverged` conflicts, and its dry run listed others
 
 **Found by** the model-written `TestRandomRecoveries`, seeds 700372 and 700513. It was not run on real processes.
 
@@ -12,9 +12,15 @@
 A dry run lacks the keys that they create, and still has those that they delete. The run lacks those that they delete.
 In both seeds, every transaction that the run did not restore was listed.
 
-**Attempt.** A prototype marked each write whose key an earlier transaction of the export had written, and exempted it from that check. Both seeds then passed with the test unchanged.
-It was not kept: it changes a replicated command and relaxes a check that keeps transactions whole, and no time was left for an independent test. It also lacked a cluster version check,
-and did not handle transactions in parts, or earlier transactions that the shard has passed without applying them.
+**Fix.** The shard records each key that such an exported transaction deletes or gives a ttl, and does not take its absence as a divergence.
+That also holds for parts, for a rerun with other files, and for a transaction that was passed without being applied.
+A dry run remembers the keys that it would have written, and exempts their later writes.
 
-**Open.** `TestKnownIssueApplyListsRepeatedDeleteAsDiverged` and `TestKnownIssueDryRunListsCreatedKeyAsDiverged`.
-The documented `possibly_deleted` of a dry run after a promotion under cluster version 3 has the same cause.
+**Elsewhere.** A dry run also listed a key whose retained value an unconditional write replaces, and `possibly_deleted` for created keys after a promotion under cluster version 3. Both are fixed.
+
+**Cost.** One permanent record for each such key, only in shards with a divergence. A dry run holds a hash of each key of one shard.
+
+**Open before `upgrade finalize`.** The record changes a replicated command, so the run still lists a repeated delete: `TestKnownIssueVersion3ApplyListsRepeatedDeleteAsDiverged`.
+Omitting that delete from the command would also omit the check that no client has written its key.
+
+**Test.** `TestApplyRestoresRepeatedDeleteAfterDivergence`, `TestDryRunListsNoCreatedKeyAsDiverged` and `TestDryRunListsNoReplacedKeyAsDiverged`.

@@ -12,9 +12,9 @@ A shard without those tombstones treats the expiry of a required value as `possi
 
 **Elsewhere.** Merged and removed transactions of version 3, and a dropped `apply` of that version, lack the mark too.
 
-**Open.** The second rule changes a replicated command, so it waits for `upgrade finalize`. Until then it is missing for a transaction that also writes the expired key.
-Refusing every update without held writes would stop nearly all exports. Reusing the rule for diverged entries would refuse each delete of an absent key for good.
+**Before `upgrade finalize`.** The second rule changes a replicated command. Under version 3, `apply` instead sends an empty range of diverged versions, with which a shard refuses the update of an absent key.
+That would also refuse the delete of an absent key, so a transaction that requires one value and deletes another key needs held writes, or the finalized upgrade.
 
-**Test.** `TestExportOfEarlierReleaseNeedsHeldWrites`, `TestMergedTransactionOfVersion3NeedsConfirmation`, `TestExpiredValueIsUnknownAfterVersion3Promotion` and `TestKnownIssueVersion3ApplyIgnoresExpiredHold`.
+**Test.** `TestExportOfEarlierReleaseNeedsHeldWrites`, `TestMergedTransactionOfVersion3NeedsConfirmation`, `TestExpiredValueIsUnknownAfterVersion3Promotion`, `TestVersion3ApplyListsExpiredHold` and `TestVersion3UpdateWithUnconditionalDeleteNeedsHeldWrites`.
 
 **Cost.** `apply` reads each file once more. Earlier releases cannot read an export with a conditional transaction.

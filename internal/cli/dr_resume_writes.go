@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -28,31 +32,54 @@ func newResumeWritesCommand(globals *globalFlags) *cobra.Command {
 	var confirmation string
 	addDataLossFlag(command, &confirmation, "resume although a shard may have only part of a transaction")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := flags.checkWholeTransactions(command, confirmation); err != nil {
+		reapplier, plan, err := flags.newReapplier(command)
+		switch {
+		case errors.Is(err, failover.ErrNeverPromoted):
+			return runOperation(globals, command, resumeWrites)
+		case err != nil:
 			return err
+		case confirmation == "":
+			err = checkWholeTransactions(reapplier, plan)
+		case confirmation != plan.Report.ClusterName:
+			err = newUsageError("--confirm-data-loss=%q: expected the cluster's name %q", confirmation, plan.Report.ClusterName)
 		}
-		return runOperation(globals, command, resumeWrites)
+		if err == nil {
+			err = runOperation(globals, command, resumeWrites)
+		}
+		if err == nil && confirmation != "" {
+			releaseHeldShards(command.ErrOrStderr(), reapplier, plan)
+		}
+		return err
 	}
 	return command
 }
 
-// checkWholeTransactions fails if resumed writes could build on part of a transaction, unless confirmation names the cluster.
-func (f *coordinatorFlags) checkWholeTransactions(command *cobra.Command, confirmation string) error {
+func (f *coordinatorFlags) newReapplier(command *cobra.Command) (*failover.Reapplier, *failoverpb.Plan, error) {
 	coordinator, plan, err := f.readPlanOrOutline(command)
-	switch {
-	case errors.Is(err, failover.ErrNeverPromoted):
-		return nil
-	case err != nil || confirmation == plan.Report.ClusterName:
-		return err
-	case confirmation != "":
-		return newUsageError("--confirm-data-loss=%q: expected the cluster's name %q", confirmation, plan.Report.ClusterName)
+	if err != nil {
+		return nil, nil, err
 	}
 	reapplier, err := coordinator.NewReapplier(plan.Report.Generation, makeLeaderWait(command.Context()))
-	if err != nil || !reapplier.AreWritesHeld() {
-		return explainRecoveryError(err)
+	return reapplier, plan, explainRecoveryError(err)
+}
+
+// releaseHeldShards follows the resumption, so that a shard without a leader delays no other shard's writes.
+func releaseHeldShards(stderr io.Writer, reapplier *failover.Reapplier, plan *failoverpb.Plan) {
+	if _, err := reconcile.RunHoldAction(reapplier, plan, command.HoldRelease); err != nil {
+		fmt.Fprintf(stderr, "Warning: %s\nIf such a shard has only part of a transaction, it holds its writes until this command runs again.\n",
+			escapeControls(err.Error()))
 	}
+}
+
+// checkWholeTransactions fails if resumed writes could build on part of a transaction.
+func checkWholeTransactions(reapplier *failover.Reapplier, plan *failoverpb.Plan) (err error) {
 	const override = "pass --confirm-data-loss CLUSTER_NAME"
-	shards, err := reconcile.ListPartlyAppliedShards(reapplier, plan)
+	var shards []base.ShardID
+	if reapplier.AreWritesHeld() {
+		shards, err = reconcile.ListPartlyAppliedShards(reapplier, plan)
+	} else {
+		shards, err = reconcile.RunHoldAction(reapplier, plan, command.HoldQuery)
+	}
 	if err != nil {
 		return fmt.Errorf("check for an interrupted 'dr reconcile apply': %w; writes stay held\nStart the nodes of those shards, or %s", err, override)
 	}

@@ -24,32 +24,57 @@ func (s *reconciledShard) applyAfterDivergence(runSuccessor func()) (predicted, 
 	return dryRun.Conflicts, run.Conflicts
 }
 
-// The dry run does not create the counter, so it attributes its absence at the second addition to the retained entry.
-func TestKnownIssueDryRunListsCreatedKeyAsDiverged(t *testing.T) {
+// The dry run does not create the counter, whose absence at the second addition is not due to the retained entry.
+func TestDryRunListsNoCreatedKeyAsDiverged(t *testing.T) {
+	for name, options := range map[string]Options{"version 3": reconcileVersion3Options, "version 4": {}} {
+		t.Run(name, func(t *testing.T) {
+			runReconcileTest(t, options, func(s *reconciledShard) {
+				s.commitTransaction(s.makePut("unrelated0", 0))
+				predicted, actual := s.applyAfterDivergence(func() {
+					s.commitTransaction(s.makeAddition("balance0", 73))
+					s.commitTransaction(s.makeAddition("balance0", -4))
+				})
+				require.Empty(t, actual)
+				require.Equal(t, "69", s.readValue("balance0"))
+				require.Empty(t, predicted)
+			})
+		})
+	}
+}
+
+// The unconditional put replaces the retained value before the conditional one reads the key.
+func TestDryRunListsNoReplacedKeyAsDiverged(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		s.commitTransaction(s.makePut("unrelated0", 0))
 		predicted, actual := s.applyAfterDivergence(func() {
-			s.commitTransaction(s.makeAddition("balance0", 73))
-			s.commitTransaction(s.makeAddition("balance0", -4))
+			s.commitConditionalPut("paid0", "unrelated0", s.commitTransaction(s.makePut("unrelated0", 0)).Response.Result.Version)
 		})
 		require.Empty(t, actual)
-		require.Equal(t, "69", s.readValue("balance0"))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, predicted) })
+		require.Empty(t, predicted)
 	})
 }
 
-// The run deletes the hold, and attributes its absence at the second delete to the retained entry.
-func TestKnownIssueApplyListsRepeatedDeleteAsDiverged(t *testing.T) {
-	runReconcileTest(t, Options{}, func(s *reconciledShard) {
-		s.commitTransaction(s.makePut("hold0", 0))
-		deletion := command.Write{Key: s.makeKey("hold0"), Delete: true}
-		predicted, actual := s.applyAfterDivergence(func() {
-			s.commitTransaction(deletion, s.makeAddition("first0", 1))
-			s.commitTransaction(deletion, s.makeAddition("second0", 1))
-		})
-		require.Empty(t, predicted)
-		require.Equal(t, []string{"", "1"}, []string{s.readValue("hold0"), s.readValue("first0")})
-		require.Equal(t, len(actual) == 0, s.readValue("second0") == "1", "the second transaction must be either applied or listed")
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, actual) })
+// applyRepeatedDelete returns the conflicts of a run that deletes one key twice.
+func (s *reconciledShard) applyRepeatedDelete() []reconcile.Conflict {
+	s.commitTransaction(s.makePut("hold0", 0))
+	deletion := command.Write{Key: s.makeKey("hold0"), Delete: true}
+	predicted, actual := s.applyAfterDivergence(func() {
+		s.commitTransaction(deletion, s.makeAddition("first0", 1))
+		s.commitTransaction(deletion, s.makeAddition("second0", 1))
+	})
+	require.Empty(s.t, predicted)
+	require.Equal(s.t, []string{"", "1"}, []string{s.readValue("hold0"), s.readValue("first0")})
+	require.Equal(s.t, len(actual) == 0, s.readValue("second0") == "1", "the second transaction must be either applied or listed")
+	return actual
+}
+
+func TestApplyRestoresRepeatedDeleteAfterDivergence(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) { require.Empty(t, s.applyRepeatedDelete()) })
+}
+
+func TestKnownIssueVersion3ApplyListsRepeatedDeleteAsDiverged(t *testing.T) {
+	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
+		conflicts := s.applyRepeatedDelete()
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, conflicts) })
 	})
 }

@@ -56,6 +56,13 @@ func (s *reconciledShard) listPartlyAppliedShards() []base.ShardID {
 	return shards
 }
 
+func (s *reconciledShard) runHoldAction(action command.HoldAction) []base.ShardID {
+	plan := s.ReadPlan()
+	shards, err := reconcile.RunHoldAction(s.newReapplier(plan), plan, action)
+	require.NoError(s.t, err)
+	return shards
+}
+
 func (s *reconciledShard) requireLargeTransaction(file []byte) {
 	require.Empty(s.t, s.applyExport(file))
 	require.Len(s.t, s.readContents(), largeKeyCount)
@@ -85,12 +92,29 @@ func TestInterruptedTransactionIsCompletedOrNamedAfterClientWrite(t *testing.T) 
 			runLargeTransactionTest(t, func(s *reconciledShard, file []byte) {
 				s.applyFirstParts(file)
 				s.ResumeWrites()
+				s.runHoldAction(command.HoldRelease)
 				s.commitTransaction(s.makePut(name, 0))
 				require.Equal(t, expected, s.applyExport(file))
 				require.Equal(t, expected == nil, len(s.readContents()) == largeKeyCount+1)
 			})
 		})
 	}
+}
+
+// The check of `dr resume-writes` precedes the first part, and its new setting follows that.
+func TestRacingResumptionLeavesNoPartOfTransaction(t *testing.T) {
+	runLargeTransactionTest(t, func(s *reconciledShard, file []byte) {
+		require.Empty(t, s.listPartlyAppliedShards())
+		s.applyFirstParts(file)
+		s.ResumeWrites()
+		put, isWritten := s.NewWrite(0, command.Command{Writes: []command.Write{s.makePut("large5/0", 0)}}), false
+		s.newClient().retryOperation(put, func() bool { return true }, func() { isWritten = true })
+		s.RunFor(40 * time.Second)
+		require.Empty(t, s.applyExport(file))
+		s.WaitUntil("the client's put", 5*time.Second, func() bool { return isWritten })
+		require.Equal(t, command.StatusApplied, put.Response.Result.Status)
+		require.Len(t, s.readContents(), largeKeyCount)
+	})
 }
 
 func TestSecondPromotionExportsPartsAsOneTransaction(t *testing.T) {

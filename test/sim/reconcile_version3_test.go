@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -85,7 +83,7 @@ func TestVersion3SendsConditionalTransactionsTogether(t *testing.T) {
 }
 
 // The order is canceled because its hold has expired and it is not paid. A shard of version 3 records no such condition.
-func TestKnownIssueVersion3ApplyIgnoresExpiredHold(t *testing.T) {
+func TestVersion3ApplyListsExpiredHold(t *testing.T) {
 	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
 		hold := s.makePut("hold0", 0)
 		hold.Expiry = command.MakeExpiry(15*time.Second, time.Time{})
@@ -98,7 +96,29 @@ func TestKnownIssueVersion3ApplyIgnoresExpiredHold(t *testing.T) {
 		require.Empty(t, s.readContents())
 		s.commitConditionalPut("canceled0", "paid0", 0)
 		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
-		s.applyExport(file)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, s.readValue("paid0")) })
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonPossiblyDeleted}, s.applyExport(file))
+		require.Empty(t, s.readValue("paid0"))
 	})
+}
+
+func TestVersion3UpdateWithUnconditionalDeleteNeedsHeldWrites(t *testing.T) {
+	for _, isHeld := range []bool{false, true} {
+		t.Run(fmt.Sprint(isHeld), func(t *testing.T) {
+			runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
+				s.cutLinkUntilAsync()
+				s.commitTransaction(s.makeAddition("balance0", 5))
+				s.commitTransaction(s.makeAddition("balance0", 2), command.Write{Key: s.makeKey("absent0"), Delete: true})
+				s.promoteAfterLoss(east, failover.PromoteOptions{HoldWrites: isHeld})
+				file, _ := s.exportDisks(s.GetSiteNodes(east)...)
+				if isHeld {
+					require.Empty(t, s.applyExport(file))
+					require.Equal(t, "7", s.readValue("balance0"))
+					return
+				}
+				_, err := s.tryApply(file, false)
+				require.ErrorContains(t, err, version.UpgradeAdvice)
+				require.Empty(t, s.readContents())
+			})
+		})
+	}
 }

@@ -123,6 +123,9 @@ const (
 	// StatusKeyInCondition means that a client's transaction has relied on the present state of a key that a Reapplication
 	// writes, and nothing was written.
 	StatusKeyInCondition
+	// StatusWritesHeld means that the shard has only the first parts of a reapplied transaction, and so executes no
+	// client's Command. No Response has this status.
+	StatusWritesHeld
 )
 
 // Result is what applying a Command returns.

@@ -47,6 +47,9 @@ type ExportedWrite struct {
 	// IsAbsent is set, with IsCondition, if Key is known to have been absent. A value with a ttl that the shard still has
 	// had then expired, and is removed with the transaction.
 	IsAbsent bool
+	// IsRewritten is set in a dry run if an earlier transaction with the same LastDiverged would have written Key. It is
+	// encoded only with HasVersion4.
+	IsRewritten bool
 }
 
 // ListUnwrittenConditions returns the Conditions whose keys c does not write.
@@ -66,6 +69,16 @@ func (c *Command) ListUnwrittenConditions() (conditions []Condition) {
 	return conditions
 }
 
+// HoldAction concerns the refusal of clients with StatusWritesHeld.
+type HoldAction uint8
+
+const (
+	// HoldQuery returns StatusRefused if a client would be refused.
+	HoldQuery HoldAction = iota + 1
+	// HoldRelease lets clients write, although the current transaction lacks its last parts.
+	HoldRelease
+)
+
 // Reapplication puts one exported transaction back, with its original versions and request IDs, unless one of its keys
 // has changed since the promotion. A shard processes each one once, in the order of their positions.
 type Reapplication struct {
@@ -77,10 +90,12 @@ type Reapplication struct {
 	IsPart bool
 	// After, unless zero, is the Version of a transaction that the shard must have processed.
 	After base.Version
-	// IsDryRun changes nothing.
+	// IsDryRun changes no key, request ID or position.
 	IsDryRun bool
-	Writes   []ExportedWrite
-	Requests []RequestRecord
+	// HoldAction, unless it is zero, replaces the transaction. It needs IsDryRun and HasVersion4.
+	HoldAction HoldAction
+	Writes     []ExportedWrite
+	Requests   []RequestRecord
 	ReapplicationRules
 }
 
@@ -107,6 +122,8 @@ type ReapplicationRules struct {
 	FirstDiverged, LastDiverged base.Version
 }
 
+func (r *ReapplicationRules) encodesVersion4() bool { return r.Generation != 0 && r.HasVersion4 }
+
 func (r *ReapplicationRules) encodesUpdates() bool {
 	return r.Generation != 0 && (r.LastDiverged != 0 || r.HasVersion4)
 }
@@ -131,6 +148,9 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Version), r.RemainingPartCount)
 	buffer = codec.AppendBool(codec.AppendUvarint(codec.AppendBool(buffer, r.IsPart), r.After), r.IsDryRun)
+	if r.encodesVersion4() {
+		buffer = codec.AppendUvarint(buffer, r.HoldAction)
+	}
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
 	for _, write := range r.Writes {
 		kind := byte(writePut)
@@ -145,6 +165,9 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 		buffer = appendWriteKind(codec.AppendBytes(codec.AppendBytes(buffer, write.Key), write.Value), kind, write.Expiry)
 		if buffer = codec.AppendUvarint(buffer, write.Version); r.encodesUpdates() {
 			buffer = codec.AppendBool(buffer, write.IsUpdate)
+		}
+		if r.encodesVersion4() && r.IsDryRun {
+			buffer = codec.AppendBool(buffer, write.IsRewritten)
 		}
 	}
 	return AppendImport(buffer, r.Requests)
@@ -169,11 +192,15 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		Version: base.Version(reader.ReadUvarint()), RemainingPartCount: reader.ReadUvarint(), IsPart: reader.ReadBool(),
 		After: base.Version(reader.ReadUvarint()), IsDryRun: reader.ReadBool(), ReapplicationRules: rules,
 	}
+	if r.HasVersion4 {
+		r.HoldAction = HoldAction(reader.ReadBounded(uint64(HoldRelease)))
+	}
 	for range reader.ReadBounded(uint64(min(MaxExportedWriteCount, reader.GetRemaining()))) {
 		write := ExportedWrite{Write: Write{Key: reader.ReadBytes(), Value: reader.ReadBytes()}}
 		kind := readWriteKind(reader, &write.Expiry)
 		write.Delete, write.Version = kind == writeDelete, base.Version(reader.ReadUvarint())
 		write.IsUpdate, write.IsAbsent = r.encodesUpdates() && reader.ReadBool(), kind == writeAbsentCondition
+		write.IsRewritten = r.HasVersion4 && r.IsDryRun && reader.ReadBool()
 		write.IsCondition = kind == writeCondition || write.IsAbsent
 		if kind > writeDelete && !write.IsCondition || len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
 			reader.Fail()

@@ -116,8 +116,14 @@ type shardGroup struct {
 	lastVersion, removalVersion base.Version
 	// conflictingKeys includes the conflicts of earlier windows.
 	conflictingKeys keySet
+	// previewedKeys is used only by a dry run.
+	previewedKeys previewedKeys
 	// mayConflictWhileHeld is set once a transaction can have a conflict without a client's write.
 	mayConflictWhileHeld bool
+	// isWithheld is set if the latest transaction has a withheldReason.
+	isWithheld bool
+	// checksUpdates is set if the latest transaction needs requireUpdatedKeys.
+	checksUpdates bool
 }
 
 type resultHandler func(sent *command.Reapplication, result *command.Result)
@@ -157,7 +163,8 @@ func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	isEarlier := cmp.Or(transaction.Generation, w.lastGeneration) != w.lastGeneration
 	mayDiverge := transaction.LastDiverged != 0 && !transaction.IsUnconditional
 	needsVersion3 := isEarlier || mayDiverge || needsHeldWrites && !w.reapplier.AreWritesHeld()
-	if needsVersion3 && w.clusterVersion < version.V3 || transaction.hasCondition() && !w.reapplier.AreWritesHeld() {
+	needsVersion4 := transaction.hasCondition() || transaction.hasUncheckedUpdate() && transaction.hasUnconditionalDelete()
+	if needsVersion3 && w.clusterVersion < version.V3 || needsVersion4 && !w.reapplier.AreWritesHeld() {
 		return fmt.Errorf("cluster version %d cannot check transaction=%d of shard=%d for conflicts; nothing is applied. "+
 			"Rejoin or remove the old site, %s. Then apply again",
 			w.reapplier.GetClusterVersion(), transaction.Version, transaction.Shard, version.UpgradeAdvice)
@@ -174,7 +181,9 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 		return nil
 	}
 	if len(w.groups) == 0 || w.groups[len(w.groups)-1].queue.Shard != transaction.Shard {
-		w.groups = append(w.groups, &shardGroup{queue: failover.ReapplicationQueue{Shard: transaction.Shard}, conflictingKeys: keySet{}})
+		w.groups = append(w.groups, &shardGroup{
+			queue: failover.ReapplicationQueue{Shard: transaction.Shard}, conflictingKeys: keySet{}, previewedKeys: previewedKeys{},
+		})
 	}
 	group, followsRemoval := w.groups[len(w.groups)-1], transaction.After != 0
 	outcome := w.prepareTransaction(group, transaction)
@@ -182,11 +191,14 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 	group.mayConflictWhileHeld = group.mayConflictWhileHeld || isLarge || isRewind || followsRemoval ||
 		transaction.LastDiverged != 0 || transaction.ComparedAt != 0
 	hasLegacyCondition := w.clusterVersion < version.V4 && transaction.hasCondition()
+	mayRelyOnExpiredKey := w.clusterVersion == version.V3 && transaction.hasUncheckedUpdate()
+	needsHeldWrites := isLarge || hasLegacyCondition || mayRelyOnExpiredKey && transaction.hasUnconditionalDelete()
+	group.checksUpdates = mayRelyOnExpiredKey && !needsHeldWrites
 	if isLarge || hasLegacyCondition && group.mayConflictWhileHeld {
 		return w.applyParts(group, transaction, outcome)
 	}
 	// IsPart makes any client's write a conflict, which replaces the check of the conditions.
-	transaction.IsRefused, transaction.IsPart = isRewind, hasLegacyCondition
+	transaction.IsRefused, transaction.IsPart = isRewind, needsHeldWrites
 	return w.addCommand(group, transaction.Reapplication, func(sent *command.Reapplication, result *command.Result) {
 		outcome.addResult(sent, result, group.conflictingKeys)
 		if outcome.blocksKeys() {
@@ -239,7 +251,8 @@ func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transac
 	if w.isDryRun && transaction.After == group.removalVersion { // A dry run passes no position.
 		transaction.After = 0
 	}
-	group.lastVersion, transaction.IsDryRun = transaction.Version, w.isDryRun || outcome.withheldReason != ""
+	group.isWithheld = outcome.withheldReason != ""
+	group.lastVersion, transaction.IsDryRun = transaction.Version, w.isDryRun || group.isWithheld
 	if transaction.HasVersion4 = w.clusterVersion >= version.V4; w.clusterVersion < version.V3 {
 		transaction.ReapplicationRules = command.ReapplicationRules{}
 	}
@@ -254,12 +267,18 @@ func (w *applyWindow) addCommand(group *shardGroup, next command.Reapplication, 
 			next.Writes[index].Value = nil
 		}
 	}
+	if w.isDryRun && !group.isWithheld {
+		group.previewedKeys.markWrites(&next)
+	}
 	sent := next
 	if w.clusterVersion < version.V4 {
 		next.Writes, sent.Writes = replaceConditions(&next)
 		if !next.IsDryRun && len(sent.Writes) > next.CountWrites() { // The dry run has checked this range, without the added deletes.
 			sent.FirstDiverged, sent.LastDiverged = 0, 0
 		}
+	}
+	if group.checksUpdates {
+		handle = requireUpdatedKeys(&sent, handle)
 	}
 	group.queue.Commands = append(group.queue.Commands, sent)
 	group.handlers = append(group.handlers, func(result *command.Result) { handle(&next, result) })

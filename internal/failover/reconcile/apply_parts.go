@@ -166,17 +166,43 @@ func replaceConditions(part *command.Reapplication) (ordered, replaced []command
 	return ordered, replaced
 }
 
+func listAvailableShards(plan *failoverpb.Plan) (shards []base.ShardID) {
+	for shard, affected := range indexAffectedShards(plan) {
+		if !affected.GetUnavailable() {
+			shards = append(shards, base.ShardID(shard))
+		}
+	}
+	return shards
+}
+
+// RunHoldAction sends action to every available shard, and returns those that still refuse clients within a transaction.
+func RunHoldAction(reapplier *failover.Reapplier, plan *failoverpb.Plan, action command.HoldAction) (held []base.ShardID, _ error) {
+	if reapplier.GetClusterVersion() < version.V4 {
+		return nil, nil
+	}
+	rules := command.ReapplicationRules{Generation: base.Generation(plan.Report.Generation - 1), HasVersion4: true}
+	commands := []command.Reapplication{{HoldAction: action, IsDryRun: true, ReapplicationRules: rules}}
+	var queues []*failover.ReapplicationQueue
+	for _, shard := range listAvailableShards(plan) {
+		queues = append(queues, &failover.ReapplicationQueue{Shard: shard, Commands: commands})
+	}
+	if err := reapplier.RunQueues(queues); err != nil {
+		return nil, err
+	}
+	for _, queue := range queues {
+		if queue.Results[0].Status == command.StatusRefused {
+			held = append(held, queue.Shard)
+		}
+	}
+	return held, nil
+}
+
 // ListPartlyAppliedShards returns the shards that have processed only the first parts of a transaction.
 func ListPartlyAppliedShards(reapplier *failover.Reapplier, plan *failoverpb.Plan) (shards []base.ShardID, _ error) {
 	if reapplier.GetClusterVersion() < version.V3 { // Its shards do not report their position.
 		return nil, nil
 	}
-	var unread []base.ShardID
-	for shard, affected := range indexAffectedShards(plan) {
-		if !affected.GetUnavailable() {
-			unread = append(unread, base.ShardID(shard))
-		}
-	}
+	unread := listAvailableShards(plan)
 	// An export of the last promotion starts with any parts that it has dropped, so only the latest position counts.
 	last := base.Generation(plan.Report.Generation - 1)
 	for generation := last; generation >= max(last-1, 1); generation-- {

@@ -50,6 +50,7 @@ func (r *replica) finishWrites(entries []raft.Entry, results []command.Result) {
 		}
 		count++
 		write.result = results[i]
+		r.trackHeldWrite(write.result.Status)
 		r.acknowledgeWrite(write)
 	}
 	l.writes = dropFront(l.writes, count)
@@ -86,6 +87,11 @@ type acknowledgment struct {
 }
 
 func (p *Partition) sendAcknowledgment(a *acknowledgment) {
+	if a.write.result.Status == command.StatusWritesHeld { // The entry is in the log, which rules out a refusal (I10).
+		p.respond(&a.write.waiter, p.makeResponse(command.CodeTimeout))
+		p.releaseWrite(&a.write)
+		return
+	}
 	write, response := &a.write, p.makeResponse(command.CodeOK)
 	response.Result = write.result
 	response.BothSites = write.requireBothSites || p.isInSync()

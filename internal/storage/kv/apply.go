@@ -101,6 +101,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		b.applyPromotionMarker(handle, entry.Term)
 		return command.Result{Status: command.StatusApplied, Version: version}, nil
 	}
+	if isHeld, err := b.checkPartialTransaction(handle, entry.Term); isHeld || err != nil {
+		return command.Result{Status: command.StatusWritesHeld}, err
+	}
 	if err := b.startTombstones(handle, entry); err != nil {
 		return command.Result{}, err
 	}

@@ -47,6 +47,10 @@ func (s *partialState) GetRecord(key, buffer []byte) (engine.Record, error) {
 		}
 		isUnknown = true
 	}
+	// A client's command reads these records only for command.StatusWritesHeld. Failing would make every later command unknown.
+	if isUnknown && !s.needsTombstones && bytes.HasPrefix(lossKey, makeRequestLossKey(reapplicationPeriod, nil)) {
+		return nil, nil
+	}
 	if lossKey != nil && isUnknown {
 		return nil, errUnknownRecord
 	}

@@ -23,6 +23,9 @@ import (
 //     and above that the index of its key. These records need version.V4.
 //   - nothing, and then a zero byte and a version, for a transaction of several parts. The fingerprint is the epoch of its
 //     first applied part, and the record's epoch that of the latest. These records need version.V4 too.
+//   - nothing, and then the byte 1, for the last transaction that clients were let to see in part. The fingerprint is the
+//     epoch of their first command, or zero. It needs version.V4.
+//   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
 //
 // The period also holds the tombstones.
 const reapplicationPeriod = 0
@@ -53,6 +56,9 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	last, err := r.loadRecord(nil)
 	if err != nil {
 		return command.Result{}, err
+	}
+	if r.HoldAction != 0 {
+		return r.runHoldAction()
 	}
 	hasPassed := func(version base.Version, remainingPartCount uint64) bool {
 		return cmp.Or(cmp.Compare(last.result.Version, version), cmp.Compare(remainingPartCount, last.fingerprint)) >= 0
@@ -115,6 +121,9 @@ func (r reapplier) performWrites() error {
 
 func (r reapplier) performWrite(write *command.ExportedWrite) error {
 	if !write.IsCondition {
+		if r.HasVersion4 && r.LastDiverged != 0 && (write.Delete || write.Expiry.IsSet()) {
+			r.saveRecord(r.makeAbsenceKey(write.Key), 0)
+		}
 		return r.batch.writeKey(r.handle, &write.Write, write.Version)
 	}
 	if !write.IsAbsent {
@@ -130,6 +139,8 @@ func (r reapplier) performWrite(write *command.ExportedWrite) error {
 func (r reapplier) makeRecordKey(key []byte) []byte {
 	return appendReapplicationID(appendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, reapplicationPeriod), r.promotionCount, key)
 }
+
+func (r reapplier) makeAbsenceKey(key []byte) []byte { return append(r.makeRecordKey(key), 0) }
 
 // statusBitCount is the size of a command.Status in the record of makeConflictKey.
 const statusBitCount = 8
@@ -156,8 +167,13 @@ func (s *Image) IsWithinReapplication() bool {
 
 // readPosition returns the zero value if there is no record.
 func (s *Image) readPosition(promotionCount uint32) (requestRecord, error) {
+	return s.readReapplicationRecord(promotionCount)
+}
+
+// readReapplicationRecord takes what follows the ID of the position.
+func (s *Image) readReapplicationRecord(promotionCount uint32, suffix ...byte) (requestRecord, error) {
 	key := appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), promotionCount, nil)
-	value, found, err := s.view.Get(key, nil)
+	value, found, err := s.view.Get(append(key, suffix...), nil)
 	if !found || err != nil {
 		return requestRecord{}, err
 	}

@@ -124,10 +124,20 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 		case !isKnown:
 			return command.Result{Status: command.StatusDeletesUnknown, FailedCondition: index}, nil
 		case r.isDiverged(write, current, retainedAttempt):
-			return command.Result{Status: command.StatusDiverged, FailedCondition: index, Version: current}, nil
+			if isReapplied, err := r.isAbsenceReapplied(write.Key, current); !isReapplied {
+				return command.Result{Status: command.StatusDiverged, FailedCondition: index, Version: current}, err
+			}
 		}
 	}
 	return command.Result{Status: command.StatusApplicable}, nil
+}
+
+// isAbsenceReapplied reports whether key is absent because of an earlier exported transaction, and not of a retained entry.
+func (r reapplier) isAbsenceReapplied(key []byte, current base.Version) (isFound bool, err error) {
+	if r.HasVersion4 && current == 0 {
+		_, isFound, err = r.batch.loadRequestRecord(r.makeAbsenceKey(key))
+	}
+	return isFound, err
 }
 
 // findDelete is findTombstone for a write whose key is absent. If its required value has expired, a client's transaction may
@@ -147,7 +157,7 @@ func (r reapplier) isDiverged(write *command.ExportedWrite, current, retainedAtt
 	switch {
 	case current > write.Version:
 		return true
-	case r.IsUnconditional || r.LastDiverged == 0:
+	case r.IsUnconditional || r.LastDiverged == 0 || write.IsRewritten:
 		return false
 	case current == 0:
 		return (write.Delete || write.IsUpdate) && retainedAttempt == 0 // A retained entry may have deleted the key.

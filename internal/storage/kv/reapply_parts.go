@@ -5,12 +5,20 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
+// releaseSuffix follows the ID of a position in the record of a command.HoldRelease.
+const releaseSuffix = 1
+
+func (r reapplier) makePartsKey(transaction base.Version) []byte {
+	return codec.AppendUvarint(append(r.makeRecordKey(nil), 0), transaction)
+}
+
 // recordPart notes the epoch of one part of a transaction. It changes nothing if it fails.
 func (r reapplier) recordPart() error {
-	key := codec.AppendUvarint(append(r.makeRecordKey(nil), 0), r.Version)
+	key := r.makePartsKey(r.Version)
 	parts, found, err := r.batch.loadRequestRecord(key)
 	if err != nil {
 		return err
@@ -22,6 +30,57 @@ func (r reapplier) recordPart() error {
 	return nil
 }
 
+// findPartialTransaction returns the version of the transaction of which recordPart has noted only the first parts, or zero.
+// A client's write could make a later part a conflict, so isHeld is set until a command.HoldRelease or a later promotion.
+func (r reapplier) findPartialTransaction() (transaction base.Version, isHeld bool, err error) {
+	position, err := r.loadRecord(nil)
+	if err != nil || position.fingerprint == 0 || r.hasClientCommand() {
+		return 0, false, err
+	}
+	parts, found, err := r.batch.loadRequestRecord(r.makePartsKey(position.result.Version))
+	if !found {
+		return 0, false, err
+	}
+	release, _, err := r.batch.loadRequestRecord(append(r.makeRecordKey(nil), releaseSuffix))
+	return parts.result.Version, release.result.Version != parts.result.Version && r.promotionCount == countPromotions(r.term), err
+}
+
+// saveRelease gives the record no epoch, because an undo does not take back the clock's note of a client's command either.
+func (r reapplier) saveRelease(transaction base.Version, clientEpoch base.Epoch) {
+	record := requestRecord{fingerprint: uint64(clientEpoch), result: command.Result{Status: command.StatusApplied, Version: transaction}}
+	r.batch.writes.Set(append(r.makeRecordKey(nil), releaseSuffix), record.appendTo(nil), nil)
+}
+
+func (r reapplier) runHoldAction() (command.Result, error) {
+	switch transaction, isHeld, err := r.findPartialTransaction(); {
+	case err != nil:
+		return command.Result{}, err
+	case isHeld && r.HoldAction == command.HoldQuery:
+		return command.Result{Status: command.StatusRefused}, nil
+	case isHeld:
+		r.saveRelease(transaction, 0)
+	}
+	return command.Result{Status: command.StatusApplicable}, nil
+}
+
+// checkPartialTransaction precedes a client's command, and reads only until the first one since a promotion has executed.
+// That one ends the partial epochs of an unfinished transaction.
+func (b *Batch) checkPartialTransaction(handle *shardHandle, term base.Term) (isHeld bool, _ error) {
+	for count := countPromotions(term); count > countPromotions(handle.clock.lastTerm); count-- {
+		r := reapplier{batch: b, handle: handle, term: term, promotionCount: count}
+		if transaction, isHeld, err := r.findPartialTransaction(); isHeld || err != nil {
+			return isHeld, err
+		} else if transaction != 0 {
+			r.saveRelease(transaction, b.epoch)
+		}
+		// An export starts with any parts that its promotion has dropped, so only the latest position counts.
+		if position, err := r.loadRecord(nil); position.result.Version != 0 || err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
 // FindPartialEpochs returns the lowest and the highest of the snapshot epochs from first to last that have only some parts
 // of a reapplied transaction. Both are zero if there is none.
 func (s *Image) FindPartialEpochs(first, last base.Epoch) (lowest, highest base.Epoch, err error) {
@@ -31,6 +90,13 @@ func (s *Image) FindPartialEpochs(first, last base.Epoch) (lowest, highest base.
 			parts, err := decodeRequestRecord(value)
 			if err != nil {
 				return false, err
+			}
+			release, err := s.readReapplicationRecord(count, releaseSuffix)
+			if err != nil {
+				return false, err
+			}
+			if release.result.Version == parts.result.Version {
+				parts.epoch = max(parts.epoch, base.Epoch(release.fingerprint))
 			}
 			position, err := s.readPosition(count)
 			start, end := max(base.Epoch(parts.fingerprint)+1, first), min(parts.epoch, last)

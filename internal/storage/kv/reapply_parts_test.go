@@ -6,28 +6,70 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
-func TestKnownIssueAbandonedApplyHasNoPartialEpochs(t *testing.T) {
+// newPartlyAppliedShard applies the first of two parts in epoch 1.
+func newPartlyAppliedShard(t *testing.T) *promotedShard {
 	shard := newPromotedShard(t)
 	shard.store.RaiseVersion(version.V4)
 	shard.applyCommand(command.AppendPromotionMarker(nil))
 	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
 	part.RemainingPartCount = 1
 	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
-	shard.epoch++
-	isPartial := func() bool {
-		image, err := shard.store.OpenView(0)
-		require.NoError(t, err)
-		defer image.Close()
-		lowest, _, err := image.FindPartialEpochs(shard.epoch, shard.epoch)
-		require.NoError(t, err)
-		return lowest != 0
+	return shard
+}
+
+func (s *promotedShard) runHoldAction(action command.HoldAction) command.Status {
+	rules := command.ReapplicationRules{Generation: base.Generation(s.promotionCount), HasVersion4: true}
+	return s.applyCommand(command.AppendReapplication(nil, &command.Reapplication{HoldAction: action, IsDryRun: true, ReapplicationRules: rules}))
+}
+
+func (s *promotedShard) putOtherKey() command.Status {
+	return s.applyCommand(command.AppendCommand(nil, &command.Command{RequestID: []byte("id"), Writes: []command.Write{{Key: []byte("other")}}}))
+}
+
+func TestShardRefusesClientsUntilLastPart(t *testing.T) {
+	shard := newPartlyAppliedShard(t)
+	require.Equal(t, command.StatusWritesHeld, shard.putOtherKey())
+	require.Equal(t, command.StatusRefused, shard.runHoldAction(command.HoldQuery))
+	require.Equal(t, command.StatusWritesHeld, shard.putOtherKey())
+	last := makeReapplication(1, "last", command.ReapplicationRules{HasVersion4: true})
+	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, last)))
+	require.Equal(t, command.StatusApplicable, shard.runHoldAction(command.HoldQuery))
+	require.Equal(t, command.StatusApplied, shard.putOtherKey())
+}
+
+func TestAbandonedApplyIsPartialUntilFirstClientWrite(t *testing.T) {
+	for name, abandonApply := range map[string]func(*promotedShard){
+		"release":   func(shard *promotedShard) { shard.runHoldAction(command.HoldRelease) },
+		"promotion": func(shard *promotedShard) { shard.promotionCount++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			shard := newPartlyAppliedShard(t)
+			shard.epoch = 5
+			abandonApply(shard)
+			for _, shard.epoch = range []base.Epoch{10, 15} {
+				require.Equal(t, command.StatusApplied, shard.putOtherKey())
+			}
+			image, err := shard.store.OpenView(0)
+			require.NoError(t, err)
+			defer image.Close()
+			lowest, highest, err := image.FindPartialEpochs(1, 20)
+			require.NoError(t, err)
+			require.Equal(t, []base.Epoch{2, 10}, []base.Epoch{lowest, highest})
+		})
 	}
-	require.True(t, isPartial())
-	shard.applyCommand(command.AppendCommand(nil, &command.Command{RequestID: []byte("id"), Writes: []command.Write{{Key: []byte("other")}}}))
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isPartial()) })
+}
+
+func TestKnownIssueVersion3ShardServesClientsBetweenParts(t *testing.T) {
+	shard := newPromotedShard(t)
+	part := makeReapplication(1, "first", conditionalRules)
+	part.RemainingPartCount = 1
+	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
+	status := shard.putOtherKey()
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusWritesHeld, status) })
 }

@@ -57,13 +57,20 @@ func TestResumeWritesRefusesPartOfTransaction(t *testing.T) {
 	require.NoError(t, err)
 	reapplier, err := failoverclient.NewCoordinator(f.Context, endpoints, "test").NewReapplier(2, retry.MakeWaitFunc(f.Context, 100*time.Millisecond, time.Minute))
 	require.NoError(t, err)
+	part := command.Reapplication{Version: 1 << 30, ReapplicationRules: command.ReapplicationRules{Generation: 1, HasVersion4: true}}
 	sendPart := func(remainingPartCount uint64) {
-		part := command.Reapplication{Version: 1 << 30, RemainingPartCount: remainingPartCount}
+		part.RemainingPartCount = remainingPartCount
 		require.NoError(t, reapplier.RunQueues([]*failover.ReapplicationQueue{{Shard: 1, Commands: []command.Reapplication{part}}}))
 	}
 	sendPart(1)
 	f.RequireRefusal(1, "writes stay held: 1", "dr", "resume-writes")
 	sendPart(0)
 	f.RunCommand("dr", "resume-writes")
+	part.Version++ // This transaction starts after the check of that command.
+	sendPart(1)
+	f.RequireRefusal(1, "writes stay held: 1", "dr", "resume-writes")
+	f.RunCommand("dr", "resume-writes", "--confirm-data-loss", devcluster.ClusterName)
+	f.RunCommand("dr", "resume-writes")
+	sendPart(0)
 	f.writeKeys("a/", 1, "new")
 }

@@ -1,0 +1,30 @@
+package reconcile
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// previewedKeys has the hashes of the keys whose state the earlier transactions of a dry run would have decided. The value is
+// command.ExportedWrite.IsRewritten. If such a transaction has a conflict, the later ones get ReasonEarlierConflict.
+type previewedKeys map[uint64]bool
+
+// markWrites keeps the shard from judging next by a state that the run would have replaced, and then adds its keys.
+func (k previewedKeys) markWrites(next *command.Reapplication) {
+	for index := range next.Writes {
+		write := &next.Writes[index]
+		hash := xxhash.Sum64(write.Key)
+		isRewritten, isPreviewed := k[hash]
+		switch {
+		case write.IsCondition:
+		case write.Delete && (!next.HasVersion4 || next.LastDiverged == 0): // The shard would not record why the key is absent.
+			delete(k, hash)
+		default:
+			k[hash] = next.LastDiverged != 0
+		}
+		if isPreviewed {
+			write.Delete, write.IsUpdate, write.IsRewritten = false, false, isRewritten
+		}
+	}
+}
