@@ -3,9 +3,12 @@ package server
 import (
 	"context"
 	"log/slog"
+	"net"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -32,7 +35,7 @@ func (s *largeValueService) Get(ctx context.Context, request *twinkvv1.GetReques
 	return &twinkvv1.GetResponse{Value: make([]byte, client.MaxValueSize)}, nil
 }
 
-func startKVService(t *testing.T, service twinkvv1.KVServer) (*grpc.ClientConn, *semaphore.Weighted) {
+func startKVService(t *testing.T, service twinkvv1.KVServer, options ...grpc.DialOption) (*grpc.ClientConn, *semaphore.Weighted) {
 	node := &frontend{memory: semaphore.NewWeighted(maxBufferMemory), logger: slog.New(slog.DiscardHandler), maxStreamCount: maxCallCountPerConnection}
 	listener, err := listenTCP("grpc_address", "127.0.0.1:0", connlimit.New(100))
 	require.NoError(t, err)
@@ -41,7 +44,7 @@ func startKVService(t *testing.T, service twinkvv1.KVServer) (*grpc.ClientConn, 
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+		append([]grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64 << 10)}, options...)...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return connection, node.memory
@@ -70,4 +73,50 @@ func TestCanceledCallsReleaseTheirResponses(t *testing.T) {
 			require.Eventually(t, func() bool { return memory.TryAcquire(maxBufferMemory) }, 5*time.Second, time.Millisecond)
 		})
 	}
+}
+
+// pausableConnection delivers no data while reading is locked.
+type pausableConnection struct {
+	net.Conn
+	reading *sync.Mutex
+}
+
+func (c pausableConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	return size, err
+}
+
+// The library keeps these responses for as long as its writer is blocked, so they must stay within the limit.
+func TestCanceledCallsStayChargedWhileClientDoesNotRead(t *testing.T) {
+	var reading sync.Mutex
+	connection, memory := startKVService(t, &largeValueService{},
+		grpc.WithStaticStreamWindowSize(1<<30), grpc.WithStaticConnWindowSize(1<<30),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return pausableConnection{socket, &reading}, err
+		}))
+	getValue := func(timeout time.Duration) error {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.AfterFunc(timeout, cancel).Stop()
+		_, err := twinkvv1.NewKVClient(connection).Get(ctx, &twinkvv1.GetRequest{})
+		return err
+	}
+	isChargeAtMost := func(size int64) bool {
+		if !memory.TryAcquire(maxBufferMemory - size) {
+			return false
+		}
+		memory.Release(maxBufferMemory - size)
+		return true
+	}
+	require.NoError(t, getValue(time.Minute))
+	reading.Lock()
+	for count := 0; count < 4*maxUnsentSize/client.MaxValueSize && isChargeAtMost(maxUnsentSize/2); count++ {
+		assert.Error(t, getValue(30*time.Millisecond))
+	}
+	assert.False(t, isChargeAtMost(maxUnsentSize/2))
+	reading.Unlock()
+	require.Eventually(t, func() bool { return isChargeAtMost(0) }, 10*time.Second, time.Millisecond)
+	require.NoError(t, getValue(time.Minute))
 }

@@ -3,7 +3,10 @@ package server
 import (
 	"bufio"
 	"context"
+	"errors"
+	"math"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,6 +41,8 @@ const (
 	batchResultSize = 128
 	// slowCallDelay is the longest time from the headers of a call to the start of its supervision by superviseCall.
 	slowCallDelay = 20 * time.Millisecond
+	// writeTimeout closes a connection whose client does not read. While its requests arrive, the keepalive does not.
+	writeTimeout = keepaliveInterval + transferTimeout
 	// messagePrefixSize is the compression flag and the length that precede each gRPC message.
 	messagePrefixSize = 5
 	// readBufferSize is the library's default.
@@ -79,6 +84,7 @@ type meteredConnection struct {
 	// receivingCount is the number of calls whose request is incomplete, and receivedSize their bytes.
 	receivingCount, receivedSize int64
 	reservedSize                 int64
+	writeCount                   uint64
 	closed                       bool
 	// recentCalls await superviseSlowCalls, which is scheduled while there are any.
 	recentCalls []*meteredCall
@@ -107,12 +113,36 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *meteredConnection) Write(buffer []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	c.mutex.Lock()
+	c.streams.isWriting = true
+	c.writeCount++
+	c.mutex.Unlock()
 	size, err := c.Conn.Write(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return size, errors.Join(err, c.Close()) // The library would keep reading requests.
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.streams.isWriting = false
 	c.streams.scanSent(buffer[:size])
 	c.adjustUsageLocked(0, 0)
+	if writeCount := c.writeCount; len(c.streams.resetResponses) > 0 {
+		time.AfterFunc(slowCallDelay, func() { c.releaseAfterLastWrite(writeCount) })
+	}
 	return size, err
+}
+
+// releaseAfterLastWrite releases the responses of all reset streams, unless a write has followed the first writeCount.
+func (c *meteredConnection) releaseAfterLastWrite(writeCount uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writeCount == writeCount {
+		c.streams.releaseResetResponses(math.MaxUint32)
+		c.adjustUsageLocked(0, 0)
+	}
 }
 
 func (c *meteredConnection) Close() error {

@@ -49,12 +49,22 @@ func (s *frameScanner) scanFrames(input []byte, visit func(frame http2Frame, pay
 }
 
 // openStreams counts the bytes that a server buffers for the streams of a connection that are still open. The library
-// holds no bytes of any other stream.
+// frees the response of a reset stream in its writer, in the order of all its output.
 type openStreams struct {
 	received, sent  frameScanner
 	highestStreamID uint32
 	sizesByStreamID map[uint32]streamSizes
 	total           streamSizes
+	// isWriting is set while the library's writer is in a write, which lasts as long as the client does not read.
+	isWriting bool
+	// resetResponses are those of the streams that the client has reset during a write. They count in total.
+	resetResponses []resetResponse
+}
+
+// resetResponse has been freed once the server sends a frame of a stream above highestStreamID, or has nothing to send.
+type resetResponse struct {
+	unsentSize      int64
+	highestStreamID uint32
 }
 
 type streamSizes struct {
@@ -80,6 +90,10 @@ func (s *openStreams) scanReceived(input []byte) (dataSize int64) {
 				dataSize += int64(payloadSize)
 			}
 		case http2ResetFrameType:
+			if size := s.sizesByStreamID[frame.streamID].unsentSize; size > 0 && s.isWriting {
+				s.resetResponses = append(s.resetResponses, resetResponse{size, s.highestStreamID})
+				s.total.unsentSize += size
+			}
 			s.closeStream(frame.streamID)
 		}
 	})
@@ -89,12 +103,20 @@ func (s *openStreams) scanReceived(input []byte) (dataSize int64) {
 // scanSent consumes the server's next bytes. A gRPC server ends a stream with its trailers or a reset.
 func (s *openStreams) scanSent(output []byte) {
 	s.sent.scanFrames(output, func(frame http2Frame, payloadSize int) {
+		s.releaseResetResponses(frame.streamID)
 		if frame.frameType == http2DataFrameType {
 			s.adjustSizes(frame.streamID, streamSizes{unsentSize: -int64(payloadSize)})
 		} else if frame.frameType == http2ResetFrameType || frame.frameType == http2HeadersFrameType && frame.flags&http2EndStreamFlag != 0 {
 			s.closeStream(frame.streamID)
 		}
 	})
+}
+
+// releaseResetResponses releases those that were reset before the stream with streamID began.
+func (s *openStreams) releaseResetResponses(streamID uint32) {
+	for ; len(s.resetResponses) > 0 && s.resetResponses[0].highestStreamID < streamID; s.resetResponses = s.resetResponses[1:] {
+		s.total.unsentSize -= s.resetResponses[0].unsentSize
+	}
 }
 
 // adjustSizes adds change to a stream, if it is open. unsentSize stops at zero, because only unary responses raise it.

@@ -22,6 +22,8 @@ const (
 	maxBatchSize      = 1 << 20
 	// maxBatchGetCount gets fit in one batch whatever their values.
 	maxBatchGetCount = client.MaxBatchResultSize / client.MaxValueSize
+	// A key that changes during each of maxRoundCount rounds is in use by a client, and counts as a conflict.
+	maxRoundCount = 4
 )
 
 // Options configure Import.
@@ -56,8 +58,9 @@ type importer struct {
 	Options
 	target  *client.Client
 	summary Summary
-	// A line's request ID starts with requestIDPrefix and its number, so a delayed attempt cannot replace a later write.
+	// A line's request ID starts with requestIDPrefix, its number and round, so a delayed attempt cannot replace a later write.
 	requestIDPrefix string
+	round           int
 
 	// lines are the next batch. They have distinct keys, because the operations of a batch run in any order.
 	lines []Line
@@ -101,35 +104,58 @@ func (i *importer) commitBatch(ctx context.Context) error {
 	if len(i.lines) == 0 {
 		return nil
 	}
-	existing, err := i.putLines(ctx, i.lines, nil)
-	if err != nil {
-		return err
+	summary, pending := i.summary, i.lines
+	for i.round = 0; i.round < maxRoundCount && len(pending) > 0; i.round++ {
+		var err error
+		if pending, err = i.runRound(ctx, pending, &summary); err != nil {
+			return err
+		}
 	}
-	conflicts, renewedVersions, err := i.compareLines(ctx, existing)
-	if err != nil {
-		return err
-	}
-	renewals := slices.DeleteFunc(slices.Clone(existing), func(line Line) bool { return renewedVersions[line.Number] == 0 })
-	failedRenewals, err := i.putLines(ctx, renewals, renewedVersions)
-	if err != nil {
-		return err
-	}
-	conflicts = append(conflicts, failedRenewals...)
-	unwrittenCount := len(existing) - len(renewals) + len(failedRenewals)
-	for _, line := range conflicts {
-		i.ReportConflict(line)
-	}
-	i.summary.WrittenCount += len(i.lines) - unwrittenCount
-	i.summary.UnchangedCount += unwrittenCount - len(conflicts)
-	i.summary.ConflictCount += len(conflicts)
-	now := time.Now()
-	i.summary.PastExpiryCount += countPastExpiries(i.lines, now) - countPastExpiries(existing, now)
+	i.summary = summary
+	i.recordConflicts(pending, &i.summary)
 	i.summary.DataSize += i.size
 	i.summary.LastLine = i.lines[len(i.lines)-1].Number
 	i.lines, i.size = nil, 0
 	clear(i.keys)
 	i.ReportProgress(i.summary)
 	return nil
+}
+
+// runRound adds lines to summary, except those whose key expired or changed between two of its steps, which it returns.
+func (i *importer) runRound(ctx context.Context, lines []Line, summary *Summary) (changed []Line, err error) {
+	existing, err := i.putLines(ctx, lines, nil)
+	if err != nil {
+		return nil, err
+	}
+	conflicts, renewedVersions, err := i.compareLines(ctx, existing)
+	if err != nil {
+		return nil, err
+	}
+	var renewals []Line
+	for _, line := range existing {
+		if version, isListed := renewedVersions[line.Number]; version != 0 {
+			renewals = append(renewals, line)
+		} else if isListed {
+			changed = append(changed, line)
+		}
+	}
+	rejected, err := i.putLines(ctx, renewals, renewedVersions)
+	if err != nil {
+		return nil, err
+	}
+	i.recordConflicts(conflicts, summary)
+	summary.WrittenCount += len(lines) - len(existing) + len(renewals) - len(rejected)
+	summary.UnchangedCount += len(existing) - len(renewals) - len(changed) - len(conflicts)
+	now := time.Now()
+	summary.PastExpiryCount += countPastExpiries(lines, now) - countPastExpiries(existing, now)
+	return append(changed, rejected...), nil
+}
+
+func (i *importer) recordConflicts(conflicts []Line, summary *Summary) {
+	for _, line := range conflicts {
+		i.ReportConflict(line)
+	}
+	summary.ConflictCount += len(conflicts)
 }
 
 func countPastExpiries(lines []Line, now time.Time) (count int) {
@@ -155,7 +181,7 @@ func (i *importer) putLines(ctx context.Context, lines []Line, replacedVersions 
 }
 
 func (i *importer) makePut(line Line, replacedVersion uint64) client.Operation {
-	requestID := fmt.Appendf(nil, "%s%x-%x", i.requestIDPrefix, line.Number, replacedVersion)
+	requestID := fmt.Appendf(nil, "%s%x-%x-%x", i.requestIDPrefix, line.Number, i.round, replacedVersion)
 	put := client.NewPut(line.Key, line.Value, client.WithRequestID(requestID))
 	put.Writes[0].TTL, put.Writes[0].ExpiresAt = line.TTL, line.ExpiresAt
 	if !i.Overwrite {
@@ -172,7 +198,7 @@ func (l Line) matchesItem(item client.Item) bool {
 }
 
 // compareLines returns the lines that their key does not match. For each line without an expires_at whose key matches
-// but would expire before the end of its ttl, renewedVersions has the key's version at Line.Number.
+// but would expire before the end of its ttl, renewedVersions has the key's version at Line.Number. It has zero for an absent key.
 func (i *importer) compareLines(ctx context.Context, lines []Line) (conflicts []Line, renewedVersions map[int]uint64, err error) {
 	var oversized []Line
 	renewedVersions = map[int]uint64{}
@@ -181,7 +207,9 @@ func (i *importer) compareLines(ctx context.Context, lines []Line) (conflicts []
 		switch code := client.GetCode(result.Err); {
 		case code == client.CodeLimitExceeded:
 			oversized = append(oversized, line)
-		case code == client.CodeNotFound, code == "" && !line.matchesItem(result.Item):
+		case code == client.CodeNotFound:
+			renewedVersions[line.Number] = 0
+		case code == "" && !line.matchesItem(result.Item):
 			conflicts = append(conflicts, line)
 		case code == "" && line.ExpiresAt.IsZero() && result.Item.TTL < line.TTL:
 			renewedVersions[line.Number] = result.Item.Version
