@@ -21,15 +21,6 @@ import (
 func TestExitCodeSurvivesFailingStdout(t *testing.T) {
 	t.Parallel()
 	f := e2e.Start(t, devcluster.Options{})
-	fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
-	require.NoError(t, err)
-	defer fullDevice.Close()
-	runCommand := func(input string, arguments ...string) int {
-		command := exec.CommandContext(f.Context, f.Cluster.GetBinaryPath(), append(arguments, "--config", f.Cluster.GetClientConfigPath())...)
-		command.Stdin, command.Stdout = strings.NewReader(input), fullDevice
-		require.Error(t, command.Run(), arguments)
-		return command.ProcessState.ExitCode()
-	}
 	const debit = `{"writes": [{"key": "balance", "add": -40, "min": 0}]}`
 	const batch = `{"operations": [{"transaction": ` + debit + `}]}`
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
@@ -50,7 +41,8 @@ func TestExitCodeSurvivesFailingStdout(t *testing.T) {
 		{"", []string{"restore", backupDirectory}, 7, "20"},
 		{"", []string{"settings", "set", "--repair-after", "7m"}, 7, "20"},
 	} {
-		require.Equal(t, step.expectedExitCode, runCommand(step.input, step.arguments...), step.arguments)
+		exitCode, stderr := runWithFailingStdout(f, step.input, step.arguments...)
+		require.Equal(t, step.expectedExitCode, exitCode, "%v: %s", step.arguments, stderr)
 		require.Equal(t, step.expectedBalance, f.TryCommand("get", "balance", "--raw").Stdout, step.arguments)
 	}
 }

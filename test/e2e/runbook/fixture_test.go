@@ -2,6 +2,7 @@ package runbook
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,8 @@ import (
 	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/test/e2e"
 )
+
+var repeatsSections = flag.Bool("repeat-sections", false, "run each section of a runbook twice")
 
 var (
 	headingPattern = regexp.MustCompile(`(?m)^#+ `)
@@ -65,6 +68,9 @@ func (f *fixture) runSection(heading string, assignments ...string) string {
 	f.T.Helper()
 	require.Contains(f.T, f.scripts, heading)
 	stdout, _ := f.runScript(f.scripts[heading], assignments...)
+	if *repeatsSections {
+		f.runScript(f.scripts[heading])
+	}
 	return stdout
 }
 
