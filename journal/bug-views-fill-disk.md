@@ -14,4 +14,6 @@ Below one reserve, the cleaner also skips an extent whose output would take over
 
 **Cost.** A transfer from a nearly full node can restart until its cleaner has finished, and `verify` can fail there.
 
-**Remaining.** A scan notices the revocation at its next record. An incremental backup whose process is stopped in the middle of one retains the files until it continues or its connection ends.
+**Blocked readers.** A scan notices the revocation only at its next record, so none may wait for a reader. The scans of changes never did, but that of request IDs sent its records from within the scan.
+It now reads pages (`TestIterateRequestsYieldsOutsideScans`). That concerned a command whose output blocks. One that is stopped loses its connection: after SIGSTOP of an incremental backup, the nodes had
+seven open exports for 30 s, and none at 40 s.

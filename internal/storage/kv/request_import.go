@@ -38,27 +38,46 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 	return func(yield func(StoredRequest, error) bool) {
 		oldest, newest := s.GetRequestPeriods()
 		// Epochs and periods both increase along the log, so no record of the unread periods exceeds highestEpoch.
-		highestEpoch, proceed := s.record.GetLastCommandEpoch(), true
-		for period := newest; period >= oldest && highestEpoch >= first && proceed; period-- {
-			prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
-			err := engine.ScanValues(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
-				record, err := decodeSlot(key[len(prefix):], value)
-				if err != nil || len(key) == len(prefix) {
-					return false, makeRecordError(key)
+		highestEpoch := s.record.GetLastCommandEpoch()
+		for period := newest; period >= oldest && highestEpoch >= first; period-- {
+			for start := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period); start != nil; {
+				page, next, err := s.readRequestPage(period, start)
+				for _, record := range page {
+					highestEpoch = min(highestEpoch, record.Epoch)
+					if record.Epoch >= first && record.Epoch < end && !yield(record, nil) {
+						return
+					}
 				}
-				highestEpoch = min(highestEpoch, record.Epoch)
-				if record.Epoch >= first && record.Epoch < end {
-					isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize
-					proceed = yield(StoredRequest{Period: period, RequestRecord: record, IsInLaterSlot: isInLaterSlot}, nil)
+				if start = next; err != nil {
+					yield(StoredRequest{}, err)
+					return
 				}
-				return proceed, nil
-			})
-			if err != nil && proceed {
-				yield(StoredRequest{}, err)
-				return
 			}
 		}
 	}
+}
+
+// requestPageLength bounds the records of one scan. A scan retains the files of a revoked Image, so none waits for a reader.
+const requestPageLength = 1024
+
+// readRequestPage returns the records of period from the key start on, and the key that follows them, or nil at the end.
+// With an error, it returns the records before that.
+func (s *Image) readRequestPage(period uint32, start []byte) (page []StoredRequest, next []byte, err error) {
+	prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
+	err = engine.ScanValues(s.view, start, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+		if len(page) == requestPageLength {
+			next = slices.Clone(key)
+			return false, nil
+		}
+		record, err := decodeSlot(key[len(prefix):], value)
+		if err != nil || len(key) == len(prefix) {
+			return false, makeRecordError(key)
+		}
+		isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize
+		page = append(page, StoredRequest{Period: period, RequestRecord: record, IsInLaterSlot: isInLaterSlot})
+		return true, nil
+	})
+	return page, next, err
 }
 
 // FindOldestRequestEpoch returns the lowest epoch of a remembered request ID or command.Rewind, or base.MaxEpoch.

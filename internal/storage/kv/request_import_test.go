@@ -15,13 +15,37 @@ import (
 type recordCountingView struct {
 	engine.ShardView
 	recordCount int
+	isScanning  bool
 }
 
 func (v *recordCountingView) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
+	v.isScanning = true
+	defer func() { v.isScanning = false }()
 	return v.ShardView.ScanRecords(start, end, func(cursor engine.Cursor) bool {
 		v.recordCount++
 		return visit(cursor)
 	})
+}
+
+func TestIterateRequestsYieldsOutsideScans(t *testing.T) {
+	const commandCount = 2500
+	var log []raft.Entry
+	for index := 1; index <= commandCount; index++ {
+		log = append(log, makePut(base.LogIndex(index), 1, strconv.Itoa(index), "key", nil))
+	}
+	image, err := buildStore(t, newTestEngine(), Options{}, 0, log).OpenView(0)
+	require.NoError(t, err)
+	defer image.Close()
+	view := &recordCountingView{ShardView: image.view}
+	image.view = view
+	requestIDs := map[string]bool{}
+	for request, err := range image.IterateRequests(0, base.MaxEpoch) {
+		require.NoError(t, err)
+		require.False(t, view.isScanning, "a blocked reader would retain the files of a revoked image")
+		require.False(t, requestIDs[string(request.RequestID)], "request ID=%s is repeated", request.RequestID)
+		requestIDs[string(request.RequestID)] = true
+	}
+	require.Len(t, requestIDs, commandCount)
 }
 
 func TestIterateRequestsSkipsEarlierPeriods(t *testing.T) {
