@@ -21,6 +21,9 @@ const (
 	holdRenewalInterval = time.Second
 	// holdTimeout bounds the wait for a silent node. That node then comes last among the candidates of its shards.
 	holdTimeout = 3 * time.Second
+	// silentNodeTimeout replaces holdTimeout if the node's last call has timed out. A renewal keeps holdTimeout, so a node
+	// that is only slow regains it.
+	silentNodeTimeout = 100 * time.Millisecond
 	// renewalsPerRefresh is the number of renewals after which a hold also reaches the nodes that were added.
 	renewalsPerRefresh = 5
 )
@@ -83,29 +86,34 @@ func (f *nodeCaller) pauseExpiry(ctx context.Context) (resumeExpiry func()) {
 // renewLease runs call on all storage nodes now, and repeatedly until the call of stopRenewal.
 func (f *nodeCaller) renewLease(ctx context.Context, call func(*nodeAttempt) error) (stopRenewal func()) {
 	f.broadcastCall(ctx, call)
-	stop := make(chan struct{})
+	ctx, cancel := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		for count := 1; ; count++ {
 			select {
-			case <-stop:
+			case <-ctx.Done():
 				return
 			case <-time.After(holdRenewalInterval):
 				if count%renewalsPerRefresh == 0 {
 					_ = f.refreshTopology(ctx) // After a failure, the known nodes still get the renewal.
 				}
-				f.broadcastCall(ctx, call)
+				f.callAllNodes(ctx, holdTimeout, call)
 			}
 		}
 	})
 	return func() {
-		close(stop)
+		cancel()
 		renewal.Wait()
 	}
 }
 
 // broadcastCall ignores failures.
 func (f *nodeCaller) broadcastCall(ctx context.Context, call func(*nodeAttempt) error) {
+	f.callAllNodes(ctx, silentNodeTimeout, call)
+}
+
+// callAllNodes waits up to silentTimeout for a node whose last call has timed out, and up to holdTimeout for the others.
+func (f *nodeCaller) callAllNodes(ctx context.Context, silentTimeout time.Duration, call func(*nodeAttempt) error) {
 	current := f.getTopology()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -113,13 +121,19 @@ func (f *nodeCaller) broadcastCall(ctx context.Context, call func(*nodeAttempt) 
 		if node.Role != topology.RoleStorage {
 			continue
 		}
+		timeout := holdTimeout
+		f.mutex.Lock()
+		if f.failedAt[node.ID].After(f.succeededAt[node.ID]) {
+			timeout = silentTimeout
+		}
+		f.mutex.Unlock()
 		calls.Go(func() {
 			// After a long outage of a node, gRPC would wait for up to two minutes before it connects again.
 			if connection, err := f.getConnection(&node); err == nil {
 				connection.ResetConnectBackoff()
 			}
 			_ = f.callNode(ctx, current, &node, 0, func(attempt *nodeAttempt) error {
-				attempt.silenceTimer.Reset(holdTimeout)
+				attempt.silenceTimer.Reset(timeout)
 				return call(attempt)
 			})
 		})

@@ -62,6 +62,8 @@ type nodeCaller struct {
 	connections map[string]*grpc.ClientConn
 	// failedAt orders the attempts, so that a silent node does not delay each of its shards.
 	failedAt map[base.NodeID]time.Time
+	// succeededAt is the end of each node's last successful call.
+	succeededAt map[base.NodeID]time.Time
 	// leaders has the node that accepted the last callLeader of each shard.
 	leaders map[int]base.NodeID
 	// readSemaphores have maxReadsPerNode units each.
@@ -86,7 +88,7 @@ type nodeAttempt struct {
 func newNodeCaller(ctx context.Context, cluster Cluster, options Options) (*nodeCaller, error) {
 	f := &nodeCaller{
 		Cluster: cluster, options: options,
-		connections: map[string]*grpc.ClientConn{}, failedAt: map[base.NodeID]time.Time{},
+		connections: map[string]*grpc.ClientConn{}, failedAt: map[base.NodeID]time.Time{}, succeededAt: map[base.NodeID]time.Time{},
 		leaders: map[int]base.NodeID{}, readSemaphores: map[base.NodeID]*semaphore.Weighted{},
 	}
 	return f, f.refreshTopology(ctx)
@@ -210,10 +212,16 @@ func (f *nodeCaller) callNode(
 	target := &adminpb.ShardTarget{
 		ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), Shard: uint32(shard),
 	}
-	return call(&nodeAttempt{
+	err = call(&nodeAttempt{
 		ctx: ctx, silenceTimer: timer, client: adminpb.NewBackupClient(connection), target: target,
 		node: node.ID, isInPrimarySite: node.Site == current.PrimarySite,
 	})
+	if err == nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.succeededAt[node.ID] = time.Now()
+	}
+	return err
 }
 
 // makeReceiver returns a function that reads stream at the rate of limiter. Only the wait for the node counts as silence.

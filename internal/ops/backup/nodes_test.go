@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -47,5 +49,35 @@ func TestSlowReadGetsLongerTimeout(t *testing.T) {
 			}
 			return status.FromContextError(attempt.ctx.Err()).Err()
 		}))
+	})
+}
+
+func TestSilentNodeDelaysOnlyFirstBroadcast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := newOfflineCaller(t)
+		caller.topology.Nodes[0].Role = topology.RoleStorage
+		var isResumed atomic.Bool
+		call := func(attempt *nodeAttempt) error {
+			if isResumed.Load() {
+				time.Sleep(holdTimeout / 2)
+			} else {
+				<-attempt.ctx.Done()
+			}
+			return attempt.ctx.Err()
+		}
+		stopRenewal := caller.renewLease(t.Context(), call)
+		time.Sleep(holdRenewalInterval + time.Millisecond)
+		startedAt := time.Now()
+		stopRenewal()
+		stopRenewal = caller.renewLease(t.Context(), call)
+		defer stopRenewal()
+		require.Less(t, time.Since(startedAt), time.Second)
+
+		isResumed.Store(true)
+		time.Sleep(3 * holdTimeout)
+		caller.broadcastCall(t.Context(), func(attempt *nodeAttempt) error {
+			assert.NoError(t, call(attempt), "a slow node regains holdTimeout")
+			return nil
+		})
 	})
 }
