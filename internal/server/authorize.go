@@ -40,7 +40,7 @@ var rolesByMethod = map[string]security.Role{
 	twinkvv1.Admin_GetUsage_FullMethodName:    security.RoleRead, // It returns keys, so it needs the role of Scan.
 	twinkvv1.Admin_ListShards_FullMethodName:  security.RoleRead,
 
-	adminpb.Backup_HoldHistory_FullMethodName: security.RoleRead, // An export needs it. History yields to low disk space.
+	adminpb.Backup_HoldHistory_FullMethodName: security.RoleRead, // An export needs it. The handler bounds the snapshot's age.
 
 	grpc_health_v1.Health_Check_FullMethodName: security.RoleRead,
 	grpc_health_v1.Health_List_FullMethodName:  security.RoleRead,

@@ -109,6 +109,10 @@ func (l *Leader) decideOperation() *controlpb.Change {
 		if errors.Is(err, errSurveyPending) {
 			return nil
 		}
+		backupEvent, _ := next.request.(*twinkvv1.RecordBackupEventRequest)
+		if isAccessCovered(l.state.Stored.Audit, l.environment.GetWallTime(), next.actor, backupEvent.GetDetail()) {
+			change = nil
+		}
 		next.response = &twinkvv1.OperationResponse{Changed: change != nil, Detail: detail}
 		if change != nil {
 			event := l.makeEvent(controlpb.EventOperator, next.actor, detail)

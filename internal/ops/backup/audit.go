@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"fmt"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 )
 
 // runAudited calls run only after the audit log has recorded the start of operation, and then records its end.
@@ -18,13 +20,13 @@ func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func(
 			return isRetryable, err
 		})
 	}
-	if err := recordEvent("started " + operation); err != nil {
+	if err := recordEvent(controlpb.BackupStartPrefix + operation); err != nil {
 		return fmt.Errorf("record the start in the audit log: %w", err)
 	}
 	totals, err := run()
-	detail := fmt.Sprintf("finished %s: %d keys, %d request IDs", operation, totals.KeyCount, totals.RequestCount)
+	detail := controlpb.BackupSuccessPrefix + fmt.Sprintf("%s: %d keys, %d request IDs", operation, totals.KeyCount, totals.RequestCount)
 	if err != nil {
-		detail = "did not finish " + operation
+		detail = controlpb.BackupFailurePrefix + operation
 	}
 	if auditError := recordEvent(detail); auditError != nil && f.options.ReportWarning != nil {
 		f.options.ReportWarning(fmt.Errorf("%s, but the audit log lacks that event: %w", detail, auditError))

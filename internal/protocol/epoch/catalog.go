@@ -116,6 +116,11 @@ func (c *Catalog) FindOldestRetained(now time.Time, retention time.Duration) bas
 	return oldest.Epoch
 }
 
+// ExceedsAge reports whether epoch is older than maxAge, counted as in FindOldestRetained, or precedes all snapshots.
+func (c *Catalog) ExceedsAge(epoch base.Epoch, now time.Time, maxAge time.Duration) bool {
+	return min(now.UnixMilli(), c.GetNewest().UnixMilli)-c.FindByEpoch(epoch).UnixMilli > maxAge.Milliseconds()
+}
+
 // appendRecords encodes the differences between consecutive records.
 func appendRecords(buffer []byte, records []record) []byte {
 	var previous record

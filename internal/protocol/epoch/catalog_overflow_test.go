@@ -39,3 +39,19 @@ func TestFrequentSnapshotsKeepWholeRetention(t *testing.T) {
 	n.syncRecords()
 	require.Less(t, len(n.records), int(countPerHour)/chunkLength+100, "slots are reused")
 }
+
+func TestHeldSnapshotKeepsItsRecordAndAge(t *testing.T) {
+	const heldEpoch = 1000
+	n := startNode(t)
+	catalog := n.machine.GetCatalog()
+	var records []record
+	for epoch := range base.Epoch(heldEpoch + 49*3600) {
+		records = append(records, record{epoch: epoch + 1, unixMilli: 1_800_000_000_000 + int64(epoch+1)*1000})
+	}
+	catalog.addRecords(n, records)
+	n.machine.ExpireSnapshots(heldEpoch)
+	require.EqualValues(t, heldEpoch, catalog.FindByEpoch(heldEpoch).Epoch)
+	now := catalog.GetNewest().GetTime()
+	require.True(t, catalog.ExceedsAge(heldEpoch, now, 48*time.Hour))
+	require.False(t, catalog.ExceedsAge(heldEpoch, now.Add(100*time.Hour), 49*time.Hour), "only the local clock is ahead")
+}

@@ -7,6 +7,7 @@ package admin
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -70,8 +71,9 @@ func (s *Service) RegisterServices(server grpc.ServiceRegistrar, logger *slog.Lo
 		isLoaded, err := awaitResult(ctx, s.thread, func(done func(bool)) { done(s.node.IsApplyingWrites()) })
 		return isLoaded || err != nil
 	})
+	auditor := &accessAuditor{thread: s.thread, node: s.node, logger: logger, reportedAt: map[shardAccess]time.Time{}}
 	adminpb.RegisterBackupServer(server,
-		&backupService{thread: s.thread, node: s.node, pacer: pacer, exports: semaphore.NewWeighted(maxExportCount)})
+		&backupService{thread: s.thread, node: s.node, pacer: pacer, auditor: auditor, exports: semaphore.NewWeighted(maxExportCount)})
 	adminpb.RegisterSalvageServer(server, &salvageService{admin: s})
 	adminpb.RegisterVerifierServer(server, &verifyService{thread: s.thread, node: s.node, pacer: pacer})
 }

@@ -3,22 +3,29 @@ package admin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
+// maxReadRoleHoldAge is the age of a snapshot from which only the operator role can hold it.
+const maxReadRoleHoldAge = topology.MaxHistoryRetention + 24*time.Hour
+
 // backupService implements adminpb.BackupServer on a storage node.
 type backupService struct {
 	adminpb.UnimplementedBackupServer
-	thread Thread
-	node   *node.Node
-	pacer  *bulkPacer
+	thread  Thread
+	node    *node.Node
+	pacer   *bulkPacer
+	auditor *accessAuditor
 
 	// exports has maxExportCount units.
 	exports *semaphore.Weighted
@@ -47,7 +54,12 @@ func (s *backupService) HoldHistory(
 	if request.Release {
 		duration = 0
 	}
+	roleError := security.GetGRPCCaller(ctx).CheckRole(security.RoleOperator)
 	return &adminpb.HoldHistoryResponse{}, s.awaitSnapshotTarget(ctx, request.Snapshot, func(snapshot base.Snapshot, done func(error)) {
+		if roleError != nil && !request.Release && s.node.GetSnapshotCatalog().ExceedsAge(snapshot.Epoch, time.Now(), maxReadRoleHoldAge) {
+			done(status.Errorf(codes.PermissionDenied, "snapshot=%s is older than %s: %v", snapshot, maxReadRoleHoldAge, roleError))
+			return
+		}
 		s.node.HoldHistory(request.HoldId, snapshot.Epoch, duration)
 		done(nil)
 	})

@@ -75,6 +75,7 @@ type shardExport struct {
 
 // CopyShard implements adminpb.BackupServer.
 func (s *backupService) CopyShard(request *adminpb.CopyShardRequest, stream exportStream) error {
+	s.auditor.reportAccess(stream.Context(), "CopyShard")
 	return s.runExport(request, stream, (*shardExport).copyShard)
 }
 

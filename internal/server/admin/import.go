@@ -42,6 +42,7 @@ func convertImportCode(code command.Code) error {
 
 // ImportKeys implements adminpb.BackupServer.
 func (s *backupService) ImportKeys(ctx context.Context, request *adminpb.ImportKeysRequest) (*adminpb.ImportKeysResponse, error) {
+	s.auditor.reportAccess(ctx, "ImportKeys")
 	var shardCount int
 	err := s.awaitTarget(ctx, request.Target, func(done func(error)) {
 		shardCount = len(s.node.GetTopology().Layouts)
@@ -149,6 +150,9 @@ func validateKeyImport(data []byte, decoded *command.Command, shard base.ShardID
 func (s *backupService) ImportRequests(
 	ctx context.Context, request *adminpb.ImportRequestsRequest,
 ) (*adminpb.ImportRequestsResponse, error) {
+	if len(request.Requests) > 0 || request.MinTerm != 0 { // A restore sends empty requests before it records its start.
+		s.auditor.reportAccess(ctx, "ImportRequests")
+	}
 	records, err := decodeImportedRequests(request)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

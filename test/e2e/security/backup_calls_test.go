@@ -2,6 +2,7 @@ package security
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -34,7 +34,7 @@ func startBackupCaller(t *testing.T, role string) (*e2e.Fixture, adminpb.BackupC
 	return f, adminpb.NewBackupClient(connection), snapshot
 }
 
-func TestKnownIssueDirectShardCopyIsNotAudited(t *testing.T) {
+func TestDirectShardCopyIsAudited(t *testing.T) {
 	f, backups, snapshot := startBackupCaller(t, "operator")
 	request := &adminpb.CopyShardRequest{
 		Target:   &adminpb.ShardTarget{ClusterId: uint64(snapshot.Cluster), Generation: uint32(snapshot.Generation)},
@@ -47,14 +47,28 @@ func TestKnownIssueDirectShardCopyIsNotAudited(t *testing.T) {
 		}
 		assert.ErrorIs(attempt, err, io.EOF)
 	}, time.Minute, 100*time.Millisecond)
+	require.Eventually(t, func() bool { return strings.Contains(f.RunCommand("history"), "test-operator") }, time.Minute, 100*time.Millisecond)
+	path := t.TempDir()
+	f.RunCommand("put", "key", "value")
+	f.RunCommand("backup", path)
+	f.RunCommand("restore", path, "--overwrite")
 	history := f.RunCommand("history")
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, history, "test-operator") })
+	require.Contains(t, history, "called CopyShard")
+	require.Equal(t, 1, strings.Count(history, "outside a recorded command"), history)
 }
 
-// TestHistoryHoldSurvivesOtherHoldsAndYieldsToLowSpace in test/sim shows the effect of the accepted hold.
-func TestKnownIssueReadRoleHoldsHistory(t *testing.T) {
-	_, backups, snapshot := startBackupCaller(t, "read")
-	_, err := backups.HoldHistory(t.Context(), &adminpb.HoldHistoryRequest{Snapshot: snapshot.String()})
-	require.Contains(t, []codes.Code{codes.OK, codes.PermissionDenied}, status.Code(err), err)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+// Epoch 1 precedes every snapshot, so it has no bounded age.
+func TestReadRoleHoldsOnlyRecentHistory(t *testing.T) {
+	for role, expectedCode := range map[string]codes.Code{"read": codes.PermissionDenied, "operator": codes.OK} {
+		t.Run(role, func(t *testing.T) {
+			_, backups, snapshot := startBackupCaller(t, role)
+			_, err := backups.HoldHistory(t.Context(), &adminpb.HoldHistoryRequest{Snapshot: snapshot.String()})
+			require.NoError(t, err)
+			snapshot.Epoch = 1
+			require.EventuallyWithT(t, func(attempt *assert.CollectT) { // The node's catalog may still be empty.
+				_, err := backups.HoldHistory(t.Context(), &adminpb.HoldHistoryRequest{Snapshot: snapshot.String()})
+				assert.Equal(attempt, expectedCode, status.Code(err))
+			}, 20*time.Second, 100*time.Millisecond)
+		})
+	}
 }

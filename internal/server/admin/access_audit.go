@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/node"
+)
+
+// accessReportInterval is the time between two reports of one shardAccess.
+const accessReportInterval = 30 * time.Second
+
+type shardAccess struct{ actor, method string }
+
+// accessAuditor reports the calls that copy or import data to the controller leader, which audits those that are not
+// part of a recorded command. It is safe for concurrent use.
+type accessAuditor struct {
+	thread Thread
+	node   *node.Node
+	logger *slog.Logger
+
+	mutex      sync.Mutex // Guards reportedAt.
+	reportedAt map[shardAccess]time.Time
+}
+
+// reportAccess does not wait for the controller leader, because a backup of the secondary site needs none.
+func (a *accessAuditor) reportAccess(ctx context.Context, method string) {
+	access := shardAccess{getActor(ctx), method}
+	a.mutex.Lock()
+	maps.DeleteFunc(a.reportedAt, func(_ shardAccess, at time.Time) bool { return time.Since(at) > accessReportInterval })
+	_, isReported := a.reportedAt[access]
+	if !isReported {
+		a.reportedAt[access] = time.Now()
+	}
+	a.mutex.Unlock()
+	if !isReported {
+		a.thread.Post(func() { a.submitEvent(access) })
+	}
+}
+
+// submitEvent runs on the node's thread.
+func (a *accessAuditor) submitEvent(access shardAccess) {
+	a.logger.Info("received a call that copies or imports a shard", "actor", access.actor, "method", access.method)
+	// An earlier controller would add the event of every node to each backup.
+	if current := a.node.GetTopology(); current == nil || current.ClusterVersion < version.V4 {
+		return
+	}
+	request := &twinkvv1.RecordBackupEventRequest{Detail: controlpb.ShardAccessPrefix + access.method + " outside a recorded command"}
+	a.node.GetAgent().SubmitAdmin(access.actor, request, func(_ proto.Message, err error) {
+		if err != nil {
+			a.logger.Warn("the audit log may lack a call", "actor", access.actor, "method", access.method, "error", err)
+		}
+	})
+}
