@@ -9,17 +9,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 )
 
+// confirmRestart permits the restart of a primary site that has served no shard behind a cut link.
+func (c *Cluster) confirmRestart() {
+	c.RunFor(timing.ReportTimeout)
+	c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: ClusterName})
+}
+
 // runWithStoppedPrimary cuts the link, stops enough of the primary site that it acknowledges nothing, and runs script.
 func runWithStoppedPrimary(t *testing.T, script func(t *testing.T, c *Cluster, restart func() (isAnyServing bool))) {
 	for name, stopped := range map[string]struct{ controllerCount, nodeCount int }{
-		"one controller survives":             {2, 3},
-		"one controller and one node survive": {2, 2},
-		"two controllers survive":             {1, 3},
-		"all controllers survive":             {0, 3},
+		"one controller survives":              {2, 3},
+		"one controller and one node survive":  {2, 2},
+		"all controllers and one node survive": {0, 2},
+		"two controllers survive":              {1, 3},
+		"all controllers survive":              {0, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,23 +87,52 @@ func TestImmediatelyRestartedPrimaryWaitsForConfirmation(t *testing.T) {
 	})
 }
 
-// The third node is paused only so that the fence does not reach it.
-func TestKnownIssueOneRunningNodeReadmitsOldPrimary(t *testing.T) {
-	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+// restartAfterFence kills the primary nodes that selectKilled returns, behind a cut link, and starts them after a fence. The
+// others are paused only so that the fence does not reach them.
+func restartAfterFence(t *testing.T, options Options, selectKilled func(layout []*Process) []*Process) (isAnyServing bool) {
+	options.Seed, options.ShardCount = 1, 1
+	runScenario(t, options, func(c *Cluster) {
 		c.WaitUntilSettled()
 		c.RunFor(time.Second)
 		c.Network.CutLink()
-		nodes := c.GetSiteNodes(east)
-		nodes[0].Kill()
-		nodes[1].Kill()
-		nodes[2].Pause()
+		layout := c.GetLayout(0)
+		killed := selectKilled(layout[:])
+		paused := slices.DeleteFunc(c.GetSiteNodes(east), func(p *Process) bool { return slices.Contains(killed, p) })
+		for _, p := range killed {
+			p.Kill()
+		}
+		for _, p := range paused {
+			p.Pause()
+		}
 		_, err := c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: ClusterName})
 		require.NoError(t, err)
-		nodes[2].Resume()
+		for _, p := range paused {
+			p.Resume()
+		}
 		c.RunFor(time.Second)
-		nodes[0].Start()
-		nodes[1].Start()
-		isServing := c.RunUntil(5*time.Second, func() bool { return nodes[0].GetNode().IsServing() })
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServing) })
+		for _, p := range killed {
+			p.Start()
+		}
+		isAnyServing = c.RunUntil(5*time.Second, func() bool {
+			return slices.ContainsFunc(killed, func(p *Process) bool { return p.GetNode().IsServing() })
+		})
 	})
+	return isAnyServing
+}
+
+func selectLeader(layout []*Process) []*Process { return layout[:1] }
+
+func TestNodesWithoutShardMajorityReadmitNoOldPrimary(t *testing.T) {
+	for _, nodeCount := range []int{3, 5} {
+		require.False(t, restartAfterFence(t, Options{NodeCount: nodeCount}, func(layout []*Process) []*Process { return layout[:2] }))
+	}
+}
+
+func TestFencedArbiterReadmitsNoOldPrimary(t *testing.T) {
+	require.False(t, restartAfterFence(t, Options{NodeCount: 2, Settings: topology.Settings{ArbiterAddress: ArbiterAddress}}, selectLeader))
+}
+
+func TestKnownIssueSingleRestartReadmitsOldPrimary(t *testing.T) {
+	isServing := restartAfterFence(t, Options{NodeCount: 2}, selectLeader)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServing) })
 }

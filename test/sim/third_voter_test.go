@@ -133,6 +133,7 @@ func TestThirdVoterPassesOnItsEntries(t *testing.T) {
 					p.Kill()
 					p.Start()
 				}
+				c.confirmRestart()
 				c.runPuts(putCount)
 				layout[topology.SlotLeader].WipeDisk()
 				defer layout[topology.SlotLeader].Start()

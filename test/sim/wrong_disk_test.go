@@ -147,6 +147,7 @@ func TestOrdinaryDoubleFaultsNeedNoOperator(t *testing.T) {
 				c.RunFor(2 * time.Second)
 				cutPowerOfAll([]*Process{a, b})
 				c.startAllExcept()
+				c.confirmRestart()
 			}
 			return heal
 		},

@@ -1,15 +1,19 @@
 package leader
 
 import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// A site has stopped if most of its controllers, or all of its storage nodes, were down together. An operator can then have
-// promoted the other site behind a cut link. So the site admits no storage node until that is ruled out.
+// A site has stopped if most of its controllers were down together, or so many storage nodes that it served no shard. An operator
+// can then have promoted the other site behind a cut link. So the site admits no storage node until that is ruled out. A fence
+// at the arbiter has the same effect.
 
-const coldStartRefusal = "most controllers or all storage nodes of this site were restarted, so it waits for a majority of the " +
+const coldStartRefusal = "this site has stopped or its arbiter is fenced, so it waits for a majority of the " +
 	"secondary site's storage nodes to report that no promotion took place; if that site is lost, run `twinkv dr confirm-no-promotion`"
 
 // isPromotionRuledOut reports whether storage nodes may be admitted.
@@ -23,26 +27,40 @@ func (l *Leader) needsLaterReport(node *topology.Node, s *session) bool {
 
 // isPromotionRuledOutAt ignores the reports from before since.
 func (l *Leader) isPromotionRuledOutAt(since env.Instant) bool {
-	return l.group.IsGenerationConfirmed() && (l.hasOperatorConfirmation || !l.haveAllNodesStopped(since) || l.isOtherSiteUnfenced(since))
+	return l.group.IsGenerationConfirmed() &&
+		(l.isOtherSiteUnfenced(since) || !l.mayArbiterBeFenced(since) && (l.hasOperatorConfirmation || !l.haveNodesStopped(since)))
+}
+
+// mayArbiterBeFenced is false for an arbiter that is down, so that its failure delays no restart by more than one call.
+func (l *Leader) mayArbiterBeFenced(since env.Instant) bool {
+	health := l.describeArbiterHealth()
+	return health == controlpb.HealthFenced || health != "" && health != controlpb.HealthDown && l.arbiter.answeredSentAt < since
 }
 
 func (l *Leader) hasReportedSince(s *session, since env.Instant) bool {
 	return l.isFresh(s) && s.contact.GetInstant() >= since
 }
 
-// haveAllNodesStopped reports whether this site has had admitted storage processes, and none of them still runs.
-func (l *Leader) haveAllNodesStopped(since env.Instant) bool {
-	wasAdmitted := false
+// haveNodesStopped reports whether so many admitted storage processes of this site have ended that it serves no shard. A single
+// one does not count while another runs: that is an ordinary restart, although a site of two nodes serves nothing meanwhile.
+func (l *Leader) haveNodesStopped(since env.Instant) bool {
+	isRunning, stoppedCount, isAnyServing := map[base.NodeID]bool{}, 0, false
 	for node, s := range l.iterateStorageNodes {
-		if node.Site != l.options.Self.Site {
-			continue
+		switch {
+		case node.Site != l.options.Self.Site:
+		case l.hasReportedSince(s, since) && l.hasAdmission(node, s):
+			isRunning[node.ID], isAnyServing = true, isAnyServing || s.report.Load.GetServingCount() > 0
+		case l.state.FindRecord(node.ID).AdmissionCount > 0:
+			stoppedCount++
 		}
-		if l.hasReportedSince(s, since) && l.hasAdmission(node, s) {
-			return false
-		}
-		wasAdmitted = wasAdmitted || l.state.FindRecord(node.ID).AdmissionCount > 0
 	}
-	return wasAdmitted
+	if stoppedCount < 2 {
+		return stoppedCount > len(isRunning)
+	}
+	// The layouts omit third voters, and the reports omit shards that are in an election.
+	return len(isRunning) < 2 || !isAnyServing && !slices.ContainsFunc(l.state.Topology.Layouts, func(layout topology.Layout) bool {
+		return isRunning[layout[topology.SlotLeader]] && isRunning[layout[topology.SlotPrimaryVoter]]
+	})
 }
 
 // isOtherSiteUnfenced reports whether a majority of the other site's node set, on intact disks, reports no fence. A
@@ -56,10 +74,10 @@ func (l *Leader) isOtherSiteUnfenced(since env.Instant) bool {
 	})
 }
 
-// tryConfirmGeneration also ends an operator's confirmation once it has started a node, because it covers no later stop.
+// tryConfirmGeneration also ends an operator's confirmation once it has started the site, because it covers no later stop.
 func (l *Leader) tryConfirmGeneration() {
 	if !l.group.IsGenerationConfirmed() && !l.state.IsFenced() && l.isOtherSiteUnfenced(0) {
 		l.group.ConfirmGeneration()
 	}
-	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveAllNodesStopped(0)
+	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveNodesStopped(0)
 }

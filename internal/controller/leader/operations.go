@@ -87,6 +87,10 @@ func (l *Leader) confirmNoPromotion(clusterName string) (*controlpb.Change, stri
 				node.Name)
 		}
 	}
+	if l.mayArbiterBeFenced(0) && !l.isOtherSiteUnfenced(0) {
+		return nil, "", status.Error(codes.FailedPrecondition,
+			"the arbiter has fenced this generation; if no promotion followed, restart it with an empty data directory")
+	}
 	if l.isPromotionRuledOut() {
 		return nil, "the controllers already admit nodes", nil
 	}
