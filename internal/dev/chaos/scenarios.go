@@ -116,7 +116,7 @@ var Scenarios = []Scenario{
 	{Name: "swapped-disks", Summary: "Two nodes and a controller start on each other's disks, and refuse them", run: surviveFault(swapDisks)},
 	{Name: "duplicate-process", Summary: "Second processes start with the names of running ones, on cloned and empty directories",
 		Duration: shortFault, run: runDuplicates},
-	{Name: "reboot-in-outage", Summary: "The primary site's nodes reboot during a link outage, and serve without an operator", run: runRebootInOutage},
+	{Name: "reboot-in-outage", Summary: "The primary site's nodes reboot during a link outage, and serve after one confirmation", run: runRebootInOutage},
 	{Name: "flipped-bits", Summary: "A node of each site returns with pairs of flipped bits throughout its files", run: makeRebuild(flipBits)},
 	{Name: "site-bit-flips", Summary: "Every primary node returns with one flipped bit in each kind of file", configure: shrinkCache, run: runSiteBitFlips},
 	{Name: "disk-full", Summary: "A primary node restarts on a full disk", Duration: longFault, NeedsRoot: true, run: runDiskFull},

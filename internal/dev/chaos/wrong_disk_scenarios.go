@@ -149,6 +149,7 @@ func runRebootInOutage(t *trial) {
 	restart := addReboot(killProcesses)(t, t.listNodes(primarySite, devcluster.RoleStorage)...)
 	t.sleepFor(settleTime)
 	restart()
+	t.runCommandStep("dr", "confirm-no-promotion", devcluster.ClusterName)
 	t.recordFigure("seconds_to_serve", t.waitForStatus("every shard to serve", func(status *twinkvv1.Status) bool {
 		return !status.Stale && status.ServingShardCount == status.ShardCount
 	}).Seconds())
