@@ -12,7 +12,8 @@ a `ttl`, and stored permanent keys.
 **Not fixed.** The earlier proxy drops the field before any server sees the request. It sends the same bytes, with the same kind of certificate, as a program with
 that release's Go client, because it is one. A server could only refuse the writes of all such programs, which use no `ttl` and work correctly. `upgrade finalize`
 cannot find the proxy either, because an idle one has no connection. The same holds for that release's `export`, which is an ordinary scan, and for its nodes
-during an upgrade. So proxies and commands must be replaced before applications send a `ttl`.
+during an upgrade. A second review of that release's source confirmed this. Its proxy and its `export` connect with the options of every other command, and send no name or
+version. The proxy builds a new command from the fields that it knows, and the export calls only `CreateSnapshot` and `ScanPages`. So proxies and commands must be replaced before applications send a `ttl`.
 
 **Tests.** upgrade: `TestOldBackupOfExpiringKeyIsRefused`, and the expected failure `TestKnownIssueOldProxyDropsTTL`.
 

@@ -11,6 +11,9 @@ And the stale index preceded the first promotion, so the voters of the site lost
 
 **Elsewhere.** A promotion, `dr import` and `inspect` read the same stored index, and get the newer value. A write of the last 100 ms or so stays `unproven` without a majority of the disks:
 its acknowledgment precedes any record of its commit, and the missing voters may have overwritten an entry that looks the same.
+In one run that killed the site right after its last write, 44 of 273 acknowledged writes of the exported disk's shards were not restored. The export exited with 1 and named the shards, and
+`apply` listed conflicts. No earlier record can end this: a write commits without one of its three voters, so that voter's disk never has to know. Applying such entries anyway could execute
+a write whose retry was rejected.
 
 **Test.** `TestExportFromOneOfThreeDisksRestoresAcknowledgedWrites` and `TestVotersBeforeForcedConfigurationAreNotMissing`.
 

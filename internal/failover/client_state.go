@@ -29,6 +29,10 @@ func (p *Participant) NoteClientState(report command.StateReport, now time.Time,
 		}
 		return
 	}
+	if isExcludedByLease(state, report.StateID, now) {
+		done()
+		return
+	}
 	// A node that lags may ignore a true report. The majority that prepared the previous state stores it.
 	// That majority may have been rolled back, so a disk that is not current also stores a report above its ceiling.
 	ceiling := computeReportCeiling(state)
@@ -66,6 +70,14 @@ func (p *Participant) amendForClient(generation base.Generation, stateID base.St
 	if record := p.describeNode().Promotion; record != nil && !KnowsEveryNodeState(record.Report) {
 		p.AmendReport(generation, stateID, clientSource, now)
 	}
+}
+
+// isExcludedByLease reports whether I6 rules out that stateID has started. The lease must be unexpired on both clocks, because
+// the monotonic one stops in a suspended machine, and the wall clock can step back.
+func isExcludedByLease(state *failoverpb.NodeState, stateID base.StateID, now time.Time) bool {
+	lease := state.Lease
+	isHeld := lease != nil && state.Admitted && state.DiskCurrent && !state.ControlledLocally && lease.StateId == state.ActiveStateId
+	return isHeld && lease.RemainingNs > 0 && now.Before(lease.Deadline.AsTime()) && stateID >= base.StateID(lease.StateId+1).GetNextAsync()
 }
 
 // computeReportCeiling returns the highest state ID that can have started without the node that state describes.

@@ -9,6 +9,15 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 )
 
+func TestLeaseRefutesFalseClientReport(t *testing.T) {
+	runWithoutCheckpoints(t, func(c *Cluster, _ *Process) {
+		c.RunFor(recordDelay)
+		c.ReportState(west, 1, 2)
+		report, _ := c.Promote(c.DestroySite(east))
+		requireVerdict(t, report)
+	})
+}
+
 // State 2 never began, but nothing tells this report from a true one.
 func TestKnownIssueFalseClientReportAmendsVerdict(t *testing.T) {
 	runWithoutCheckpoints(t, func(c *Cluster, _ *Process) {
