@@ -102,9 +102,7 @@ func (s *server) planPull(owner *peer, planned *part, answer *result) {
 	switch {
 	case planned.from > view.Commit:
 	case planned.isLogOnly:
-		meta := view.Applied
-		meta.IsLogOnly = true
-		answer.kind, answer.chunk = resultImage, &imageChunk{meta: meta, isLast: true}
+		s.planLogOnlyImage(owner, planned, answer, &view)
 	case planned.isImage && view.Applied.IsLogOnly:
 		*answer = result{kind: resultAbsent}
 	case planned.isImage:

@@ -27,6 +27,8 @@ type ReplicaView struct {
 	Config *raft.Config
 	// Applied is the Raft state at the applied index. Its IsLogOnly is valid on an empty replica too.
 	Applied raft.ImageMeta
+	// LogOnlyStartIndex is the result of raft.Group.GetLogOnlyStartIndex.
+	LogOnlyStartIndex base.LogIndex
 	// NextEpoch is at most the epoch of every entry that can commit after Commit.
 	NextEpoch base.Epoch
 	// RepairIndex is not zero if the applied state is damaged. The replica then needs an image at that index or
@@ -50,7 +52,7 @@ func MakeReplicaView(group *raft.Group) ReplicaView {
 		ID: group.GetID(), Leader: group.GetLeader(), Term: group.GetTerm(),
 		Commit: group.GetCommitIndex(), Retain: group.GetRetainIndex(), LeaderCommit: group.GetCatchUpTarget(),
 		FirstIndex: group.GetFirstIndex(), LastIndex: group.GetLastID().Index, Config: group.GetConfig(),
-		Applied: group.GetAppliedMeta(),
+		Applied: group.GetAppliedMeta(), LogOnlyStartIndex: group.GetLogOnlyStartIndex(),
 	}
 }
 

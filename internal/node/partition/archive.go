@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/retention"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/space"
 )
 
 // maxArchiveWriteSize bounds one write to the archive. The storage engine holds several copies of each batch.
@@ -63,6 +64,10 @@ type archiveLimiter struct {
 func (a *archiveLimiter) limitSize() {
 	p := a.partition
 	a.limitedAt = p.now
+	if a.releaseOutageEntries() {
+		p.callAfterApply(a.limitSize)
+		return
+	}
 	var archives []catchup.ArchiveExtent
 	var sparedSize int64
 	for r := range p.iterateReplicas {
@@ -90,6 +95,28 @@ func (a *archiveLimiter) limitSize() {
 		p.logger.Warn("the archive is full, so lagging replicas of the trimmed shards need an image",
 			"max_archive_size", maxTotalSize, "trimmed_shard_count", trimmedCount)
 	}
+}
+
+// releaseOutageEntries trims the entries of raft.Group.KeepsOutageEntries if the archives exceed their limit or the disk is
+// low, and reports whether a replica kept any. They are a third copy, whereas each other trim costs an image.
+func (a *archiveLimiter) releaseOutageEntries() (isReleased bool) {
+	p := a.partition
+	var totalSize int64
+	for r := range p.iterateReplicas {
+		state, _ := p.store.GetShardState(r.shard)
+		totalSize += state.ArchiveSize
+	}
+	if totalSize <= p.options.MaxArchiveSize && p.space.GetUsage().Level < space.LevelLow {
+		return false
+	}
+	for r := range p.iterateReplicas {
+		if r.group.KeepsOutageEntries() {
+			r.group.ReleaseOutageEntries()
+			r.retainEntries(0)
+			isReleased = true
+		}
+	}
+	return isReleased
 }
 
 // archiveTrimInterval is how often a node without checkpoints trims its archives.

@@ -19,6 +19,7 @@ func (g *Group) ForceConfig(term base.Term, config *Config, annotation []byte, c
 	}
 	g.becomeFollower(0)
 	g.observeTerm(term)
+	g.logOnlyRetain = 0 // It omits the learners, which config may make voters.
 	entry := Entry{Index: last.Index + 1, Term: term, Kind: EntryConfig, Epoch: g.epoch, Data: AppendConfig(nil, config)}
 	if len(annotation) > 0 {
 		entry.Data = codec.AppendBytes(entry.Data, annotation)

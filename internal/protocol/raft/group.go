@@ -45,6 +45,10 @@ type Group struct {
 	catchUpTarget base.LogIndex
 	// logOnlyRetain is retain without the other site's learners. It must not reach a replica with data.
 	logOnlyRetain base.LogIndex
+	// hasReleasedOutageEntries is set by ReleaseOutageEntries.
+	hasReleasedOutageEntries bool
+	// supersededConfig precedes the committed configuration. Its config is nil if that is unknown.
+	supersededConfig configRecord
 
 	// leadership is nil unless role is RoleLeader.
 	leadership *leadership
@@ -88,7 +92,7 @@ func (g *Group) restoreApplied(meta ImageMeta) {
 
 // rescanLog derives the configurations and the marker from the applied state and the entries after it.
 func (g *Group) rescanLog() {
-	g.configs = g.configs[:0]
+	g.configs, g.supersededConfig = g.configs[:0], configRecord{}
 	g.recordConfig(g.applied.Index, cmp.Or(g.applied.Config, emptyConfig))
 	g.marker, g.markerIndex = g.applied.Marker, 0
 	if g.marker != 0 {
@@ -118,6 +122,7 @@ func (g *Group) recordConfig(index base.LogIndex, config *Config) {
 
 func (g *Group) dropSupersededConfigs() {
 	for len(g.configs) > 1 && g.configs[1].index <= g.state.Commit {
+		g.supersededConfig = g.configs[0]
 		g.configs = slices.Delete(g.configs, 0, 1)
 	}
 }

@@ -1,13 +1,17 @@
 package raft
 
-import "github.com/puvela/twinkv/internal/core/base"
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
 
 // A log-only member stores the entries from the index at which it joined, and none of the data that they produce.
 // It therefore joins without a copy. It votes and acknowledges like any voter, with three differences:
 //
 //   - It never represents its site in the two-site rule, because a site cannot continue from a log alone.
 //   - Log-only voters are never a majority, so every committed entry is on a voter with data.
-//   - It frees entries without waiting for the other site's learners, which may be absent for weeks.
+//   - It can free entries without waiting for the other site's learners, which may be absent for weeks.
 //
 // It can be elected, because its log may be the longest that is left. The Host then serves nothing, and transfers
 // the leadership once a voter with data holds that log. By installing an image with data it becomes an ordinary
@@ -31,10 +35,44 @@ func (g *Group) IsMemberLogOnly(member Member) bool {
 
 // GetDiscardIndex returns the index through which the replica need not keep applied entries for other members.
 func (g *Group) GetDiscardIndex() base.LogIndex {
-	if g.IsLogOnly() {
+	if g.IsLogOnly() && !g.KeepsOutageEntries() {
 		return max(g.retain, g.logOnlyRetain)
 	}
 	return g.retain
+}
+
+// KeepsOutageEntries reports whether a log-only replica keeps the entries that the other site may lack while that site has
+// only learners. If all voters with data are lost, a forced recovery extends the log of such a learner with them.
+func (g *Group) KeepsOutageEntries() (keeps bool) {
+	self := g.GetConfig().FindMember(g.id)
+	if !g.IsLogOnly() || g.hasReleasedOutageEntries || self == nil {
+		return false
+	}
+	for _, member := range g.GetConfig().Members {
+		if member.Site != self.Site && member.Voter {
+			return false
+		}
+		keeps = keeps || member.Site != self.Site
+	}
+	return keeps
+}
+
+// ReleaseOutageEntries makes KeepsOutageEntries false until the replica restarts.
+func (g *Group) ReleaseOutageEntries() { g.hasReleasedOutageEntries = true }
+
+// GetLogOnlyStartIndex returns the lowest useful index of the first image of the newest member, if that is log-only. It is below the
+// applied index only if some member lacks the entries after it, and these change neither the marker nor the
+// configuration, apart from adding the new member.
+func (g *Group) GetLogOnlyStartIndex() base.LogIndex {
+	current, previous := g.configs[0], g.supersededConfig
+	if previous.config == nil || current.index > g.applied.Index {
+		return g.applied.Index
+	}
+	members := current.config.Members
+	if last := len(members) - 1; !members[last].LogOnly || !slices.Equal(members[:last], previous.config.Members) {
+		return g.applied.Index
+	}
+	return min(max(previous.index, g.markerIndex, g.retain), g.applied.Index)
 }
 
 // SetLogOnlyTrimming makes a leader let its log-only members free the entries that only learners lack, in either site.
