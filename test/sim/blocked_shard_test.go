@@ -77,16 +77,31 @@ func TestNewLeaderOfBlockedShardServesNoStaleRead(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUncommittedWriteBlocksReadsOfNewLeader(t *testing.T) {
+func TestUncommittedWriteBlocksOnlyReadsOfItsKey(t *testing.T) {
 	runGuardTest(t, manualSettings, func(t *testing.T, c *Cluster) {
 		heal := c.Network.CutLink()
 		c.SubmitAttempt(c.FindLeader(0), c.NewPut(0, 1))
 		c.restartLeaderOfBlockedShard(t)
-		isServed := c.isServedByAnyNode(func() *Operation { return c.NewGet(0, 0) })
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServed, "only writes may be blocked") })
+		c.requireOnlyReadsBlocked(t, c.NewGet(0, 1), c.NewScan(0))
 		heal()
 		c.Converge()
 	})
+}
+
+// requireOnlyReadsBlocked requires that reads time out, and delay no get of key 0.
+func (c *Cluster) requireOnlyReadsBlocked(t *testing.T, reads ...*Operation) {
+	var blocked []*Attempt
+	for _, read := range reads {
+		blocked = append(blocked, c.SubmitAttempt(c.FindLeader(0), read))
+	}
+	for range 2 {
+		c.RunOperations(time.Second, c.NewGet(0, 0))
+	}
+	c.RunFor(c.Options.Settings.MaxWriteStall)
+	for _, attempt := range blocked {
+		require.NotNil(t, attempt.Response, "I10")
+		require.Equal(t, command.CodeTimeout, attempt.Response.Code)
+	}
 }
 
 func TestKnownIssueSuspendedLearnerCannotReplaceLostVoter(t *testing.T) {

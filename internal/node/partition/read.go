@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/overload"
@@ -27,7 +29,7 @@ type pendingRead struct {
 	requireBothSites, allowsDeferral bool
 	// context identifies the round of the confirmation.
 	context uint64
-	// index is a commit index that covers every write before the read. It is zero while the leader knows none.
+	// index covers every write of the query's keys before the read. It is zero while the leader knows none.
 	index                base.LogIndex
 	isConfirmed, hasPage bool
 	// isOverdue is set by the first tick after the read's arrival.
@@ -56,11 +58,17 @@ func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
 		waiter: w, replica: r, leadership: l, query: request.Query, requireBothSites: request.RequireBothSites, context: context,
 		allowsDeferral: request.AllowsDeferral,
 	}
+	queueIndex := len(l.unstartedReads)
 	if r.group.HasCommittedInTerm() {
+		read.index, l.inheritedWrites = r.group.GetCommitIndex(), nil
+	} else if !r.getInheritedWrites().affectsQuery(&read.query) {
 		read.index = r.group.GetCommitIndex()
+		for queueIndex > 0 && l.unstartedReads[queueIndex-1].index != read.index { // Those wait for the first commit.
+			queueIndex--
+		}
 	}
 	read.setLimiter(&r.partition.reads.getLoad, 0)
-	l.unconfirmedReads, l.unstartedReads = append(l.unconfirmedReads, read), append(l.unstartedReads, read)
+	l.unconfirmedReads, l.unstartedReads = append(l.unconfirmedReads, read), slices.Insert(l.unstartedReads, queueIndex, read)
 	r.partition.recentReads = append(r.partition.recentReads, read)
 	r.scheduleFlush()
 	return command.CodeOK

@@ -260,6 +260,8 @@ func (g *Group) RefreshCommit() {
 		if config := g.GetConfig(); !g.HasPendingConfig() && config.IsJoint() {
 			g.appendConfig(config.leaveJoint())
 		}
+	} else if !g.HasCommittedInTerm() {
+		g.confirmReads()
 	}
 	// A member that has not answered in this term has a match index of zero, so it holds retain in place.
 	lowest := g.state.Commit

@@ -1,7 +1,5 @@
 package raft
 
-import "slices"
-
 // RequestRead starts a ReadIndex round at the next Flush and returns its context, which all reads before
 // that Flush share. Host.ConfirmRead reports the result, unless the replica stops leading first.
 func (g *Group) RequestRead() (uint64, error) {
@@ -32,17 +30,10 @@ func (g *Group) handleReadResponse(response *Message) {
 	}
 }
 
-// isCommitIndexReadable reports whether the leader's commit index covers every committed change of state. Before a commit
-// in its term, an earlier leader may have committed more of its log. That is harmless if those entries are all no-ops, and
-// the two-site rule can delay the first commit indefinitely.
-func (g *Group) isCommitIndexReadable() bool {
-	changesState := func(entry Entry) bool { return entry.Kind != EntryNoop || len(entry.Data) > 0 }
-	return g.HasCommittedInTerm() || g.GetMajorityIndex() >= g.leadership.firstIndex &&
-		!slices.ContainsFunc(g.log.getRange(g.state.Commit, g.leadership.firstIndex), changesState)
-}
-
+// confirmReads does not wait for the first commit of the term, which the two-site rule can delay indefinitely. Until then
+// the read index is uncommitted, because an earlier leader may have committed any entry before that term.
 func (g *Group) confirmReads() {
-	if !g.hasUnconfirmedRead() || !g.isCommitIndexReadable() {
+	if !g.hasUnconfirmedRead() || !g.HasCommittedInTerm() && g.GetMajorityIndex() < g.leadership.firstIndex {
 		return
 	}
 	var contexts memberValues
@@ -51,6 +42,6 @@ func (g *Group) confirmReads() {
 	}
 	if context := g.GetConfig().computeMajority(&contexts); context > g.leadership.confirmedReadContext {
 		g.leadership.confirmedReadContext = context
-		g.host.ConfirmRead(context, g.state.Commit)
+		g.host.ConfirmRead(context, max(g.state.Commit, g.leadership.firstIndex))
 	}
 }
