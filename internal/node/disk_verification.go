@@ -184,6 +184,7 @@ func (n *Node) receiveDiskDirective(directive *controlpb.DiskDirective) {
 	v.IsWaived = v.IsWaived || directive.GetWaived()
 	v.ReservedEpoch = max(v.ReservedEpoch, base.Epoch(directive.GetReservedEpoch()))
 	v.ReplacementNodes = controlpb.ConvertIDs[base.NodeID](directive.GetReplacementNodes())
+	v.RetiredStores = controlpb.ConvertIDs[base.StoreID](directive.GetRetiredStores())
 	v.RebuildingNodes = controlpb.ConvertIDs[base.NodeID](directive.GetRebuildingNodes())
 	if id := directive.GetSurveyId(); id != v.surveyID {
 		v.surveyID, v.surveyStartedAt = id, n.now

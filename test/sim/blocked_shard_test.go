@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // isServedByAnyNode sends a result of makeOperation to each running storage node, and reports whether one succeeds.
@@ -102,21 +100,4 @@ func (c *Cluster) requireOnlyReadsBlocked(t *testing.T, reads ...*Operation) {
 		require.NotNil(t, attempt.Response, "I10")
 		require.Equal(t, command.CodeTimeout, attempt.Response.Code)
 	}
-}
-
-func TestKnownIssueSuspendedLearnerCannotReplaceLostVoter(t *testing.T) {
-	runGuardTest(t, manualSettings, func(t *testing.T, c *Cluster) {
-		layout := c.GetLayout(0)
-		learner := layout[topology.SlotLearner]
-		learner.Kill()
-		c.RunFor(5 * time.Second)
-		require.True(t, c.FindLeader(0).GetGroup(0).GetCommittedConfig().FindNode(learner.Spec.ID).Suspended)
-		layout[topology.SlotSecondaryVoter].WipeDisk()
-		c.startAllExcept()
-		c.RunFor(30 * time.Second)
-		isServed := c.isServedByAnyNode(func() *Operation { return c.NewPut(0, 0) })
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServed, "the learner must replace the voter") })
-		c.scheduleRequiredAsync()
-		c.Converge()
-	})
 }

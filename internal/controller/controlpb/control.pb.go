@@ -203,8 +203,10 @@ type Report struct {
 	FollowedTopologyVersion uint64 `protobuf:"varint,170,opt,name=followed_topology_version,json=followedTopologyVersion,proto3" json:"followed_topology_version,omitempty"`
 	// The cluster version that the running process has made durable, or zero.
 	StoredClusterVersion uint32 `protobuf:"varint,180,opt,name=stored_cluster_version,json=storedClusterVersion,proto3" json:"stored_cluster_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Whether the node table of topology_version is durable.
+	MembershipStored bool `protobuf:"varint,187,opt,name=membership_stored,json=membershipStored,proto3" json:"membership_stored,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -396,6 +398,13 @@ func (x *Report) GetStoredClusterVersion() uint32 {
 		return x.StoredClusterVersion
 	}
 	return 0
+}
+
+func (x *Report) GetMembershipStored() bool {
+	if x != nil {
+		return x.MembershipStored
+	}
+	return false
 }
 
 // ProcessConfiguration is what a process tells the controller leader about its binary and its cluster file.
@@ -2215,7 +2224,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
-	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xb8\a\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xe6\a\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -2245,7 +2254,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"barrier_id\x18\x82\x01 \x01(\x04R\tbarrierId\x12+\n" +
 	"\x11consented_sync_id\x18\x83\x01 \x01(\x04R\x0fconsentedSyncId\x12;\n" +
 	"\x19followed_topology_version\x18\xaa\x01 \x01(\x04R\x17followedTopologyVersion\x125\n" +
-	"\x16stored_cluster_version\x18\xb4\x01 \x01(\rR\x14storedClusterVersion\"\xab\x01\n" +
+	"\x16stored_cluster_version\x18\xb4\x01 \x01(\rR\x14storedClusterVersion\x12,\n" +
+	"\x11membership_stored\x18\xbb\x01 \x01(\bR\x10membershipStored\"\xab\x01\n" +
 	"\x14ProcessConfiguration\x12.\n" +
 	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +

@@ -139,6 +139,8 @@ type DiskDirective struct {
 	ReplacementNodes []uint32 `protobuf:"varint,7,rep,packed,name=replacement_nodes,json=replacementNodes,proto3" json:"replacement_nodes,omitempty"`
 	// NodeRecord.reserved_epoch.
 	ReservedEpoch uint64 `protobuf:"varint,170,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
+	// Each NodeRecord.confirmed_retired_store that is not zero.
+	RetiredStores []uint32 `protobuf:"varint,171,rep,packed,name=retired_stores,json=retiredStores,proto3" json:"retired_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *DiskDirective) GetReservedEpoch() uint64 {
 	return 0
 }
 
+func (x *DiskDirective) GetRetiredStores() []uint32 {
+	if x != nil {
+		return x.RetiredStores
+	}
+	return nil
+}
+
 // DiskEvidence is the last that a peer saw of a disk before it detached from that node.
 type DiskEvidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -296,7 +305,7 @@ const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\fneeded_nodes\x18\x05 \x03(\rR\vneededNodes\x122\n" +
 	"\x15has_quarantined_store\x18\x06 \x01(\bR\x13hasQuarantinedStore\x12/\n" +
 	"\x10unverified_epoch\x18\xaa\x01 \x01(\x04H\x00R\x0funverifiedEpoch\x88\x01\x01B\x13\n" +
-	"\x11_unverified_epoch\"\xd4\x02\n" +
+	"\x11_unverified_epoch\"\xfc\x02\n" +
 	"\rDiskDirective\x12-\n" +
 	"\x12committed_sequence\x18\x01 \x01(\x04R\x11committedSequence\x128\n" +
 	"\bevidence\x18\x02 \x03(\v2\x1c.twinkv.control.DiskEvidenceR\bevidence\x12\x16\n" +
@@ -305,7 +314,8 @@ const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\x0esurveyed_nodes\x18\x05 \x03(\rR\rsurveyedNodes\x12)\n" +
 	"\x10rebuilding_nodes\x18\x06 \x03(\rR\x0frebuildingNodes\x12+\n" +
 	"\x11replacement_nodes\x18\a \x03(\rR\x10replacementNodes\x12&\n" +
-	"\x0ereserved_epoch\x18\xaa\x01 \x01(\x04R\rreservedEpoch\"`\n" +
+	"\x0ereserved_epoch\x18\xaa\x01 \x01(\x04R\rreservedEpoch\x12&\n" +
+	"\x0eretired_stores\x18\xab\x01 \x03(\rR\rretiredStores\"`\n" +
 	"\fDiskEvidence\x12\x1d\n" +
 	"\n" +
 	"peer_store\x18\x01 \x01(\rR\tpeerStore\x121\n" +

@@ -398,8 +398,12 @@ type NodeRecord struct {
 	// The epoch to which the last process with an unverified disk may skip, and that process.
 	ReservedEpoch       uint64 `protobuf:"varint,170,opt,name=reserved_epoch,json=reservedEpoch,proto3" json:"reserved_epoch,omitempty"`
 	ReservedIncarnation uint64 `protobuf:"fixed64,171,opt,name=reserved_incarnation,json=reservedIncarnation,proto3" json:"reserved_incarnation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The state in which the node's last store was retired, until every majority of its site knows of that. Otherwise zero.
+	UnconfirmedRetirementId uint64 `protobuf:"varint,172,opt,name=unconfirmed_retirement_id,json=unconfirmedRetirementId,proto3" json:"unconfirmed_retirement_id,omitempty"`
+	// The node's last store of whose retirement every majority of its site knows, or zero.
+	ConfirmedRetiredStore uint32 `protobuf:"varint,173,opt,name=confirmed_retired_store,json=confirmedRetiredStore,proto3" json:"confirmed_retired_store,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -498,6 +502,20 @@ func (x *NodeRecord) GetReservedEpoch() uint64 {
 func (x *NodeRecord) GetReservedIncarnation() uint64 {
 	if x != nil {
 		return x.ReservedIncarnation
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetUnconfirmedRetirementId() uint64 {
+	if x != nil {
+		return x.UnconfirmedRetirementId
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetConfirmedRetiredStore() uint32 {
+	if x != nil {
+		return x.ConfirmedRetiredStore
 	}
 	return 0
 }
@@ -1333,7 +1351,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +
 	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12(\n" +
-	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\"\xa2\x03\n" +
+	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\"\x98\x04\n" +
 	"\n" +
 	"NodeRecord\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.twinkv.control.NodeR\x04node\x12\x17\n" +
@@ -1345,7 +1363,9 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\awitness\x18\a \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12-\n" +
 	"\x12waived_incarnation\x18\x14 \x01(\x06R\x11waivedIncarnation\x12&\n" +
 	"\x0ereserved_epoch\x18\xaa\x01 \x01(\x04R\rreservedEpoch\x122\n" +
-	"\x14reserved_incarnation\x18\xab\x01 \x01(\x06R\x13reservedIncarnation\"\xab\x01\n" +
+	"\x14reserved_incarnation\x18\xab\x01 \x01(\x06R\x13reservedIncarnation\x12;\n" +
+	"\x19unconfirmed_retirement_id\x18\xac\x01 \x01(\x04R\x17unconfirmedRetirementId\x127\n" +
+	"\x17confirmed_retired_store\x18\xad\x01 \x01(\rR\x15confirmedRetiredStore\"\xab\x01\n" +
 	"\aWitness\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12 \n" +

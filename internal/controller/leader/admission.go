@@ -148,7 +148,7 @@ func (l *Leader) admitProcess(
 	case storeSerial != 0:
 		next.Node.StoreSerial = uint32(storeSerial) // After a promotion, a survivor can be ahead of the node table.
 	case diskID != record.DiskId && !record.StoreSerialUnused:
-		next.Node.StoreSerial++
+		l.retireStore(next)
 	}
 	if diskID != record.DiskId && storeSerial == 0 && next.Node.StoreSerial > 1 {
 		l.addEvent(change, controlpb.EventNode, "%s joined with a new disk, epoch %d",

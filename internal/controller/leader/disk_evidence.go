@@ -21,6 +21,7 @@ func (l *Leader) makeDiskDirective(node *topology.Node, s *session) *controlpb.D
 	directive := &controlpb.DiskDirective{
 		CommittedSequence: record.Witness.GetSequence(),
 		Waived:            record.WaivedIncarnation == uint64(s.header.Incarnation),
+		RetiredStores:     l.listRetiredStores(),
 	}
 	if record.ReservedIncarnation == uint64(s.header.Incarnation) {
 		directive.ReservedEpoch = record.ReservedEpoch

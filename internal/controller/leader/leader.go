@@ -162,7 +162,7 @@ func (l *Leader) runTimers() {
 func (l *Leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
 		l.decideFence, l.decideMode, l.decidePromotionRecord, l.decideImports,
-		l.decideOperation, l.decideAdmissions, l.decideRelocations, l.decideRemovedStates,
+		l.decideOperation, l.decideAdmissions, l.decideRelocations, l.decideRemovedStates, l.decideRetirements,
 		l.decideSwitchover, l.decideMoves, l.decideWitnesses,
 	}
 	if l.state.IsFenced() {

@@ -230,7 +230,7 @@ func (l *Leader) retireNodes(names []string, reason, confirmation string) (*cont
 		case node.Role != topology.RoleStorage:
 			return nil, "", status.Errorf(codes.InvalidArgument, "%s is not a storage node", name)
 		case !record.Retired:
-			record.Node.StoreSerial++
+			l.retireStore(record)
 			record.AdmissionCount++
 			record.DiskId, record.Incarnation, record.StoreSerialUnused, record.Retired = 0, 0, true, true
 			change.Nodes, retired = append(change.Nodes, record), append(retired, node)

@@ -67,6 +67,8 @@ type Agent struct {
 
 	// storedClusterVersion is that of the last membership that this process has made durable.
 	storedClusterVersion uint32
+	// unsyncedMembershipCount is the number of saved memberships that are not durable yet.
+	unsyncedMembershipCount int
 
 	// promotion is offered, from nextOfferAt on, until a leader of its generation answers.
 	promotion   *controlpb.Promotion

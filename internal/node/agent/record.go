@@ -112,10 +112,14 @@ func (a *Agent) loadRecord(key string, record proto.Message) {
 func (a *Agent) saveMembership() {
 	membership, clusterVersion := controlpb.EncodeMembership(a.topology), a.topology.ClusterVersion
 	membership.ShardCount = uint32(a.shardCount)
+	a.unsyncedMembershipCount++
 	a.host.SaveRecord(membershipRecordKey, controlpb.Marshal(&controlpb.MembershipRecord{
 		ClusterId: uint64(a.topology.ClusterID), Generation: uint32(a.topology.Generation), SettingsVersion: a.storedSettingsVersion,
 		Topology: membership, Settings: controlpb.EncodeSettings(a.settings),
-	}), func() { a.storedClusterVersion = uint32(clusterVersion) })
+	}), func() {
+		a.storedClusterVersion = uint32(clusterVersion)
+		a.unsyncedMembershipCount--
+	})
 }
 
 // updateRecord persists the prepared state, the consent to sync, the node set and the lease of a directive.

@@ -26,6 +26,8 @@ type DiskVerification struct {
 	ReplacementNodes []base.NodeID
 	// RebuildingNodes are the surveyed nodes that have quarantined their earlier stores. The slice is never modified.
 	RebuildingNodes []base.NodeID
+	// RetiredStores is the argument of raft.Group.SetRetiredStores. The slice is never modified.
+	RetiredStores []base.StoreID
 }
 
 // GetEpoch returns the node's epoch.
@@ -123,7 +125,23 @@ func (p *Partition) AnswerSurvey(startedAt env.Instant, report *controlpb.DiskRe
 func (r *replica) needsSurveyedSite(isRemaining func(base.ReplicaID) bool) bool {
 	isSurveyed := func(m raft.Member) bool { return slices.Contains(r.partition.disk.SurveyedNodes, m.ID.GetNode()) }
 	return slices.ContainsFunc(r.getMembers(), isSurveyed) &&
-		r.group.HasQuorumAmong(isRemaining) && !r.group.CanCommitAmong(isRemaining)
+		r.group.HasQuorumAmong(isRemaining) && !r.group.CanCommitAmong(isRemaining) && !r.hasSuspendedSuccessor(isRemaining)
+}
+
+// hasSuspendedSuccessor reports whether a voter of the other site has a new disk, and only a suspension keeps a learner
+// with every committed entry from replacing it. The retirement of the earlier disk lets that suspension end.
+func (r *replica) hasSuspendedSuccessor(isRemaining func(base.ReplicaID) bool) bool {
+	p, committed := r.partition, r.group.GetCommittedConfig()
+	hasNewDisk := func(m raft.Member) bool {
+		return m.Voter && m.Site != p.options.Self.Site && slices.Contains(p.disk.ReplacementNodes, m.ID.GetNode())
+	}
+	isSuccessor := func(m raft.Member) bool {
+		progress, isMember := r.group.GetProgress(m.ID)
+		isSuspended := m.Suspended || !r.group.GetConfig().IsPromotable(m.ID)
+		return isMember && isSuspended && m.Site != p.options.Self.Site && !m.LogOnly && isRemaining(m.ID) && !r.isDamaged(m.ID) &&
+			progress.Match >= r.group.GetCommitIndex()
+	}
+	return slices.ContainsFunc(committed.Members, hasNewDisk) && slices.ContainsFunc(committed.Members, isSuccessor)
 }
 
 // exposeBlockedCommit gives an idle leader an entry to wait for. Only a blocked shard makes the controllers start

@@ -68,6 +68,7 @@ func (r *replica) reconcileMembership() bool {
 		return true // Planning for every waiting shard in every tick would delay the writes of the others.
 	}
 	l.deferredVersion = 0
+	r.group.SetRetiredStores(p.disk.RetiredStores)
 	view := r.buildView()
 	r.offerHost(view)
 	step := membership.PlanStep(view)
@@ -187,7 +188,7 @@ func (r *replica) buildView() *membership.View {
 			ReachesOtherSite: p.reachesOtherSite(member, config),
 			LacksData:        r.group.IsMemberLogOnly(member),
 			LacksConfig:      !r.group.HoldsLatestConfig(member.ID),
-			IsUncommitted:    !r.group.GetCommittedConfig().IsPromotable(member.ID),
+			IsUncommitted:    !r.group.MayPromote(member.ID),
 			HasOlderTopology: p.hasOlderTopology(p.findPeer(member.ID.GetNode())),
 			IsDraining:       p.isDraining(member.ID.GetNode()),
 			MayBeRetired:     r.mayBeRetired(member.ID.GetStore()),

@@ -51,7 +51,7 @@ type Member struct {
 	LacksData bool
 	// LacksConfig is set unless the member is known to hold the log through the latest configuration.
 	LacksConfig bool
-	// IsUncommitted is set if the committed configuration omits or suspends the member. It cannot take a vote yet.
+	// IsUncommitted is set if the member cannot take a vote before its addition or the end of its suspension commits.
 	IsUncommitted bool
 	// HasOlderTopology is set if the member may plan with layouts that precede those of the leader.
 	HasOlderTopology bool

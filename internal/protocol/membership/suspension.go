@@ -30,11 +30,13 @@ func (v *View) planSuspension() Step {
 	return Step{}
 }
 
-// planResumption ends a suspension as soon as the learner answers, so that it can vote once it has caught up.
+// planResumption ends a suspension as soon as the learner answers, so that it can vote once it has caught up. That is
+// urgent if the two-site rule waits for a replaced voter of its site.
 func (v *View) planResumption() Step {
 	for i := range v.Members {
 		if member := &v.Members[i]; member.Suspended && member.Health.Has(Reachable) {
-			return Step{Config: v.setSuspended(member.ID, false)}
+			isReplacedVoter := func(m *Member) bool { return m.Voter && m.Site == member.Site && m.Health.Has(Replaced) }
+			return Step{Config: v.setSuspended(member.ID, false), IsUrgent: v.IsTwoSite && v.countMembers(isReplacedVoter) > 0}
 		}
 	}
 	return Step{}

@@ -136,6 +136,9 @@ func (v *View) planSwapDuringJoint() Step {
 	if step := v.planVoters(v.findMember(v.Leader).Site.GetOther()); v.IsTwoSite && step.IsUrgent {
 		return step
 	}
+	if step := v.planResumption(); step.IsUrgent { // It precedes that swap.
+		return step
+	}
 	return Step{}
 }
 

@@ -22,6 +22,8 @@ type leadership struct {
 	transferTarget base.ReplicaID
 	// trimsLogOnlyMembers is the argument of SetLogOnlyTrimming.
 	trimsLogOnlyMembers bool
+	// retiredStores is the argument of SetRetiredStores.
+	retiredStores []base.StoreID
 	// isReadRequested is set if a read waits for the next Flush.
 	isReadRequested      bool
 	confirmedReadContext uint64
@@ -166,7 +168,7 @@ func (g *Group) ProposeConfig(target *Config) error {
 		return fmt.Errorf("%w: leader=%s must remain a voter", ErrInvalidConfig, g.id)
 	}
 	stableIndex := g.state.Commit
-	if g.isKnownSwap(latest.config, planned) {
+	if g.isKnownSwap(latest.config, planned) || g.isResumptionForSwap(latest.config, planned) {
 		stableIndex = max(stableIndex, g.GetMajorityIndex())
 	}
 	if stableIndex < max(latest.index, g.leadership.firstIndex) {
@@ -180,7 +182,7 @@ func (g *Group) ProposeConfig(target *Config) error {
 // configuration allows to vote. A forced promotion would not ask for any other member.
 func (g *Group) isKnownSwap(current, joint *Config) bool {
 	promoted := current.findSwapTarget(joint)
-	return promoted != nil && g.GetCommittedConfig().IsPromotable(promoted.ID)
+	return promoted != nil && g.MayPromote(promoted.ID)
 }
 
 // leaveJointForSwap ends the latest configuration, which is joint and uncommitted, if target is a learner swap that
@@ -191,7 +193,8 @@ func (g *Group) leaveJointForSwap(target *Config) {
 		return
 	}
 	next := joint.config.leaveJoint()
-	if planned, err := next.planChange(target); err == nil && next.hasVoter(g.id) && g.isKnownSwap(next, planned) {
+	if planned, err := next.planChange(target); err == nil && next.hasVoter(g.id) &&
+		(g.isKnownSwap(next, planned) || g.isResumptionForSwap(next, planned)) {
 		g.appendConfig(next)
 	}
 }

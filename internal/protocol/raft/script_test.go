@@ -83,7 +83,8 @@ func runCommand(t *testing.T, r *testReplica, command string, arguments []string
 			r.stateID = base.StateID(stateID)
 			group.RefreshCommit()
 		},
-		"status": func() { printLine("%s", describeGroup(group)) },
+		"status":  func() { printLine("%s", describeGroup(group)) },
+		"release": group.ReleaseOutageEntries,
 		"data": func() {
 			var names string
 			for _, member := range group.GetConfig().Members {
