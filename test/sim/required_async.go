@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -22,7 +23,7 @@ func (c *Cluster) scheduleRequiredAsync() {
 }
 
 // hasLostEveryRemoteVoter reports whether faults have destroyed the disk of each member in the leader's other site that
-// the committed configuration allows to vote. An intact disk that the controllers have retired does not count,
+// may get a vote. A suspended one may, unless mayLackRetirement holds. An intact disk that the controllers have retired does not count,
 // and neither does one that is still in use after a bit flip or a rollback.
 func (c *Cluster) hasLostEveryRemoteVoter(shard base.ShardID) bool {
 	leader := c.FindLeader(shard)
@@ -30,8 +31,20 @@ func (c *Cluster) hasLostEveryRemoteVoter(shard base.ShardID) bool {
 		store := c.stores[m.ID.GetStore()]
 		isDestroyed := store != nil && store.isDamaged && !store.wasRetiredIntact &&
 			(store.isBanned || store.isRetired || !c.GetProcess(m.ID.GetNode()).IsRunning())
-		return m.Site != leader.Spec.Site && !m.Suspended && !m.LogOnly && !isDestroyed && !c.hasCommittedSuspension(leader, shard, m.ID)
+		isSuspended := m.Suspended || c.hasCommittedSuspension(leader, shard, m.ID)
+		return m.Site != leader.Spec.Site && !m.LogOnly && !isDestroyed && (!isSuspended || !c.mayLackRetirement(m.Site))
 	})
+}
+
+// mayLackRetirement reports whether a promotion of site might know of no retirement, because destroyed disks are a majority.
+func (c *Cluster) mayLackRetirement(site base.SiteID) bool {
+	nodes := map[base.NodeID]bool{}
+	for id, store := range c.stores {
+		if spec := c.GetProcess(id.GetNode()).Spec; store.isDamaged && spec.Site == site && spec.Role == topology.RoleStorage {
+			nodes[spec.ID] = true
+		}
+	}
+	return 2*len(nodes) > len(c.GetSiteNodes(site))
 }
 
 // hasCommittedSuspension reports whether the last configuration that any replica has committed suspends id. After a

@@ -174,7 +174,7 @@ func TestVoterBehindThirdVotersLog(t *testing.T) {
 }
 
 func TestThirdVoterLogStaysBounded(t *testing.T) {
-	runThirdVoterTest(t, Options{}, func(c *Cluster, _ shardLayout) {
+	runThirdVoterTest(t, Options{MaxArchiveSize: 64 << 10}, func(c *Cluster, _ shardLayout) {
 		defer c.Network.CutLink()()
 		third := c.waitForThirdVoter()
 		config := c.getLeaderConfig()

@@ -21,6 +21,9 @@ type inheritedWrites struct {
 // getInheritedWrites requires a leader that has not committed in its term.
 func (r *replica) getInheritedWrites() *inheritedWrites {
 	l := r.leadership
+	if l.inheritedWrites != nil {
+		return l.inheritedWrites
+	}
 	writes, commit := &inheritedWrites{}, r.group.GetCommitIndex()
 	commitTerm, _ := r.group.GetEntryTerm(commit)
 	writes.mayChangeAnyKey = commitTerm.GetRecoveryNumber() != l.term.GetRecoveryNumber() // A forced recovery can undo writes.
@@ -30,6 +33,7 @@ func (r *replica) getInheritedWrites() *inheritedWrites {
 		}
 	}
 	slices.SortFunc(writes.keys, bytes.Compare)
+	l.inheritedWrites = writes
 	return writes
 }
 

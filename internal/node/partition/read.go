@@ -60,7 +60,7 @@ func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
 	}
 	queueIndex := len(l.unstartedReads)
 	if r.group.HasCommittedInTerm() {
-		read.index = r.group.GetCommitIndex()
+		read.index, l.inheritedWrites = r.group.GetCommitIndex(), nil
 	} else if !r.getInheritedWrites().affectsQuery(&read.query) {
 		read.index = r.group.GetCommitIndex()
 		for queueIndex > 0 && l.unstartedReads[queueIndex-1].index != read.index { // Those wait for the first commit.

@@ -37,6 +37,8 @@ type requestQueues struct {
 	writes []pendingWrite
 	// A new read is in both of these queues, which it leaves with its confirmation and the start of its lookup.
 	unconfirmedReads, unstartedReads []*pendingRead
+	// inheritedWrites caches the result of getInheritedWrites.
+	inheritedWrites *inheritedWrites
 	// costlyReads wait for their turn in the readQueue, which also ends them.
 	costlyReads []*pendingRead
 	// isAwaitingApply is set while unstartedReads wait for a barrier in the apply queue.
