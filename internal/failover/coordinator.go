@@ -55,14 +55,15 @@ type nodeResponse struct {
 	topology.Node
 	State *failoverpb.NodeState
 	// The other fields are set only if the step asked for them. Logs are encoded ReplicaLogs.
-	Logs      []byte
-	Proposal  *failoverpb.Proposal
-	Survey    *failoverpb.SurveyResult
-	Changes   []*failoverpb.ChangePage
-	Reapplied *failoverpb.ReapplyResult
-	UndoState failoverpb.UndoState
-	LogStarts []*failoverpb.LogStart
-	Layouts   *failoverpb.KnownLayouts
+	Logs          []byte
+	Proposal      *failoverpb.Proposal
+	Survey        *failoverpb.SurveyResult
+	Changes       []*failoverpb.ChangePage
+	Reapplied     *failoverpb.ReapplyResult
+	UndoState     failoverpb.UndoState
+	LogStarts     []*failoverpb.LogStart
+	Layouts       *failoverpb.KnownLayouts
+	RemovedShards []uint32
 }
 
 func (r nodeResponse) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
@@ -85,6 +86,8 @@ type clusterView struct {
 	clocks map[base.NodeID]clockReading
 	// areDisksAttested is PromoteOptions.ConfirmDisksIntact.
 	areDisksAttested bool
+	// hasRejoinedMember is set by detectUnrecordedRejoin.
+	hasRejoinedMember bool
 }
 
 // probeCluster reads the states of the seeds, then of the other nodes that they know.
@@ -252,7 +255,8 @@ func (c *Coordinator) runStep(
 	for i, reply := range c.callInParts(nodes, request) {
 		answered := nodeResponse{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(),
 			reply.Response.GetProposal(), reply.Response.GetSurvey(), reply.Response.GetChanges(),
-			reply.Response.GetReapplied(), reply.Response.GetUndoState(), reply.Response.GetLogStarts(), reply.Response.GetLayouts()}
+			reply.Response.GetReapplied(), reply.Response.GetUndoState(), reply.Response.GetLogStarts(), reply.Response.GetLayouts(),
+			reply.Response.GetRemovedShards()}
 		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
 		}

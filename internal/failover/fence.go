@@ -36,6 +36,9 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		return nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q",
 			options.ClusterName, view.name)
 	}
+	if err := c.detectUnrecordedRejoin(view); err != nil {
+		return nil, err
+	}
 	if err := c.resolveFencedSite(view); err != nil {
 		return nil, err
 	}

@@ -84,6 +84,9 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 	if err != nil {
 		return nil, err
 	}
+	if err := c.detectUnrecordedRejoin(view); err != nil {
+		return nil, err
+	}
 	var proposal *failoverpb.Proposal
 	if err := c.resolveFencedSite(view); err != nil {
 		return nil, err
@@ -236,12 +239,13 @@ func findAcceptedProposal(nodes []nodeResponse, generation uint32) *failoverpb.P
 func (c *Coordinator) buildPlan(
 	view *clusterView, survivors []nodeResponse, options PromoteOptions,
 ) (*failoverpb.Plan, error) {
-	fence := findLatestFence(survivors)
-	bounds, err := view.collectEvidence(fence, survivors).computeBounds()
+	logsByShard, err := groupLogs(survivors, view.shardCount)
 	if err != nil {
 		return nil, err
 	}
-	logsByShard, err := groupLogs(survivors, view.shardCount)
+	view.markErasedReplicas(survivors, logsByShard)
+	fence := findLatestFence(survivors)
+	bounds, err := view.collectEvidence(fence, survivors).computeBounds()
 	if err != nil {
 		return nil, err
 	}

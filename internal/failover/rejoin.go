@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // NoteTopology records that the site which a promotion fenced has rejoined, if a layout of current names one of its nodes.
@@ -27,7 +29,21 @@ func (p *Participant) NoteTopology(current *topology.Topology) {
 // isAwaitingRejoin reports whether the newest generation has only the site that was promoted. The silence of the other
 // site does not show that, because a site that has rejoined can be down.
 func (v *clusterView) isAwaitingRejoin() bool {
-	return len(v.listPromoted()) > 0 && !slices.ContainsFunc(v.listIntact(0, 1), func(node nodeResponse) bool {
+	return len(v.listPromoted()) > 0 && !v.hasRejoinedMember && !slices.ContainsFunc(v.listIntact(0, 1), func(node nodeResponse) bool {
 		return node.State.Rejoined || node.Site != v.PrimarySite
 	})
+}
+
+// detectUnrecordedRejoin must precede isAwaitingRejoin. A binary of cluster version 3 records no rejoin, but its logs of
+// this generation show one by their members in the fenced site.
+func (c *Coordinator) detectUnrecordedRejoin(view *clusterView) error {
+	if view.ClusterVersion >= version.V4 || !view.isAwaitingRejoin() {
+		return nil
+	}
+	logsByShard, err := c.readLogs(view, view.listIntact(0, 1), uint32(view.Generation))
+	isInFencedSite := func(member raft.Member) bool { return member.Site != view.PrimarySite && !member.LogOnly }
+	view.hasRejoinedMember = slices.ContainsFunc(slices.Concat(logsByShard...), func(log ReplicaLog) bool {
+		return !PrecedesGeneration(log.GetLastID().Term, view.Generation) && slices.ContainsFunc(log.computeLatest().Config.Members, isInFencedSite)
+	})
+	return err
 }

@@ -57,9 +57,8 @@ func (p *Participant) describeLayouts() *failoverpb.KnownLayouts {
 	}
 }
 
-// findMissingSuccessors maps each shard whose logs are all on nodes that its newest known layout omits to the nodes of
-// that layout in site that are not among nodes, if there are any.
-func (v *clusterView) findMissingSuccessors(site base.SiteID, nodes []nodeResponse, logsByShard [][]ReplicaLog) map[uint32][]string {
+// findNewestLayouts returns nil if none of nodes knows layouts of the newest generation.
+func (v *clusterView) findNewestLayouts(nodes []nodeResponse) []topology.Layout {
 	var newest *failoverpb.KnownLayouts
 	for _, node := range nodes {
 		if node.Layouts.GetGeneration() == uint32(v.Generation) && node.Layouts.TopologyVersion > newest.GetTopologyVersion() {
@@ -67,6 +66,36 @@ func (v *clusterView) findMissingSuccessors(site base.SiteID, nodes []nodeRespon
 		}
 	}
 	layouts, _ := controlpb.UnpackLayouts(newest.GetLayouts()) // Malformed layouts count as unknown.
+	return layouts
+}
+
+// markErasedReplicas clears DiskCurrent of each survivor that may have lost a replica to a rollback: the best log lists it as a
+// member, but it neither has nor has removed one. The node's own verification covers only the shards of its layouts.
+func (v *clusterView) markErasedReplicas(survivors []nodeResponse, logsByShard [][]ReplicaLog) {
+	layouts := v.findNewestLayouts(survivors)
+	for shard, logs := range logsByShard[:min(len(layouts), len(logsByShard))] {
+		if len(logs) == 0 {
+			continue
+		}
+		for _, member := range logs[0].listMembers() {
+			store := member.ID.GetStore()
+			if member.LogOnly || member.Suspended || slices.Contains(layouts[shard][:], store.GetNode()) ||
+				slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID.GetStore() == store }) {
+				continue
+			}
+			for _, node := range survivors {
+				if node.getStore() == store && !slices.Contains(node.RemovedShards, uint32(shard)) {
+					node.State.DiskCurrent = false
+				}
+			}
+		}
+	}
+}
+
+// findMissingSuccessors maps each shard whose logs are all on nodes that its newest known layout omits to the nodes of
+// that layout in site that are not among nodes, if there are any.
+func (v *clusterView) findMissingSuccessors(site base.SiteID, nodes []nodeResponse, logsByShard [][]ReplicaLog) map[uint32][]string {
+	layouts := v.findNewestLayouts(nodes)
 	successors := map[uint32][]string{}
 	for shard, layout := range layouts[:min(len(layouts), len(logsByShard))] {
 		isAssigned := func(log ReplicaLog) bool {

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// A new secondary voter exchanges frames only with the primary replicas, and holds a sync write alone. It is rolled back
+// to before its replica existed, and no layout names it when it restarts, so its disk counts as current.
+func TestVerdictNamesErasedReplicaOutsideLayout(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: 1, NodeCount: 4, ShardCount: 1, Settings: topology.MakeDefaultSettings()}
+	options.Settings.AsyncPolicy = topology.AsyncManual
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: layout[topology.SlotSecondaryVoter].Spec.Name})
+		c.WaitUntil("the new layout", time.Minute, func() bool { return c.GetLayout(0) != layout })
+		moved := c.GetLayout(0)
+		erased := moved[slices.IndexFunc(moved[:], func(p *Process) bool { return !slices.Contains(layout[:], p) })]
+		healErased := c.Network.Block([]*Process{erased}, c.SelectProcesses(func(p *Process) bool { return !slices.Contains(layout[:2], p) }))
+		require.Nil(t, erased.GetGroup(0))
+		backup := erased.CopyDisk()
+		c.PollUntil("the image", time.Minute, func() bool { return erased.GetGroup(0) != nil && erased.GetGroup(0).GetCommitIndex() > 0 })
+		c.Network.Block(layout[:2], slices.DeleteFunc(slices.Clone(c.GetSiteNodes(west)), func(p *Process) bool { return p == erased }))
+		c.requireSyncWrite(t)
+
+		c.Network.Block(layout[:2], c.Processes) // The controllers would relay their witnesses.
+		erased.RestoreDisk(backup)
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: erased.Spec.Name})
+		c.RunFor(2 * maxRetransmissionTime) // A delayed frame would be a witness.
+		c.PollUntil("a layout without the node", time.Minute, func() bool { return c.GetLayout(0) != moved })
+		healErased()
+		erased.Start()
+		c.PollUntil("the verification", time.Minute, func() bool { return erased.IsRunning() && erased.GetNode().IsDiskVerified() })
+		require.Empty(t, erased.Quarantined, "no witness must expose the rollback")
+		report, lost := c.Promote(c.DestroySite(east))
+		require.Len(t, lost, 1)
+		require.Contains(t, report.Shards[0].MissingMembers, erased.Spec.Name)
+	})
+}
+
+// The old disks of the secondary site have forgotten more states than a promotion skips. Its report stays true.
+func TestKnownIssueOldDisksReuseStateIDs(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		rollBack := c.scheduleRollback(0)
+		for outage := range base.StateID(37) {
+			c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+			c.waitForState(3*outage + 2)
+			c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+			c.WaitUntilSettled()
+		}
+		write := c.NewPut(0, 0)
+		c.RunOperations(time.Second, write)
+		c.DestroySite(east)
+		cutPowerOfAll(c.GetControllers())
+		c.RunFor(2 * maxRetransmissionTime)
+		rollBack(west)
+		_, err := c.NewCoordinator(nil).FencePrimary(noEvidence)
+		require.NoError(t, err)
+		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.NoError(t, err)
+		require.True(t, report.LaterStatesPossiblyMissing)
+		require.Greater(t, uint64(write.Response.StateID), report.HighestAckedStateId)
+		require.False(t, containsVersion(write.Response, report.Shards[0].RetainedVersions...))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, report.StateId, uint64(write.Response.StateID), "I5") })
+		c.RestoreSite(west)
+		c.RestoreSite(east)
+		c.RunFor(2 * recordDelay)
+		require.True(t, c.ReadPlan().Report.LaterStatesPossiblyMissing)
+		c.Rejoin(east)
+	})
+}
+
+// restartControllersWithoutWitnesses stops the controller leader and both primary replicas, and reboots the rest of their
+// site. With hidesAsyncState, only those three and one follower have used async state 2, and that follower is rolled back.
+// The survivors have the same disks in both cases.
+func (c *Cluster) restartControllersWithoutWitnesses(t *testing.T, hidesAsyncState bool) (deadNodes []string) {
+	c.WaitUntilSettled()
+	holder, layout := c.GetControllerLeader(), c.GetLayout(0)
+	followers := slices.DeleteFunc(slices.Clone(c.GetControllers()), func(p *Process) bool { return p == holder || p.Spec.Site != east })
+	spare := c.findSpareNode(layout[0], layout[1])
+	cutPowerOfAll([]*Process{followers[1], spare})
+	heal := c.dropCrossSiteFrames()
+	c.RunFor(100 * time.Millisecond)
+	followers[0].CutPower()
+	backup := followers[0].CopyDisk()
+	if hidesAsyncState {
+		followers[0].Start()
+		write := c.NewPut(0, 0)
+		c.RunOperations(20*time.Second, write)
+		require.EqualValues(t, 2, write.Response.StateID)
+		followers[0].RestoreDisk(backup)
+	}
+	holder.holdDown()
+	deadNodes = holdDownNodes(layout[:2]...)
+	c.RunFor(2 * maxRetransmissionTime)
+	heal()
+	makeGroupStart(append(followers, spare))()
+	c.RunFor(15 * time.Second)
+	return deadNodes
+}
+
+func TestKnownIssueRolledBackControllerForgetsAsyncState(t *testing.T) {
+	t.Parallel()
+	_, err := Run(Options{Seed: 1, ShardCount: 1}, func(c *Cluster) { c.restartControllersWithoutWitnesses(t, true) })
+	if err != nil {
+		require.ErrorContains(t, err, "announces stateID=1 after 2")
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+}
+
+// Controllers that waited for a witness in the schedule above would prevent this recovery.
+func TestRecoveryNeedsControllersWithoutWitnesses(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		c.AllowsRebuilds = true
+		c.recoverShards(t, c.restartControllersWithoutWitnesses(t, false))
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+	})
+}
