@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -27,8 +26,6 @@ type largeRemoval struct {
 	options             failover.PromoteOptions
 	expectedLargeShards []uint32
 	healLink            func()
-	// hasStoppedReplicas is set by stopReplicasExcept.
-	hasStoppedReplicas bool
 }
 
 func (u *unevenCluster) scanItems() []command.Item {
@@ -70,13 +67,7 @@ func (l *largeRemoval) checkResult() {
 	require.Equal(l.t, l.expectedLargeShards, report.Removal.LargeShards)
 	require.Equal(l.t, l.retained, l.scanItems())
 	l.removals.checkExport(l.Cluster, report)
-	// stopReplicasExcept may also stop every replica of another shard.
-	isInLostShard := func(transaction reconcile.Transaction) bool {
-		return l.hasStoppedReplicas && transaction.Shard != l.currentShard && !slices.ContainsFunc(l.GetNodes(), func(p *Process) bool {
-			return !p.isHeldDown && p.getShardState(transaction.Shard).Applied.Index > 0 && !p.getShardState(transaction.Shard).Applied.IsLogOnly
-		})
-	}
-	summary, err := l.applyTransactions(slices.DeleteFunc(slices.Clone(l.removals[report.Removal.ExportPath]), isInLostShard), false)
+	summary, err := l.applyTransactions(l.removals[report.Removal.ExportPath], false)
 	require.NoError(l.t, err)
 	require.Empty(l.t, summary.Conflicts)
 	require.Equal(l.t, l.latest, l.scanItems())

@@ -159,15 +159,15 @@ func (p *Process) holdsVersion(shard base.ShardID, version base.Version) bool {
 // lacks a shard.
 func (c *Cluster) promoteAfterRefusal(site base.SiteID, evidence failover.FenceOptions) (report *twinkvv1.PromotionReport) {
 	runCommand := func(name string, run func(confirmation string) error) {
-		uncoveredCount, err := c.countUncoveredShards(site), run("")
+		uncoveredCount, outdatedCount, err := c.countUncoveredShards(site), c.countOutdatedShards(site), run("")
 		c.countOutcome(name, err)
 		isRefused := errors.Is(err, failover.ErrShardsUncovered)
-		lacksNode := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return !p.IsRunning() || p.isDamaged })
-		if errors.Is(err, failover.ErrReplicasOutdated) && lacksNode {
-			uncoveredCount++
-		}
 		// A snapshot that has arrived may be installed during the command.
-		if isRefused && uncoveredCount == 0 || err == nil && c.countUncoveredShards(site) > 0 {
+		isOutdated := errors.Is(err, failover.ErrReplicasOutdated)
+		if isOutdated && outdatedCount == 0 || err == nil && min(outdatedCount, c.countOutdatedShards(site)) > 0 {
+			c.Failf("I11: %s returned error=%v while %d shards have only replaced replicas", name, err, outdatedCount)
+		}
+		if isRefused && !isOutdated && uncoveredCount == 0 || err == nil && c.countUncoveredShards(site) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have no replica", name, err, uncoveredCount)
 		}
 		if isRefused {
@@ -190,4 +190,37 @@ func (c *Cluster) promoteAfterRefusal(site base.SiteID, evidence failover.FenceO
 		c.Failf("I11: site %s was promoted, expected %s", report.PromotedSite, SiteNames[site])
 	}
 	return report
+}
+
+// countOutdatedShards counts the shards that the running nodes of site hold only outside the newest layout that one of them
+// knows, while a node of that layout in site is stopped or has lost its store.
+func (c *Cluster) countOutdatedShards(site base.SiteID) (count int) {
+	var newest *topology.Topology
+	for _, p := range c.GetSiteNodes(site) {
+		if !p.IsRunning() {
+			continue
+		}
+		if known := p.GetNode().GetTopology(); known != nil && len(known.Layouts) > 0 && (newest == nil || known.Version > newest.Version) {
+			newest = known
+		}
+	}
+	if newest == nil {
+		return 0
+	}
+	for shard, layout := range newest.Layouts {
+		var hasReplica, hasAssignedReplica, lacksAssignedNode bool
+		for _, p := range c.GetSiteNodes(site) {
+			isAssigned, group := slices.Contains(layout[:], p.Spec.ID), p.GetGroup(base.ShardID(shard))
+			switch {
+			case !p.IsRunning() || p.GetNode().GetIdentity().Store < newest.FindNode(p.Spec.ID).GetStore():
+				lacksAssignedNode = lacksAssignedNode || isAssigned
+			case group != nil && group.GetAppliedMeta().Config != nil && !group.IsLogOnly():
+				hasReplica, hasAssignedReplica = true, hasAssignedReplica || isAssigned
+			}
+		}
+		if hasReplica && !hasAssignedReplica && lacksAssignedNode {
+			count++
+		}
+	}
+	return count
 }

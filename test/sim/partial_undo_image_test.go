@@ -96,8 +96,10 @@ func TestRecoveryFromImageBeforeUndoKeepsWritesUntilExported(t *testing.T) {
 		l.promoteWithoutExport()
 		receiver := l.installHeldImage()
 		l.stopReplicasExcept(receiver)
-		_, err := u.NewCoordinator(nil).RecoverShards(u.MakeImportOptions().RecoverOptions)
+		report, err := u.NewCoordinator(nil).RecoverShards(u.MakeImportOptions().RecoverOptions)
 		require.NoError(t, err)
+		require.NotZero(t, report.UnavailableShardCount, "the stopped nodes have all the data of other shards")
+		u.restoreShards(west)
 		u.RunFor(10 * time.Second)
 		require.NotZero(t, failover.FindHeldUndo(offline.ListUnappliedEntries(receiver.GetGroup(u.currentShard))))
 		l.checkResult()
@@ -117,7 +119,7 @@ func TestSecondPromotionCompletesUndoOfImage(t *testing.T) {
 
 // stopReplicasExcept stops the nodes of the large shard other than survivor, and heals the link.
 func (l *largeRemoval) stopReplicasExcept(survivor *Process) {
-	l.AllowsRebuilds, l.HasChangedNodes, l.hasStoppedReplicas = true, true, true
+	l.AllowsRebuilds, l.HasChangedNodes = true, true
 	for _, p := range l.GetNodes() {
 		if p != survivor && p.GetGroup(l.currentShard) != nil {
 			p.holdDown()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -132,4 +133,30 @@ func TestKnownIssueLinkCutDuringSwitchoverFailsWrites(t *testing.T) {
 		isServed := c.isServedByAnyNode(func() *Operation { return c.NewPut(0, 0) })
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServed, "writes must continue in async") })
 	})
+}
+
+// The cuts span the handovers of the controllers and of the shard. Whichever majorities a cut separates, either site
+// continues by itself or after its promotion, which loses no write.
+func TestEitherSiteContinuesAfterLinkCutDuringSwitchover(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 12 * time.Millisecond {
+		for _, lostSite := range []base.SiteID{east, west} {
+			t.Run(fmt.Sprint(delay, " ", SiteNames[lostSite]), func(t *testing.T) {
+				runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+					c.WaitUntilSettled()
+					c.runPuts(1)
+					c.startSwitchoverToWest()
+					c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == west })
+					c.RunFor(delay)
+					c.Network.CutLink()
+					c.RunFor(10 * time.Second)
+					evidence := c.DestroySite(lostSite)
+					if !c.isServedByAnyNode(func() *Operation { return c.NewPut(0, 0) }) {
+						require.Empty(t, c.CheckPromotion(c.promoteAfterRefusal(lostSite.GetOther(), evidence)))
+					}
+					c.runPuts(1)
+				})
+			})
+		}
+	}
 }
