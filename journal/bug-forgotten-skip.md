@@ -19,10 +19,5 @@ skip for a created voter keeps the plain gap.
 
 ## The other suspected rollbacks
 
-These judgments come from reading, and are model-labelled. Each case has no witness left.
-
-| Rollback | Judgment |
-|---|---|
-| Past a replica that existed for under 2 s | Every other member of the shard is a witness, so the verdict is false only if the primary site is lost too, and the other secondary member never heard the node. The survivors then look the same as with a new member that has received nothing, which must give `no-data-loss` |
-| Beyond 33 outages | The report counts every later state as possibly missing, so it stays true. Only the generation tells the reused state IDs apart, and no survivor knows a bound |
-| Of a controller whose leader is down | No reachable process has seen the change, so this looks the same as a power loss after which one controller does not boot. Waiting for it would stop the cluster for a single fault |
+Simulations confirmed all three, although a model-labelled reading had dismissed them:
+[an erased replica](bug-erased-replica-outside-layout.md), [over 33 forgotten outages](bug-old-disks-reuse-state-ids.md) and [a controller whose leader is down](bug-controller-forgets-async-state.md).

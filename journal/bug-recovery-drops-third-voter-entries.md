@@ -10,10 +10,7 @@
 over. Otherwise the report names it among the missing members. On real processes, with one primary node down, a cut link, and then the loss of the
 leader and the secondary voter, the released binary dropped 38 of 200 writes and this one none.
 
-The case that was first reported, the loss of both primary replicas at once, still drops its async writes. Its third voter does not hold them: it frees
-each entry that both primary replicas have. In a simulation of that case its log started at index 307 with an empty archive, and the secondary's
-ended at index 3. Keeping the whole outage would not suffice either, because the voter joins some seconds after the cut.
-The freed entries can remain in its log files until those are reused: a run on real processes found all 15 dropped keys there.
+The case that was first reported, the loss of both primary replicas at once, needed [another fix](bug-third-voter-frees-outage-writes.md).
 
 **Elsewhere.** An import refuses without a confirmation; see bug-import-counts-superseded-stores.md.
 

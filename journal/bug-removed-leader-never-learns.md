@@ -10,6 +10,6 @@
 
 **Elsewhere.** A leftover replica on a node of the layout is replaced when the real leader adds that node.
 
-**Test.** `TestRemovedLeaderLearnsOfItsRemoval`.
+**Test.** `TestRemovedLeaderLearnsOfItsRemoval`; mutation `removed-leader-inquiry`.
 
 **Cost.** A leader that is being moved sends a few small messages.
