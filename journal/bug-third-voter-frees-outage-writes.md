@@ -19,3 +19,4 @@ The shard still needs `dr recover`, because two of its three voters are gone (I1
 **Tests.** `TestRecoveryKeepsOutageWritesWithoutPrimaryReplicas`, `TestThirdVoterFreesOutageEntriesAtArchiveLimit`. `TestThirdVoterLogStaysBounded` now sets an archive limit, which is the new bound.
 
 **Cost.** The primary site stores an outage's log three times instead of twice, within `max_archive_size`. No format changes.
+With 2,000 shards on 8 nodes at 4,000 operations/s, on a heavily shared machine, all shards were protected 8.8 and 8.6 s after a cut, against 8.6 and 8.4 s before.

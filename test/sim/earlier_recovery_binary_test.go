@@ -23,9 +23,10 @@ func removeMinEpoch(request *failoverpb.Request) bool {
 }
 
 // runAfterUnknownSnapshot calls script with a cut link, once the primary nodes have published a snapshot and died.
+// A third primary node would survive with that snapshot and a log, and be forced instead of the secondary voter.
 func runAfterUnknownSnapshot(t *testing.T, script func(c *Cluster, layout shardLayout, published base.Snapshot, heal func())) {
 	t.Parallel()
-	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: version.Range{Min: version.V3, Max: version.V3}}, func(c *Cluster) {
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1, Versions: version.Range{Min: version.V3, Max: version.V3}}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		layout, heal := c.GetLayout(0), c.Network.CutLink()
 		c.RunFor(20 * time.Second)
