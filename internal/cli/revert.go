@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -23,6 +24,7 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 	selectsAllKeys := flags.Bool("all-keys", false, "revert every key, instead of --prefix")
 	isDryRun := flags.Bool("dry-run", false, "count the keys that would change, and write nothing")
 	confirmation := flags.String("confirm", "", "the cluster's name, to overwrite and delete the keys")
+	skipsLaggingShards := flags.Bool("skip-lagging-shards", false, "leave the shards unchanged that lacked writes up to --as-of at the last promotion")
 	var allowsPartialTransactions bool
 	addPartialTransactionsFlag(command, &allowsPartialTransactions)
 	command.RunE = func(*cobra.Command, []string) error {
@@ -50,8 +52,12 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 		defer cluster.Client.Close()
 		report, err := backup.Revert(command.Context(), cluster, backup.RevertOptions{
 			Options: options, AsOf: *asOf, Prefix: []byte(*prefix), IsDryRun: *isDryRun,
-			AllowPartialTransactions: allowsPartialTransactions,
+			AllowPartialTransactions: allowsPartialTransactions, SkipLaggingShards: *skipsLaggingShards,
 		})
+		if errors.Is(err, backup.ErrLaggingShards) {
+			return fmt.Errorf("%w. Choose an earlier time, or revert only the other shards with --skip-lagging-shards, "+
+				"which also finishes a revert that the disaster interrupted", err)
+		}
 		if err != nil && report != nil && !report.IsDryRun {
 			return fmt.Errorf("%w; the revert is incomplete: run it again, or undo it with --as-of=%s",
 				err, report.ComparedAt.Format(time.RFC3339Nano))
@@ -59,7 +65,11 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return explainPartialTransactions(err)
 		}
-		return printRevertReport(globals, command, report)
+		if len(report.SkippedShards) > 0 && !*skipsLaggingShards {
+			err = fmt.Errorf("these shards lacked writes up to that time when the site was promoted, so the revert covers only the others: %s",
+				formatList(report.SkippedShards))
+		}
+		return errors.Join(printRevertReport(globals, command, report), err)
 	}
 	return command
 }
@@ -75,6 +85,9 @@ func printRevertReport(globals *globalFlags, command *cobra.Command, report *bac
 		addExampleRows(t, "deleted", report.Deleted)
 		addExampleRows(t, "conflict", report.Conflicts)
 		addExampleRows(t, "split", report.Split)
+		if len(report.SkippedShards) > 0 {
+			t.addRow("Skipped shards: " + formatList(report.SkippedShards))
+		}
 		if report.IsDryRun {
 			t.addRow("Dry run: nothing was written.")
 		}

@@ -26,8 +26,8 @@ type epochSurvey struct {
 	emptyLogs map[uint32][]ReplicaLog
 	// hasIntactCopy is set for each shard whose committed entries are all on a survivor without known damage.
 	hasIntactCopy map[uint32]bool
-	// lowestNodeEpoch is a lower bound of the epochs of the chosen replicas' next entries.
-	lowestNodeEpoch base.Epoch
+	// nextEpochs has a lower bound of the epoch of each chosen replica's next entry.
+	nextEpochs map[uint32]uint64
 	// floorEpoch is the highest floor of any survivor. Requests that required both sites have returned entries below it.
 	floorEpoch base.Epoch
 	// findSnapshot returns the newest snapshot up to maxEpoch, or the zero value.
@@ -47,7 +47,7 @@ func (c *Coordinator) surveyEpochs(
 		emptyLogs:     map[uint32][]ReplicaLog{},
 		hasIntactCopy: map[uint32]bool{},
 
-		lowestNodeEpoch: base.MaxEpoch,
+		nextEpochs: map[uint32]uint64{},
 	}
 	// The epoch of an abandoned round is no snapshot, so only a catalog can name one.
 	survey.findSnapshot = func(maxEpoch base.Epoch) (newest base.Snapshot, err error) {
@@ -74,7 +74,7 @@ func (c *Coordinator) surveyEpochs(
 				survey.addReplica(epochs, node.getStore(), logsByShard[epochs.Shard])
 				survey.noteIntactCopy(epochs, node.getStore(), logsByShard[epochs.Shard])
 				if survey.chosen[epochs.Shard] == epochs {
-					survey.lowestNodeEpoch = min(survey.lowestNodeEpoch, newest.Epoch)
+					survey.nextEpochs[epochs.Shard] = max(uint64(newest.Epoch), epochs.LastCommand)
 				}
 			}
 		}

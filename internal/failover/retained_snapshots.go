@@ -1,31 +1,36 @@
 package failover
 
 import (
-	"slices"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
-// findRetainedSnapshots returns the snapshots that every chosen log holds completely, or nil if a shard has no such log.
-func (s *epochSurvey) findRetainedSnapshots() *failoverpb.EpochRange {
-	if slices.Contains(s.chosen, nil) {
-		return nil
-	}
-	retained := &failoverpb.EpochRange{Last: uint64(min(findCompleteEpoch(s.chosen), s.lowestNodeEpoch))}
-	for _, epochs := range s.chosen {
-		retained.First = max(retained.First, epochs.Recovered+1)
+// findRetainedSnapshots returns the snapshots that each chosen log holds completely.
+func (s *epochSurvey) findRetainedSnapshots() *failoverpb.RetainedSnapshots {
+	retained := &failoverpb.RetainedSnapshots{First: make([]uint64, len(s.chosen)), Last: make([]uint64, len(s.chosen))}
+	for shard, epochs := range s.chosen {
+		if epochs != nil {
+			retained.First[shard], retained.Last[shard] = epochs.Recovered+1, min(epochs.Complete, s.nextEpochs[epochs.Shard])
+		}
 	}
 	return retained
 }
 
-// RetainsSnapshot reports whether the promotion that ended the generation of snapshot has kept all its writes. It is
-// false if the node lacks the plan of that promotion.
-func (p *Participant) RetainsSnapshot(snapshot base.Snapshot) (bool, error) {
+// ListLaggingShards returns the shards in which the promotion that ended the generation of snapshot may have dropped one
+// of its writes. isKnown is false if the node lacks the plan of that promotion.
+func (p *Participant) ListLaggingShards(snapshot base.Snapshot) (shards []uint32, isKnown bool, _ error) {
 	if p.proposal.Generation != uint32(snapshot.Generation)+1 {
-		return false, nil
+		return nil, false, nil
 	}
 	plan, err := p.proposal.UnpackPlan()
 	retained := plan.GetRetainedSnapshots()
-	return retained.GetFirst() <= uint64(snapshot.Epoch) && uint64(snapshot.Epoch) <= retained.GetLast(), err
+	if err != nil || len(retained.GetFirst()) != plan.GetShardCount() || len(retained.GetLast()) != plan.GetShardCount() {
+		return nil, false, err
+	}
+	for shard, first := range retained.GetFirst() {
+		if epoch := uint64(snapshot.Epoch); epoch < first || epoch > retained.Last[shard] {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	return shards, true, nil
 }

@@ -2,15 +2,16 @@ package node
 
 import "github.com/puvela/twinkv/internal/core/base"
 
-// FindRetainedSnapshot returns the previous generation's last snapshot at or before unixMilli. It returns the zero value
-// unless the node knows that snapshot, and that the promotion has kept all its writes.
-func (n *Node) FindRetainedSnapshot(unixMilli int64) (base.Snapshot, error) {
+// FindRetainedSnapshot returns the last snapshot of the previous generation at or before unixMilli, or zero if the node
+// does not know it, and the shards in which the promotion may have dropped one of its writes.
+func (n *Node) FindRetainedSnapshot(unixMilli int64) (_ base.Snapshot, laggingShards []uint32, _ error) {
 	found := n.GetSnapshotCatalog().FindInPreviousGeneration(unixMilli)
 	if found.IsZero() {
-		return found, nil
+		return found, nil, nil
 	}
-	if isRetained, err := n.recovery.RetainsSnapshot(found); !isRetained {
-		return base.Snapshot{}, err
+	laggingShards, isKnown, err := n.recovery.ListLaggingShards(found)
+	if !isKnown {
+		return base.Snapshot{}, nil, err
 	}
-	return found, nil
+	return found, laggingShards, nil
 }

@@ -2007,11 +2007,10 @@ type Plan struct {
 	// The new generation, with its layouts.
 	Membership *controlpb.MembershipRecord `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The stores that start the new generation.
-	Stores  []uint32            `protobuf:"varint,2,rep,packed,name=stores,proto3" json:"stores,omitempty"`
-	Choices *Choices            `protobuf:"bytes,3,opt,name=choices,proto3" json:"choices,omitempty"`
-	Report  *v1.PromotionReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
-	// The snapshots of the fenced generation whose writes the new one has completely.
-	RetainedSnapshots *EpochRange `protobuf:"bytes,20,opt,name=retained_snapshots,json=retainedSnapshots,proto3" json:"retained_snapshots,omitempty"`
+	Stores            []uint32            `protobuf:"varint,2,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	Choices           *Choices            `protobuf:"bytes,3,opt,name=choices,proto3" json:"choices,omitempty"`
+	Report            *v1.PromotionReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	RetainedSnapshots *RetainedSnapshots  `protobuf:"bytes,20,opt,name=retained_snapshots,json=retainedSnapshots,proto3" json:"retained_snapshots,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2074,36 +2073,37 @@ func (x *Plan) GetReport() *v1.PromotionReport {
 	return nil
 }
 
-func (x *Plan) GetRetainedSnapshots() *EpochRange {
+func (x *Plan) GetRetainedSnapshots() *RetainedSnapshots {
 	if x != nil {
 		return x.RetainedSnapshots
 	}
 	return nil
 }
 
-// EpochRange includes both ends.
-type EpochRange struct {
+// RetainedSnapshots has, for each shard, the epochs of the first and the last snapshot of the fenced generation whose
+// writes it has completely. Both are zero for an unavailable shard.
+type RetainedSnapshots struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	First         []uint64               `protobuf:"varint,1,rep,packed,name=first,proto3" json:"first,omitempty"`
+	Last          []uint64               `protobuf:"varint,2,rep,packed,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EpochRange) Reset() {
-	*x = EpochRange{}
+func (x *RetainedSnapshots) Reset() {
+	*x = RetainedSnapshots{}
 	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EpochRange) String() string {
+func (x *RetainedSnapshots) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EpochRange) ProtoMessage() {}
+func (*RetainedSnapshots) ProtoMessage() {}
 
-func (x *EpochRange) ProtoReflect() protoreflect.Message {
+func (x *RetainedSnapshots) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2115,23 +2115,23 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
-func (*EpochRange) Descriptor() ([]byte, []int) {
+// Deprecated: Use RetainedSnapshots.ProtoReflect.Descriptor instead.
+func (*RetainedSnapshots) Descriptor() ([]byte, []int) {
 	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *EpochRange) GetFirst() uint64 {
+func (x *RetainedSnapshots) GetFirst() []uint64 {
 	if x != nil {
 		return x.First
 	}
-	return 0
+	return nil
 }
 
-func (x *EpochRange) GetLast() uint64 {
+func (x *RetainedSnapshots) GetLast() []uint64 {
 	if x != nil {
 		return x.Last
 	}
-	return 0
+	return nil
 }
 
 // Choices holds failover.Choice values.
@@ -2552,19 +2552,18 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\vpacked_plan\x18\x03 \x01(\fR\n" +
 	"packedPlan\x12!\n" +
 	"\vcertificate\x18\xaa\x01 \x01(\tR\vcertificate\x12,\n" +
-	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\"\x94\x02\n" +
+	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\"\x9b\x02\n" +
 	"\x04Plan\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2 .twinkv.control.MembershipRecordR\n" +
 	"membership\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x122\n" +
 	"\achoices\x18\x03 \x01(\v2\x18.twinkv.recovery.ChoicesR\achoices\x122\n" +
-	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x12J\n" +
-	"\x12retained_snapshots\x18\x14 \x01(\v2\x1b.twinkv.recovery.EpochRangeR\x11retainedSnapshots\"6\n" +
-	"\n" +
-	"EpochRange\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xb5\x01\n" +
+	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x12Q\n" +
+	"\x12retained_snapshots\x18\x14 \x01(\v2\".twinkv.recovery.RetainedSnapshotsR\x11retainedSnapshots\"=\n" +
+	"\x11RetainedSnapshots\x12\x14\n" +
+	"\x05first\x18\x01 \x03(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x03(\x04R\x04last\"\xb5\x01\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
@@ -2625,7 +2624,7 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Lease)(nil),                      // 19: twinkv.recovery.Lease
 	(*Proposal)(nil),                   // 20: twinkv.recovery.Proposal
 	(*Plan)(nil),                       // 21: twinkv.recovery.Plan
-	(*EpochRange)(nil),                 // 22: twinkv.recovery.EpochRange
+	(*RetainedSnapshots)(nil),          // 22: twinkv.recovery.RetainedSnapshots
 	(*Choices)(nil),                    // 23: twinkv.recovery.Choices
 	(*ParticipantRecord)(nil),          // 24: twinkv.recovery.ParticipantRecord
 	(*ClientState)(nil),                // 25: twinkv.recovery.ClientState
@@ -2687,7 +2686,7 @@ var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	35, // 40: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
 	23, // 41: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
 	37, // 42: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	22, // 43: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.EpochRange
+	22, // 43: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
 	38, // 44: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
 	26, // 45: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
 	25, // 46: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState

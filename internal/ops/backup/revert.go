@@ -3,7 +3,10 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +27,12 @@ type RevertOptions struct {
 	IsDryRun bool
 	// AllowPartialTransactions lists what would otherwise be refused with ErrPartialTransactions.
 	AllowPartialTransactions bool
+	// SkipLaggingShards lists what would otherwise be refused with ErrLaggingShards.
+	SkipLaggingShards bool
 }
+
+// ErrLaggingShards refuses a revert that could change only some shards, unless an interrupted one has already done so.
+var ErrLaggingShards = errors.New("some shards lacked writes up to that time when the site was promoted")
 
 // RevertReport lists the keys that a revert has changed, or would change in a dry run.
 type RevertReport struct {
@@ -40,6 +48,8 @@ type RevertReport struct {
 	Conflicts KeySample `json:"conflicts"`
 	// Split has a key of each shard in which a transaction may have written it together with a reverted key.
 	Split KeySample `json:"split"`
+	// SkippedShards are unchanged, because the last promotion may have dropped writes that they had at AsOf.
+	SkippedShards []int `json:"skipped_shards,omitempty"`
 	// HighestStateID is the highest one that a write was acknowledged with.
 	HighestStateID uint64 `json:"highest_state_id,omitzero"`
 }
@@ -52,6 +62,12 @@ type reverter struct {
 	past, current base.Snapshot
 	// createdAt is the local time of current.
 	createdAt time.Time
+	// laggingShards is sorted.
+	laggingShards []uint32
+	// expiryError says why the current generation has no snapshot at AsOf. It is set if there are laggingShards.
+	expiryError error
+	// hasComparedShard and isPartlyRewound describe the selected shards that are not lagging.
+	hasComparedShard, isPartlyRewound atomic.Bool
 
 	keyRecorder
 	report RevertReport
@@ -85,6 +101,11 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	if _, err := r.runPass(ctx, "compared", true); err != nil {
 		return nil, err
 	}
+	if skipped := r.report.SkippedShards; !r.hasComparedShard.Load() {
+		return nil, r.expiryError
+	} else if len(skipped) > 0 && !options.SkipLaggingShards && !r.isPartlyRewound.Load() {
+		return nil, fmt.Errorf("%w: %d of them, such as shard=%d; nothing is changed", ErrLaggingShards, len(skipped), skipped[0])
+	}
 	if err := r.report.Split.checkSplit(options.AllowPartialTransactions); err != nil || options.IsDryRun {
 		return &r.report, err
 	}
@@ -100,33 +121,55 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 
 // findSnapshot returns the last snapshot at or before r.AsOf, which may precede the last promotion.
 func (r *reverter) findSnapshot(ctx context.Context) (base.Snapshot, error) {
-	var token atomic.Pointer[string]
+	var token string
 	err := r.retryAttempts(ctx, func() (bool, error) {
 		found, err := r.nodes.Client.FindSnapshot(ctx, r.AsOf)
-		token.Store(new(found.String()))
+		token = found.String()
 		return retry.IsTransient(err), err
 	})
+	found, parseError := base.ParseSnapshot(token)
 	if client.GetCode(err) == client.CodeSnapshotExpired {
-		r.nodes.broadcastCall(ctx, func(attempt *nodeAttempt) error {
-			response, err := attempt.client.FindRetainedSnapshot(attempt.ctx,
-				&adminpb.FindRetainedSnapshotRequest{Target: attempt.target, AsOfUnixMs: r.AsOf.UnixMilli()})
-			if response.GetSnapshot() != "" {
-				token.Store(&response.Snapshot)
-			}
-			return err
-		})
+		found, r.expiryError = r.findRetainedSnapshot(ctx), err
 	}
-	found, parseError := base.ParseSnapshot(*token.Load())
-	if parseError != nil || r.AsOf.Sub(found.GetTime()) > client.MaxSnapshotGap {
+	if found.IsZero() || r.AsOf.Sub(found.GetTime()) > client.MaxSnapshotGap {
 		return base.Snapshot{}, cmp.Or(err, parseError)
 	}
 	return found, nil
 }
 
+// findRetainedSnapshot sets r.laggingShards. It takes the newest answer, because a node that lagged lacks the later snapshots.
+func (r *reverter) findRetainedSnapshot(ctx context.Context) (newest base.Snapshot) {
+	var mutex sync.Mutex
+	r.nodes.broadcastCall(ctx, func(attempt *nodeAttempt) error {
+		response, err := attempt.client.FindRetainedSnapshot(attempt.ctx,
+			&adminpb.FindRetainedSnapshotRequest{Target: attempt.target, AsOfUnixMs: r.AsOf.UnixMilli()})
+		found, _ := base.ParseSnapshot(response.GetSnapshot()) // It is zero without a snapshot.
+		mutex.Lock()
+		defer mutex.Unlock()
+		if found.Epoch > newest.Epoch {
+			newest, r.laggingShards = found, response.LaggingShards
+		}
+		return err
+	})
+	return newest
+}
+
 func (r *reverter) runPass(ctx context.Context, phase string, isDryRun bool) (Totals, error) {
 	r.report = RevertReport{IsDryRun: isDryRun, AsOf: r.past.GetTime(), ComparedAt: r.current.GetTime()}
 	shardCount := r.nodes.Client.GetShardCount()
-	return r.runShards(ctx, phase, shardCount, restrictToPrefix(r.Prefix, shardCount, r.revertShard))
+	var mutex sync.Mutex
+	totals, err := r.runShards(ctx, phase, shardCount, restrictToPrefix(r.Prefix, shardCount, func(ctx context.Context, shard int) (Totals, error) {
+		if _, isLagging := slices.BinarySearch(r.laggingShards, uint32(shard)); !isLagging {
+			r.hasComparedShard.Store(true)
+			return r.revertShard(ctx, shard)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		r.report.SkippedShards = append(r.report.SkippedShards, shard)
+		return Totals{}, nil
+	}))
+	slices.Sort(r.report.SkippedShards)
+	return totals, err
 }
 
 func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, err error) {
@@ -172,6 +215,9 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 	}
 	if summary.HasUnfinishedRewind && !r.AllowPartialTransactions {
 		return totals, fmt.Errorf("%w: a `dr reconcile apply`, a restore or a revert was unfinished at that time", ErrPartialTransactions)
+	}
+	if summary.IsPartlyRewound {
+		r.isPartlyRewound.Store(true)
 	}
 	if len(summary.SplitKey) > 0 {
 		r.recordKey(&r.report.Split, summary.SplitKey)

@@ -92,15 +92,16 @@ func (s *backupService) FindRetainedSnapshot(
 	ctx context.Context, request *adminpb.FindRetainedSnapshotRequest,
 ) (*adminpb.FindRetainedSnapshotResponse, error) {
 	var found base.Snapshot
+	var laggingShards []uint32
 	err := s.awaitTarget(ctx, request.Target, func(done func(error)) {
 		var err error
-		found, err = s.node.FindRetainedSnapshot(request.AsOfUnixMs)
+		found, laggingShards, err = s.node.FindRetainedSnapshot(request.AsOfUnixMs)
 		done(err)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &adminpb.FindRetainedSnapshotResponse{Snapshot: found.String()}, nil
+	return &adminpb.FindRetainedSnapshotResponse{Snapshot: found.String(), LaggingShards: laggingShards}, nil
 }
 
 // ListKeys implements adminpb.BackupServer.
@@ -400,6 +401,10 @@ func (e *shardExport) findPartialTransactions() error {
 		return err
 	}
 	e.summary.HasUnfinishedRewind = partialEpoch != 0 || rewinds.FindUnfinished(e.request.Prefix) != nil
+	if rewinds, err = e.view.ListRewinds(e.last.Epoch); err != nil {
+		return err
+	}
+	e.summary.IsPartlyRewound = rewinds.FindUnfinished(e.request.Prefix) != nil
 	e.summary.SplitKey, err = e.view.FindSplitKey(e.first.Epoch, e.last.Epoch, e.request.Prefix)
 	return err
 }

@@ -485,6 +485,8 @@ type CopySummary struct {
 	SplitKey []byte `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	// For ListDifferences: at base_snapshot, a restore, a revert or a reapplication had changed only some of the keys.
 	HasUnfinishedRewind bool `protobuf:"varint,6,opt,name=has_unfinished_rewind,json=hasUnfinishedRewind,proto3" json:"has_unfinished_rewind,omitempty"`
+	// For ListDifferences: at snapshot, a restore or a revert has changed only some of the keys.
+	IsPartlyRewound bool `protobuf:"varint,20,opt,name=is_partly_rewound,json=isPartlyRewound,proto3" json:"is_partly_rewound,omitempty"`
 	// For CopyShard: the bounds of the copied snapshots that have only some parts of a reapplied transaction, or zero.
 	FirstPartialEpoch uint64 `protobuf:"varint,8,opt,name=first_partial_epoch,json=firstPartialEpoch,proto3" json:"first_partial_epoch,omitempty"`
 	LastPartialEpoch  uint64 `protobuf:"varint,9,opt,name=last_partial_epoch,json=lastPartialEpoch,proto3" json:"last_partial_epoch,omitempty"`
@@ -562,6 +564,13 @@ func (x *CopySummary) GetSplitKey() []byte {
 func (x *CopySummary) GetHasUnfinishedRewind() bool {
 	if x != nil {
 		return x.HasUnfinishedRewind
+	}
+	return false
+}
+
+func (x *CopySummary) GetIsPartlyRewound() bool {
+	if x != nil {
+		return x.IsPartlyRewound
 	}
 	return false
 }
@@ -811,9 +820,10 @@ func (x *FindRetainedSnapshotRequest) GetAsOfUnixMs() int64 {
 
 type FindRetainedSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The token of the last snapshot at or before that time. It is empty if the promotion may have dropped one of its
-	// writes, or if the node does not know.
-	Snapshot      string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The token of the last snapshot at or before that time. It is empty if the node does not know.
+	Snapshot string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The shards in which the promotion may have dropped a write of that snapshot, in ascending order.
+	LaggingShards []uint32 `protobuf:"varint,2,rep,packed,name=lagging_shards,json=laggingShards,proto3" json:"lagging_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +863,13 @@ func (x *FindRetainedSnapshotResponse) GetSnapshot() string {
 		return x.Snapshot
 	}
 	return ""
+}
+
+func (x *FindRetainedSnapshotResponse) GetLaggingShards() []uint32 {
+	if x != nil {
+		return x.LaggingShards
+	}
+	return nil
 }
 
 type HoldHistoryRequest struct {
@@ -1548,14 +1565,15 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\tkey_count\x18\x02 \x01(\x03R\bkeyCount\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x03R\frequestCount\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\xa4\x03\n" +
+	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\xd0\x03\n" +
 	"\vCopySummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x122\n" +
 	"\x15oldest_request_period\x18\x03 \x01(\rR\x13oldestRequestPeriod\x122\n" +
 	"\x15newest_request_period\x18\x04 \x01(\rR\x13newestRequestPeriod\x12\x1b\n" +
 	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\x122\n" +
-	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\x12.\n" +
+	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\x12*\n" +
+	"\x11is_partly_rewound\x18\x14 \x01(\bR\x0fisPartlyRewound\x12.\n" +
 	"\x13first_partial_epoch\x18\b \x01(\x04R\x11firstPartialEpoch\x12,\n" +
 	"\x12last_partial_epoch\x18\t \x01(\x04R\x10lastPartialEpoch\x12.\n" +
 	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"5\n" +
@@ -1569,9 +1587,10 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x1bFindRetainedSnapshotRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12!\n" +
 	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
-	"asOfUnixMs\":\n" +
+	"asOfUnixMs\"a\n" +
 	"\x1cFindRetainedSnapshotResponse\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"c\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12%\n" +
+	"\x0elagging_shards\x18\x02 \x03(\rR\rlaggingShards\"c\n" +
 	"\x12HoldHistoryRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\x06R\x06holdId\x12\x18\n" +

@@ -231,7 +231,7 @@ func (s *scenario) revertKeys() {
 	}
 	result := run("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), selection)
 	if result.exitCode != 0 && !s.hasHistory(asOf) {
-		s.checkRefusal("revert to a time without history", result, "snapshot_expired", "no replica has the history")
+		s.checkRefusal("revert to a time without history", result, "snapshot_expired", "no replica has the history", skipLaggingShardsFlag)
 		return
 	}
 	s.checkRevert(result, selected, startedAt, asOf)

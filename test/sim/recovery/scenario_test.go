@@ -83,6 +83,9 @@ func runScenario(seed uint64) seedResult {
 		if strings.HasPrefix(*scriptName, "base-on-") {
 			options.ShardCount = 1
 		}
+		if *scriptName == "revert-with-lagging-shard" {
+			options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 4, 4, time.Hour
+		}
 		if *printsLog {
 			options.Log = os.Stderr
 		}

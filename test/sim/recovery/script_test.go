@@ -13,9 +13,10 @@ import (
 
 // scripts replace the random steps, and have a history_retention of an hour. The key is the value of -script.
 var scripts = map[string]func(*scenario){
-	"base-on-restarted-node": func(s *scenario) { s.continueBackupAfterCrash(true) },
-	"base-on-stopped-node":   func(s *scenario) { s.continueBackupAfterCrash(false) },
-	"revert-after-removal":   (*scenario).revertAfterRemoval,
+	"base-on-restarted-node":    func(s *scenario) { s.continueBackupAfterCrash(true) },
+	"base-on-stopped-node":      func(s *scenario) { s.continueBackupAfterCrash(false) },
+	"revert-after-removal":      (*scenario).revertAfterRemoval,
+	"revert-with-lagging-shard": (*scenario).revertWithLaggingShard,
 	"switchovers": func(s *scenario) { // A seed otherwise has one of these random steps, or none.
 		for range 5 {
 			s.interruptSwitchover()

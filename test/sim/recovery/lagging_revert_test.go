@@ -1,0 +1,78 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+const skipLaggingShardsFlag = "--skip-lagging-shards"
+
+func TestRevertFinishesBesideLaggingShard(t *testing.T) {
+	assert.Equal(t, 2, runChild(t, 1, "-script=revert-with-lagging-shard").Counts["revert"])
+}
+
+// revertWithLaggingShard interrupts a revert to a time whose writes the secondary site lacks in some shards, and promotes that site.
+func (s *scenario) revertWithLaggingShard() {
+	listSecondaryNodes := func(a *account) []*sim.Process {
+		layout := s.GetLayout(s.computeShard(a))
+		return layout[topology.SlotSecondaryVoter:]
+	}
+	stopped := listSecondaryNodes(s.accounts[0])
+	complete := slices.DeleteFunc(slices.Clone(s.accounts), func(a *account) bool {
+		return !slices.ContainsFunc(listSecondaryNodes(a), func(p *sim.Process) bool { return !slices.Contains(stopped, p) })
+	})
+	for _, p := range stopped {
+		p.Kill()
+	}
+	s.WaitUntil("async", time.Minute, func() bool { return s.GetStateID().GetMode() == base.ModeAsync })
+	for range 3 {
+		s.runTraffic()
+	}
+	asOf := s.pastTimes[2]
+	revert := []string{"revert", "--confirm", sim.ClusterName, "--all-keys", "--as-of=" + formatTime(asOf)}
+	s.interruptAtRewind(s.computeShard(complete[0]))
+	if result := s.runCommand(revert...); result.exitCode == 0 {
+		s.Failf("the revert was not interrupted: %s", result)
+	}
+	s.RunFor(2 * time.Second)
+	s.DestroySite(s.getPrimarySite())
+	for _, p := range stopped {
+		s.Schedule(4*time.Second, p.Start)
+	}
+	s.RunFor(6 * time.Second)
+	s.requireSuccess(s.runCommand("dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, "--no-evidence"), nil)
+	s.requireSuccess(s.runCommand("dr", "promote", "--operator=simulation"), nil)
+	for a, promoted := range s.readAccounts() {
+		promoted.isPartlyRewound = true
+		a.history = append(a.history, revision{state: promoted, startedAt: s.GetTime(), endedAt: s.GetTime()})
+	}
+	startedAt, repeated := s.GetTime(), s.runCommand(revert...)
+	if repeated.exitCode != 1 || !containsAny(repeated.stderr, "the revert covers only the others") {
+		s.Failf("expected exit code 1 and the skipped shards: %s", repeated)
+	}
+	repeated.exitCode = 0
+	s.checkRevert(repeated, complete, startedAt, asOf)
+	s.checkRefusal("revert with a lagging shard", s.runCommand(revert...), skipLaggingShardsFlag)
+	s.checkRevert(s.runCommand(append(revert, skipLaggingShardsFlag)...), complete, startedAt, asOf)
+}
+
+// interruptAtRewind interrupts the next command once shard has stored the start of a restore or a revert.
+func (s *scenario) interruptAtRewind(shard base.ShardID) {
+	view, err := s.FindLeader(shard).GetNode().GetStore().OpenView(shard)
+	if err != nil {
+		s.Failf("open shard=%d: %v", shard, err)
+	}
+	defer view.Close()
+	if rewinds, _ := view.ListRewinds(base.MaxEpoch); len(rewinds) > 0 {
+		s.bridge.ready = append(s.bridge.ready, s.bridge.interruptCommand)
+	} else {
+		s.Schedule(100*time.Microsecond, func() { s.interruptAtRewind(shard) })
+	}
+}
