@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -38,6 +39,7 @@ type pointRecord struct {
 
 // commandArrival is the arrival of a command at a node.
 type commandArrival struct {
+	shard base.ShardID
 	// epoch is zero for an image, which may hold commands of any epoch.
 	epoch base.Epoch
 	// coveredID is the async state that the first valid lease since the arrival precedes, or zero.
@@ -105,11 +107,11 @@ func (c *Cluster) observeArrivals(r *run) {
 			continue
 		}
 		if previous.Index < group.GetFirstIndex()-1 || previous.Index == 0 {
-			*arrivals = append(*arrivals, commandArrival{})
+			*arrivals = append(*arrivals, commandArrival{shard: shard})
 		}
 		for _, entry := range group.GetEntries(group.GetFirstIndex(), group.GetLastID().Index, math.MaxInt) {
 			if entry.Kind == raft.EntryNormal && (entry.Index > previous.Index || entry.Term > previous.Term) {
-				*arrivals = append(*arrivals, commandArrival{epoch: entry.Epoch})
+				*arrivals = append(*arrivals, commandArrival{shard: shard, epoch: entry.Epoch})
 			}
 		}
 		*previous, r.process.hasHeldShard[shard] = group.GetLastID(), true
@@ -129,6 +131,8 @@ type survivorFacts struct {
 	hasUnknownMajority bool
 	// hasOrderProof is set if the barrier of asyncID is known, or no command before it has arrived late.
 	hasOrderProof bool
+	// lateShards are those in which such a command has arrived late.
+	lateShards map[base.ShardID]bool
 }
 
 func (p *Process) hasCurrentDisk(survivors []*Process) bool {
@@ -160,10 +164,34 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, survivors []*Process) (
 		return p.store != nil && p.GetNode().GetIdentity().Store.GetStoreSerial() > 1 && p.store.firstStateID+2 >= facts.asyncID
 	})
 	facts.hasUnknownMajority = 2*unknownCount > len(members)
-	facts.hasOrderProof = barrierID == facts.asyncID || !slices.ContainsFunc(arrivals, func(arrival commandArrival) bool {
-		return arrival.epoch < facts.asyncID.GetFirstEpoch() && (arrival.coveredID == 0 || arrival.coveredID > facts.asyncID)
-	})
+	facts.lateShards = map[base.ShardID]bool{}
+	for _, arrival := range arrivals {
+		if arrival.epoch < facts.asyncID.GetFirstEpoch() && (arrival.coveredID == 0 || arrival.coveredID > facts.asyncID) {
+			facts.lateShards[arrival.shard] = true
+		}
+	}
+	facts.hasOrderProof = barrierID == facts.asyncID || len(facts.lateShards) == 0
 	return facts
+}
+
+// CheckUnprovenOrder adds to CheckRefusal that failover.ErrUnprovenOrder needs two commands after the complete snapshot: one in a
+// shard without a proof, and one that may have been acknowledged in sync. They can be the same.
+func (c *Cluster) CheckUnprovenOrder(site base.SiteID, startedAt time.Duration) {
+	survivors := c.listSurvivors(site, startedAt)
+	facts, completeEpoch := c.collectSurvivorFacts(site, survivors), findCompleteSnapshot(survivors, c.listSurvivingShards(survivors)).Epoch
+	lacksProof, mayRemoveSyncWrite := false, false
+	for _, p := range survivors {
+		for _, arrival := range c.getPointRecord(c.generation).arrivals[p.Spec.ID] {
+			state, _ := p.GetNode().GetStore().GetShardState(arrival.shard)
+			if cmp.Or(arrival.epoch, state.GetLastCommandEpoch()) >= completeEpoch {
+				lacksProof = lacksProof || facts.lateShards[arrival.shard]
+				mayRemoveSyncWrite = mayRemoveSyncWrite || arrival.epoch < facts.asyncID.GetFirstEpoch()
+			}
+		}
+	}
+	if completeEpoch != 0 && (!lacksProof || !mayRemoveSyncWrite) {
+		c.Failf("I14: no command from the complete epoch=%d on needs a proof of its order: %+v", completeEpoch, facts)
+	}
 }
 
 // CheckRefusal fails the simulation unless the facts justify err, the refusal of a promotion of site that began at

@@ -63,7 +63,8 @@ func (o *Options) runShards(
 	var mutex sync.Mutex
 	progress := Progress{Phase: phase, ShardCount: shardCount}
 	// Consecutive shards share their nodes, so that order would put the whole load on two of them.
-	for _, shard := range rand.Perm(shardCount) {
+	// The seed is fixed, so that a simulation replays.
+	for _, shard := range rand.New(rand.NewPCG(1, 1)).Perm(shardCount) {
 		if groupContext.Err() != nil {
 			break
 		}

@@ -138,7 +138,14 @@ func (s *scenario) restoreBackup(flags ...string) {
 	if isBetweenBackups {
 		flags = append(flags, "--as-of="+formatTime(asOf))
 	}
-	run, mayHaveExpired := s.runCommand, overwrites && !deletesExtraKeys && s.hasExpiringKey(selected)
+	run, earliest, split := s.runCommand, asOf, prediction{}
+	if isBetweenBackups {
+		earliest = s.snapshotTimes[asOf]
+	}
+	for _, a := range selected {
+		next := s.predictRestoreSplit(a, a.findBounds(earliest, asOf+maxRoundDuration), prefix, deletesExtraKeys)
+		split = prediction{split.isPermitted || next.isPermitted, split.isRequired || next.isRequired}
+	}
 	if deletesExtraKeys {
 		run = s.drawRewindRunner(selected)
 	}
@@ -151,8 +158,7 @@ func (s *scenario) restoreBackup(flags ...string) {
 	case !overwrites && slices.ContainsFunc(selected, hasKeys):
 		s.checkRefusal("restore over existing keys", result, "not empty")
 		return
-	case result.exitCode != 0 && !deletesExtraKeys && slices.ContainsFunc(selected, func(a *account) bool { return mayHaveExpired || a.hasExtraKey(asOf) }):
-		s.checkRefusal("restore that would split a transaction", result, "would split")
+	case s.checkSplit("restore that would split a transaction", result, split):
 		return
 	}
 	var restored backupRecord
@@ -179,14 +185,6 @@ func (s *scenario) restoreBackup(flags ...string) {
 	if !overwrites && prefix == "" {
 		s.counts["restore into a new cluster"]++
 	}
-}
-
-// hasExtraKey reports whether the last snapshot before asOf may have some of the account's keys, and lack another.
-func (a *account) hasExtraKey(asOf time.Duration) bool {
-	bounds, keys := a.findBounds(asOf-maxSnapshotAge, asOf+maxRoundDuration), slices.Collect(maps.Keys(a.getState().values))
-	return slices.ContainsFunc(a.history[bounds.first:bounds.last+1], func(past revision) bool {
-		return len(past.values) > 0 && slices.ContainsFunc(keys, func(key string) bool { return past.values[key] == "" })
-	})
 }
 
 // drawRestorePoint returns a time between two backups with the later one, or else the last backup with its time.

@@ -121,6 +121,10 @@ func (b *bridge) runCommand(arguments ...string) commandResult {
 	for _, p := range c.GetNodes() {
 		flags = append(flags, "--endpoints="+p.Spec.Addresses.GRPC)
 	}
+	if slices.Contains([]string{"backup", "restore", "revert"}, arguments[0]) {
+		// A command reads four shards from one node at once. With more in progress, the Go scheduler would decide which one waits.
+		arguments = append(slices.Clip(arguments), "--concurrency=4")
+	}
 	environment := cli.Environment{DialOptions: b.makeDialOptions(), ConnectClient: b.connectClient, FindSources: b.findSources}
 	time.Sleep(time.Until(c.GetWallTime()))
 	var stdout, stderr strings.Builder

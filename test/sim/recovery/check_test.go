@@ -21,9 +21,12 @@ func (s *scenario) checkResult(a *account, c *call, response *command.Response) 
 		s.counts["retry of a write that a salvage lost"]++
 		return
 	}
-	if result.Status == command.StatusPartlyReverted && slices.ContainsFunc(t.executions, func(e *execution) bool { return e.spansPrefix }) {
+	if result.Status == command.StatusPartlyReverted && current.partlyReverted[t].isPermitted {
 		s.counts["retry of a write that is partly outside a prefix"]++
 		return
+	}
+	if current.partlyReverted[t].isRequired && len(t.executions) == 1 && s.GetTime() < t.executions[0].sentAt+deduplicationWindow {
+		s.Failf("I14: a retry got %s, although only some keys have the writes of %s", describeResult(result), t)
 	}
 	if s.promotion != nil && result.Status != command.StatusApplied {
 		for _, write := range t.Writes {
@@ -151,7 +154,7 @@ func (s *scenario) checkAccounts(operation string, startedAt time.Duration, expe
 		}
 		s.checkExpiringKeys(operation, actual, next)
 		if isChanged {
-			s.changedAt, actual.deadlines, actual.hasLostKey = s.GetTime(), next.deadlines, next.hasLostKey
+			s.changedAt, actual.deadlines, actual.hasLostKey, actual.partlyReverted = s.GetTime(), next.deadlines, next.hasLostKey, next.partlyReverted
 			s.addRevision(a, revision{state: actual, startedAt: startedAt, endedAt: s.GetTime()})
 		} else if !maps.Equal(actual.versions, next.versions) {
 			s.Failf("wrong versions after %s: %v, expected %v", operation, actual.versions, next.versions)

@@ -51,6 +51,7 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 	for _, a := range selected { // The command is not atomic, so each key can have a value from before or after it.
 		partial, previous := states[a], a.getState()
 		partial.deadlines, partial.hasLostKey, partial.isPartlyRewound = previous.deadlines, previous.hasLostKey, true
+		partial.partlyReverted = previous.partlyReverted
 		hasChangedKey = hasChangedKey || !maps.Equal(partial.values, previous.values)
 		for key, value := range partial.values {
 			if !slices.ContainsFunc(a.history, func(r revision) bool { return r.values[key] == value }) {

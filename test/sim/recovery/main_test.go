@@ -41,6 +41,7 @@ var requiredCounts = []string{
 	"node remove", "store deleted by a purge", "store kept by a purge", "failed read", "read of an expired key",
 	"disaster during a switchover", "disaster during a restore or a revert", "disaster during an apply",
 	"condition on an unwritten key", "rejection of a diverged attempt", "refusal: restore of a part of a tag", "refusal: revert of a part of a tag",
+	"required refusal to split",
 }
 
 // seedResult is the output of a child process.

@@ -52,8 +52,6 @@ type execution struct {
 	// stateID is that of the acknowledgment, or zero if no client received one.
 	stateID base.StateID
 	sentAt  time.Duration
-	// spansPrefix is set once a restore or a revert has covered only some of the keys that it wrote or deleted.
-	spansPrefix bool
 }
 
 func (e *execution) String() string {
@@ -77,6 +75,8 @@ type state struct {
 	deadlines map[*execution]time.Duration
 	// hasLostKey has those executions that wrote a key which a salvage then lost. No retry may acknowledge them.
 	hasLostKey map[*execution]bool
+	// partlyReverted predicts that result for a retry, after a rewind has covered only some of the keys. It is never modified.
+	partlyReverted map[*transaction]prediction
 	// expiringReceipts has the receipt of each expiring key in the result of a read.
 	expiringReceipts []string
 	// isPartlyRewound is set between an interrupted restore or revert and its repetition.
@@ -110,7 +110,10 @@ func chooseExpiry(key []byte) command.Expiry {
 }
 
 func (s state) cloneState() state {
-	return state{values: maps.Clone(s.values), versions: maps.Clone(s.versions), deadlines: maps.Clone(s.deadlines), hasLostKey: maps.Clone(s.hasLostKey)}
+	return state{
+		values: maps.Clone(s.values), versions: maps.Clone(s.versions), deadlines: maps.Clone(s.deadlines), hasLostKey: maps.Clone(s.hasLostKey),
+		partlyReverted: s.partlyReverted,
+	}
 }
 
 // setKey deletes key if value is empty.

@@ -17,33 +17,33 @@ func (s *scenario) rewindPartOfTag() {
 	prefix := a.prefix + sim.DrawItem(s.Cluster, []string{"item/", "item/1", "balance", "request/"})
 	asOf := sim.DrawItem(s.Cluster, s.pastTimes[max(len(s.pastTimes)-3, 0):])
 	arguments, refusals := []string{"revert", "--confirm", sim.ClusterName, "--as-of=" + formatTime(asOf)}, []string{}
+	var bounds cut
+	var expected prediction
 	if len(s.chains) > 0 && s.DrawChance(0.4) {
 		chain := sim.DrawItem(s.Cluster, s.chains)
 		paths, _ := filepath.Glob(chain.directory + "/*") // The pattern is valid.
 		flags := []string{overwriteFlag, deleteExtraKeysFlag}[:s.Random.IntN(3)]
 		arguments, asOf = slices.Concat([]string{"restore"}, paths, flags), convertTime(chain.backups[len(chain.backups)-1].SnapshotTime)
-		if refusals = append(refusals, "would split"); len(flags) == 0 && len(selectValues(a.getState(), prefix)) > 0 {
+		if len(flags) == 0 && len(selectValues(a.getState(), prefix)) > 0 {
 			refusals = append(refusals, "not empty")
 		}
-	} else if !s.hasHistory(asOf) {
-		refusals = append(refusals, "snapshot_expired", "no replica has the history")
-	}
-	bounds := a.findBounds(asOf-maxSnapshotAge, asOf+maxRoundDuration)
-	if bounds.first < len(a.history)-1 {
-		refusals = append(refusals, "would split")
-	}
-	result := s.runCommand(append(arguments, "--prefix="+prefix)...)
-	if result.exitCode != 0 {
-		s.checkRefusal(arguments[0]+" of a part of a tag", result, refusals...)
-		return
-	}
-	s.counts[arguments[0]+" of a part of a tag"]++
-	s.checkPartOfTag(result, a, prefix, bounds, startedAt)
-	for _, t := range a.transactions {
-		for _, e := range t.executions {
-			count := len(selectValues(state{values: e.writes}, prefix))
-			e.spansPrefix = e.spansPrefix || 0 < count && count < len(e.writes)
+		bounds = a.findBounds(asOf, asOf+maxRoundDuration)
+		expected = s.predictRestoreSplit(a, bounds, prefix, slices.Contains(flags, deleteExtraKeysFlag))
+	} else {
+		if !s.hasHistory(asOf) {
+			refusals = append(refusals, "snapshot_expired", "no replica has the history")
 		}
+		if bounds = a.findBounds(asOf-maxSnapshotAge, asOf+maxRoundDuration); s.findSnapshotTime(asOf) != 0 {
+			bounds = a.findBounds(s.findSnapshotTime(asOf), s.findSnapshotTime(asOf)+maxRoundDuration)
+		}
+		expected = s.predictRevertSplit(a, bounds, prefix)
+	}
+	name, result := arguments[0]+" of a part of a tag", s.runCommand(append(arguments, "--prefix="+prefix)...)
+	if containsAny(result.stderr, refusals...) {
+		s.checkRefusal(name, result, refusals...)
+	} else if !s.checkSplit(name, result, expected) {
+		s.counts[name]++
+		s.checkPartOfTag(result, a, prefix, bounds, startedAt)
 	}
 }
 
@@ -60,6 +60,18 @@ func (s *scenario) checkPartOfTag(result commandResult, a *account, prefix strin
 		expected[a] = a.history[s.requireCut(result.String(), a, actual, bounds).first].cloneState()
 	} else if !maps.Equal(actual.versions, a.getState().versions) {
 		expected[a] = a.getState()
+	}
+	pasts := a.history[bounds.first : bounds.last+1]
+	if keepsExtraKeys && slices.ContainsFunc(pasts, func(past revision) bool { return len(selectValues(past.state, prefix)) == 0 }) {
+		pasts = append(slices.Clone(pasts), a.history[len(a.history)-1]) // The restore may have left the tag alone.
+	}
+	if partial := s.predictPartialTransactions(a, pasts, prefix, result.arguments[0] == "restore"); len(partial) > 0 {
+		next, isChanged := expected[a]
+		if !isChanged {
+			next = a.getState()
+		}
+		next.partlyReverted = partial
+		expected[a] = next
 	}
 	s.checkAccounts(result.String(), startedAt, expected)
 }

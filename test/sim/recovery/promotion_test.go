@@ -180,6 +180,9 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 		if refusal != nil {
 			s.CheckRefusal(p.fencedSite.GetOther(), s.commandStartedAt, refusal)
 		}
+		if errors.Is(refusal, failover.ErrUnprovenOrder) {
+			s.CheckUnprovenOrder(p.fencedSite.GetOther(), s.commandStartedAt)
+		}
 		switch {
 		case result.exitCode != 0 && s.GetTopology().Generation != generation:
 			s.Failf("I14: a refused promotion has started a generation: %s", result)

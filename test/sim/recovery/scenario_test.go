@@ -20,10 +20,6 @@ import (
 // stepCount is the number of random steps of a seed.
 const stepCount = 20
 
-// maxShardCount is the number of shards that a backup reads from one node at once. Its random order of shards would decide
-// which further one waits, and a seed would not replay.
-const maxShardCount = 4
-
 // scenario is one seed. The model outlives a cluster, because a restore may replace that.
 type scenario struct {
 	*sim.Cluster
@@ -38,6 +34,8 @@ type scenario struct {
 	chains             []*backupChain
 	// pastTimes are times at which the cluster was taking snapshots, and only clients changed keys.
 	pastTimes []time.Duration
+	// snapshotTimes has the time of the newest published snapshot at each of pastTimes.
+	snapshotTimes map[time.Duration]time.Duration
 	// historyStartedAt is the time of the last command that expires all earlier snapshots of a shard.
 	historyStartedAt time.Duration
 	// changedAt is the time of the last command that changed keys.
@@ -62,7 +60,7 @@ type step struct {
 
 func runScenario(seed uint64) seedResult {
 	s := &scenario{digest: xxhash.New(), counts: map[string]int{"seed": 1}, remainingStepCount: stepCount}
-	s.bridge = &bridge{serials: map[string]int{}}
+	s.bridge, s.snapshotTimes = &bridge{serials: map[string]int{}}, map[time.Duration]time.Duration{}
 	for _, tag := range []string{"a0", "a1", "a2", "b0", "b1", "b2"} {
 		s.accounts = append(s.accounts, &account{prefix: "{" + tag + "}/", history: []revision{{state: makeState(nil)}}})
 	}
@@ -76,7 +74,6 @@ func runScenario(seed uint64) seedResult {
 	for s.Cluster == nil || s.isClusterLost {
 		options := sim.DrawOptions(random.Uint64())
 		options.Settings.HistoryRetention = []time.Duration{10 * time.Second, time.Hour, time.Hour}[random.IntN(3)]
-		options.ShardCount = min(options.ShardCount, maxShardCount)
 		if *scriptName != "" {
 			options.Settings.HistoryRetention = time.Hour
 		}
@@ -248,7 +245,7 @@ func (s *scenario) runTraffic() {
 		return coordinator != nil && coordinator.GetNode().GetSnapshotCatalog().GetNewest().GetTime().After(startedAt)
 	})
 	s.RunFor(s.DrawDuration(0, time.Second))
-	s.pastTimes = append(s.pastTimes, s.GetTime())
+	s.pastTimes, s.snapshotTimes[s.GetTime()] = append(s.pastTimes, s.GetTime()), s.findSnapshotTime(s.GetTime())
 	s.RunFor(s.DrawDuration(0, time.Second))
 	stopTraffic()
 	s.waitForCalls()
