@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -46,4 +47,14 @@ func (c *Coordinator) detectUnrecordedRejoin(view *clusterView) error {
 		return !PrecedesGeneration(log.GetLastID().Term, view.Generation) && slices.ContainsFunc(log.computeLatest().Config.Members, isInFencedSite)
 	})
 	return err
+}
+
+// isUnstarted reports whether a store of the last promotion's plan is not retired, and answers in the fenced generation.
+func (v *clusterView) isUnstarted(store uint32) bool {
+	node := v.FindNode(base.StoreID(store).GetNode())
+	if node == nil || node.State == topology.NodeRemoved || uint32(node.GetStore()) != store {
+		return false
+	}
+	state := v.findState(node.ID)
+	return state.GetStore() == store && state.GetGeneration()+1 == uint32(v.Generation)
 }

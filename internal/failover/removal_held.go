@@ -154,10 +154,19 @@ func exportSkippedRemoval(plan *failoverpb.Plan, choice *Choice, parts ExportPar
 	return err
 }
 
-// resumeAfterRejoin completes the last promotion if it has an incomplete undo. Otherwise it returns refusal.
+// resumeAfterRejoin completes the last promotion if it has an incomplete undo, or a running node has yet to start its plan.
+// Otherwise it returns refusal.
 func (c *Coordinator) resumeAfterRejoin(view *clusterView, options PromoteOptions, refusal error) (*twinkvv1.PromotionReport, error) {
 	plan, _ := c.readPlan(view) // Without a plan there is no large shard.
-	if _, found := c.findIncompleteRemoval(view, plan); !found {
+	if slices.ContainsFunc(plan.GetStores(), view.isUnstarted) {
+		proposal, err := c.readProposal(view)
+		if err == nil {
+			err = c.activateProposal(view, proposal, plan, options.AllowMissingNodes)
+		}
+		if err != nil {
+			return nil, err
+		}
+	} else if _, found := c.findIncompleteRemoval(view, plan); !found {
 		return nil, refusal
 	}
 	if err := c.completeRemovals(plan, options); err != nil {

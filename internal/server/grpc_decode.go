@@ -58,7 +58,7 @@ func decodeRequest(encoded []byte, request proto.Message, memory *reservation) e
 	if err := command.CheckLimit("total count of operations, conditions and writes", totalCount, jsonapi.MaxBatchElementCount); err != nil {
 		return err
 	}
-	if err := memory.addBytes(int64(totalCount) * jsonapi.DecodedElementSize); err != nil {
+	if err := memory.addBytes(int64(len(encoded) + totalCount*jsonapi.DecodedElementSize)); err != nil {
 		return err
 	}
 	return proto.Unmarshal(encoded, request)

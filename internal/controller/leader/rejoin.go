@@ -29,7 +29,7 @@ func (l *Leader) evaluateEarlierDisk(node *topology.Node, s *session) (refusal, 
 		return "", "the node missed a promotion, and offers this store for the shards that are unavailable"
 	case l.state.Stored.Roles.AwaitingRejoin && l.isLate(node):
 		return "the node missed a promotion; run `twinkv dr rejoin`", ""
-	case l.state.Stored.Roles.AwaitingRejoin:
+	case l.state.Stored.Roles.AwaitingRejoin || l.isUnstarted(node, s):
 		return "the promotion has not finished on this node; run `twinkv dr promote` again", ""
 	case l.needsExport(node, s):
 		return unexportedRefusal, ""
@@ -89,12 +89,17 @@ func (l *Leader) listStoresWithoutLoss(record *controlpb.PromotionRecord) (store
 	return stores
 }
 
-// listUnstartedNodes returns the running nodes that are part of the promotion's plan and have not started it.
-// A rejoin would move their stores aside, although they are voters of the new generation.
+// isUnstarted reports whether the store of s is part of the promotion's plan, and has not started it. Until an operator
+// retires that store, it is a voter of this generation, and may have the only copy of a write.
+func (l *Leader) isUnstarted(node *topology.Node, s *session) bool {
+	isPlanned := l.state.Topology.SiteNames[node.Site] == l.getPromotionRecord().GetReport().GetPromotedSite() && !l.isLate(node)
+	return isPlanned && l.isFromFencedGeneration(&s.header) && s.header.From == node.GetStore() && l.state.FindRecord(node.ID).DiskId == 0
+}
+
+// listUnstartedNodes omits the nodes that are down.
 func (l *Leader) listUnstartedNodes() (names []string) {
 	for node, s := range l.iterateStorageNodes {
-		isPlanned := node.Site == l.state.Topology.PrimarySite && l.getPromotionRecord() != nil && !l.isLate(node)
-		if isPlanned && l.state.Stored.Roles.AwaitingRejoin && l.isFresh(s) && l.isFromFencedGeneration(&s.header) {
+		if l.isFresh(s) && l.isUnstarted(node, s) {
 			names = append(names, node.Name)
 		}
 	}
