@@ -12,5 +12,4 @@
 
 **Cost.** A saturated link is recognized up to 9 s later after a failover, so its excess waits instead of being refused.
 
-**Open.** The same cut can start async, also in the previous release, because the shards stay blocked until the backlog has crossed: `TestKnownIssueShortCutOnBusyLinkStartsAsync`.
-No fix was attempted. Restarting their wait when the link returns would lengthen the stall beyond the documented 5.5 s.
+The same cut [could start async](bug-short-cut-on-busy-link-starts-async.md).

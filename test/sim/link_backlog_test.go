@@ -3,17 +3,17 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // TestMarkerWaitsForBacklogInConnections ends a maintenance while 8 s of writes are queued for the link.
@@ -109,24 +109,135 @@ func TestBlockedShardDoesNotFillByteWindow(t *testing.T) {
 	})
 }
 
-// The writes use 60% of each connection, so the outage's backlog needs another 4 s to cross.
-func TestKnownIssueShortCutOnBusyLinkStartsAsync(t *testing.T) {
+func TestBlockedShardShedsNoOtherWrites(t *testing.T) {
 	t.Parallel()
+	const shardCount = 32
+	settings := topology.MakeDefaultSettings()
+	settings.AsyncPolicy = topology.AsyncManual
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 5, ShardCount: shardCount, Settings: settings}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		leader, layout := c.FindLeader(0), c.GetLayout(0)
+		stopped := []*Process{layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]}
+		isBlocked := func(shard base.ShardID) bool {
+			other := c.GetLayout(shard)
+			return slices.Contains(stopped, other[topology.SlotSecondaryVoter]) && slices.Contains(stopped, other[topology.SlotLearner])
+		}
+		healthyShard := base.ShardID(1)
+		for c.FindLeader(healthyShard) != leader || isBlocked(healthyShard) {
+			healthyShard++
+			require.Less(t, int(healthyShard), shardCount)
+		}
+		for _, process := range stopped {
+			process.Kill()
+		}
+		c.RunFor(settings.MaxWriteStall + 2*time.Second)
+		for range 512 {
+			c.StartAttempt(leader, c.newIncompressiblePut(8), c.CompleteOperation)
+			c.RunFor(15 * time.Millisecond)
+		}
+		var attempts []*Attempt
+		for range 100 {
+			attempts = append(attempts, c.StartAttempt(leader, c.NewPut(healthyShard, 1), c.CompleteOperation))
+			c.RunFor(50 * time.Millisecond)
+		}
+		c.RunFor(time.Second)
+		for _, attempt := range attempts {
+			require.Equal(t, command.CodeOK, attempt.Response.Code)
+		}
+		for _, process := range stopped {
+			process.Start()
+		}
+		c.WaitUntilSettled()
+	})
+}
+
+// The writes use 60% and 80% of each connection, so the outage's backlog needs seconds to cross.
+func TestShortCutOnBusyLinkStaysInSync(t *testing.T) {
+	t.Parallel()
+	for _, valueSize := range []int{12_000, 16_000} {
+		runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, CheckpointSize: 16 << 20}, func(c *Cluster) {
+			c.WaitUntilSettled()
+			leader := c.FindLeader(0)
+			c.limitConnections(leader)
+			var attempts []*Attempt
+			runWrites := func(duration time.Duration) {
+				for deadline := c.now + duration; c.now < deadline; c.RunFor(100 * time.Millisecond) {
+					attempts = append(attempts, c.StartAttempt(leader, c.newIncompressiblePut(valueSize), c.CompleteOperation))
+				}
+			}
+			runWrites(5 * time.Second)
+			require.EqualValues(t, 1, c.GetStateID())
+			heal := c.Network.CutLink()
+			runWrites(2800 * time.Millisecond)
+			heal()
+			runWrites(8 * time.Second)
+			c.RunFor(3 * time.Second)
+			require.EqualValues(t, 1, c.GetStateID(), "valueSize=%d", valueSize)
+			for _, attempt := range attempts {
+				require.Equal(t, command.CodeOK, attempt.Response.Code)
+			}
+		})
+	}
+}
+
+func TestBacklogOfShortCutCrossesLinkOnce(t *testing.T) {
+	t.Parallel()
+	const writeCount, valueSize, remoteReplicaCount = 25, 4000, 2
 	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, CheckpointSize: 16 << 20}, func(c *Cluster) {
 		c.WaitUntilSettled()
-		leader := c.FindLeader(0)
-		c.limitConnections(leader)
-		runWrites := func(duration time.Duration) {
-			for deadline := c.now + duration; c.now < deadline; c.RunFor(100 * time.Millisecond) {
-				c.StartAttempt(leader, c.newIncompressiblePut(12_000), c.CompleteOperation)
-			}
-		}
-		runWrites(5 * time.Second)
-		require.EqualValues(t, 1, c.GetStateID())
+		leader, sentSize := c.FindLeader(0), 0
 		heal := c.Network.CutLink()
-		runWrites(2800 * time.Millisecond)
+		for range writeCount {
+			c.StartAttempt(leader, c.newIncompressiblePut(valueSize), c.CompleteOperation)
+			c.RunFor(100 * time.Millisecond)
+		}
+		c.Network.GetExtraDelay = func(frame *Frame) time.Duration {
+			if frame.From == leader && frame.To.Spec.Site != east && len(frame.data) >= valueSize {
+				sentSize += len(frame.data)
+			}
+			return 0
+		}
 		heal()
-		runWrites(8 * time.Second)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.EqualValues(t, 1, c.GetStateID()) })
+		c.RunFor(2 * time.Second)
+		require.LessOrEqual(t, sentSize, remoteReplicaCount*writeCount*valueSize*11/10)
+		require.GreaterOrEqual(t, sentSize, writeCount*valueSize)
 	})
+}
+
+// The clients offer five times the bandwidth of each connection.
+func TestFaultOnSaturatedLinkStaysInSync(t *testing.T) {
+	t.Parallel()
+	cutLinkFor := func(duration time.Duration) func(*Cluster, func(time.Duration)) {
+		return func(c *Cluster, runWrites func(time.Duration)) {
+			heal := c.Network.CutLink()
+			runWrites(duration)
+			heal()
+		}
+	}
+	for name, injectFault := range map[string]func(*Cluster, func(time.Duration)){
+		"learner fails": func(c *Cluster, _ func(time.Duration)) { c.GetLayout(0)[topology.SlotLearner].Kill() },
+		"voter fails":   func(c *Cluster, _ func(time.Duration)) { c.GetLayout(0)[topology.SlotSecondaryVoter].Kill() },
+		"cut of 0.6 s":  cutLinkFor(600 * time.Millisecond),
+		"cut of 3 s":    cutLinkFor(3 * time.Second),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, CheckpointSize: 16 << 20}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				leader := c.FindLeader(0)
+				c.limitConnections(leader)
+				runWrites := func(duration time.Duration) {
+					for deadline := c.now + duration; c.now < deadline; c.RunFor(100 * time.Millisecond) {
+						if allowance, _ := leader.GetNode().GetAllowances(); allowance.StartSize > 0 {
+							c.StartAttempt(leader, c.newIncompressiblePut(100_000), c.CompleteOperation)
+						}
+					}
+				}
+				runWrites(20 * time.Second)
+				require.Equal(t, base.InitialStateID, c.GetStateID())
+				injectFault(c, runWrites)
+				runWrites(20 * time.Second)
+				require.Equal(t, base.InitialStateID, c.GetStateID())
+			})
+		})
+	}
 }

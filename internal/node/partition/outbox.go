@@ -132,6 +132,7 @@ func (p *Partition) sendOutbox(remote *peer) {
 			remote.outbox = compressShardFrame(remote.outbox)
 		}
 		p.statistics.crossSiteSize += uint64(len(remote.outbox))
+		remote.observeFrameSize(p.now, len(remote.outbox))
 	}
 	if remote.ExchangesMessages {
 		p.environment.SendFrame(remote.id, env.LaneForeground, remote.outbox)

@@ -48,6 +48,9 @@ type peer struct {
 	contact contact
 	// acknowledgedAt is when the peer last acknowledged entries of any shard.
 	acknowledgedAt env.Instant
+	// largestFrameSize is that of the largest recent frame of shard messages to the peer, sent at about largestFrameAt.
+	largestFrameSize int
+	largestFrameAt   env.Instant
 	// catchUpAt is when the peer last sent a catch-up request or notice, or zero.
 	catchUpAt env.Instant
 	// voterCount is the number of led shards in which the peer votes, as of the last CollectNeighbors.

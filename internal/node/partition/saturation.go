@@ -23,3 +23,17 @@ func (p *Partition) ObserveBacklogs(writes, reads overload.Backlog) {
 	p.load.ObserveBacklog(p.now, writes)
 	p.reads.getLoad.ObserveBacklog(p.now, reads)
 }
+
+// countBlockedWrites returns the number of writes in blocked shards that send no entries to the other site. The writes
+// of any other blocked shard may be the cause of its delay.
+func (p *Partition) countBlockedWrites() (count int) {
+	if p.statusCounts[statusBlocked] == 0 {
+		return 0
+	}
+	for _, r := range p.serial.watched {
+		if r.leadership != nil && r.leadership.status.has(statusBlocked) && !r.sendsToRemoteVoter() {
+			count += len(r.leadership.writes)
+		}
+	}
+	return count
+}

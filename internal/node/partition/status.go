@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -89,17 +90,37 @@ func (r *replica) updateStatus() (isWaiting bool) {
 // minConnectionBytesPerSecond is the share of a saturated link that one connection is assumed to get.
 const minConnectionBytesPerSecond = 32 << 10
 
+func (remote *peer) observeFrameSize(now env.Instant, size int) {
+	if size >= remote.getLargestFrameSize(now) {
+		remote.largestFrameSize = size
+	}
+	if size >= remote.largestFrameSize/2 {
+		remote.largestFrameAt = now
+	}
+}
+
+func (remote *peer) getLargestFrameSize(now env.Instant) int {
+	if now.Sub(remote.largestFrameAt) > timing.CongestedAfter {
+		return 0
+	}
+	return remote.largestFrameSize
+}
+
+// computeSilenceTimeout allows for a large entry, or a backlog of small ones: the peer acknowledges nothing while one
+// frame is crossing the link.
+func (remote *peer) computeSilenceTimeout(now env.Instant) time.Duration {
+	return timing.BlockedAfter + time.Duration(remote.getLargestFrameSize(now))*time.Second/minConnectionBytesPerSecond
+}
+
 func (r *replica) isBlocked(wait time.Duration) bool {
 	p := r.partition
 	if wait >= timing.CongestedAfter {
 		return true
 	}
-	// A peer acknowledges nothing while one large entry is crossing the link.
-	silenceTimeout := timing.BlockedAfter + time.Duration(p.load.GetLargestRequestSize())*time.Second/minConnectionBytesPerSecond
 	return wait >= timing.BlockedAfter && !slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
 		remote := p.findPeer(member.ID.GetNode())
 		return member.Voter && !member.LogOnly && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
-			remote != nil && p.now.Sub(remote.acknowledgedAt) < silenceTimeout
+			remote != nil && p.now.Sub(remote.acknowledgedAt) < remote.computeSilenceTimeout(p.now)
 	})
 }
 

@@ -25,6 +25,10 @@ func (m *Machine) findImpairment(input *Input) string {
 			}
 		}
 	}
+	if blockedCount < m.blockedCount {
+		m.unblockedAt = input.Now
+	}
+	m.blockedCount = blockedCount
 	switch {
 	case localCount > 0 && !connected:
 		m.unreachableAt = input.Now
@@ -52,7 +56,8 @@ func findOperatorCause(state *State) string {
 
 // isDraining reports whether the switch to async must wait although the leases have expired, because the secondary site
 // has returned since the last grant. Its shards stay blocked until the nodes have reconnected and replicated the writes
-// of the outage. No lease is granted meanwhile, so the switch follows at once if the site is lost again.
+// of the outage. On a busy link that takes about as long as the outage, so each decrease of the blocked shards restarts
+// timing.DrainTimeout. No lease is granted meanwhile, so the switch follows at once if the site is lost again.
 func (m *Machine) isDraining(input *Input) bool {
 	lastGrant, _ := m.grantor.GetLastGrant()
 	hasReturned := m.unreachableAt > max(lastGrant, 0) && m.unreachableAt < input.Now
@@ -61,5 +66,6 @@ func (m *Machine) isDraining(input *Input) bool {
 	}
 	settings := &input.Settings
 	expiry := m.grantor.GetExpiry(input.State.ComputeLongestLease(settings.AsyncAfter))
-	return input.Now.Sub(expiry) < min(timing.DrainTimeout, (settings.MaxWriteStall-settings.AsyncAfter)/2)
+	return input.Now.Sub(max(expiry, m.unblockedAt)) < timing.DrainTimeout &&
+		input.Now.Sub(expiry) < (settings.MaxWriteStall-settings.AsyncAfter)*2/3
 }

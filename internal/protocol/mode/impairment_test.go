@@ -30,6 +30,14 @@ func TestBlockedShardsDrainAfterLinkReturns(t *testing.T) {
 	require.Equal(t, base.StateID(2), l.blockFor(4200*time.Millisecond), "an earlier outage must not delay this switch")
 }
 
+func TestDrainLastsWhileBlockedShardsDecrease(t *testing.T) {
+	l := newLeaderAfterShortCut(t)
+	for second, expectedID := range []base.StateID{1, 1, 1, 1, 2} {
+		l.reports[5] = Report{BlockedCount: 100 - second, LiveRemotePeerCount: 1}
+		require.Equal(t, expectedID, l.runFor(time.Second), "second=%d", second)
+	}
+}
+
 func TestDrainEnds(t *testing.T) {
 	for name, script := range map[string]func(*testLeader) base.StateID{
 		"at its timeout": func(l *testLeader) base.StateID { return l.blockFor(2200 * time.Millisecond) },

@@ -102,6 +102,9 @@ type Machine struct {
 	episodeStart, lastImpaired env.Instant
 	// unreachableAt is the last decision at which the secondary site was unreachable, or zero.
 	unreachableAt env.Instant
+	// blockedCount is the number of blocked shards at the last decision. unblockedAt is the last one at which it fell.
+	blockedCount int
+	unblockedAt  env.Instant
 	// stableSince and lastStable are the first and last decision of the secondary site's latest period of stability.
 	stableSince, lastStable env.Instant
 	// decayStart is the start of the unimpaired time that counts towards relapseDecay.

@@ -4,17 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
-func TestKnownIssueBlockedShardShedsOtherWrites(t *testing.T) {
+func TestBlockedRequestsStartNoLimit(t *testing.T) {
 	countRefusals := func(blockedCount int) int {
 		var m queueModel
-		for range blockedCount {
+		for index := range blockedCount {
 			m.limiter.AcceptRequest(0)
+			m.limiter.ObserveBlockedCount(index + 1)
 			m.runFor(20*time.Millisecond, 10, func() int { return 0 })
 		}
 		m.runFor(15*time.Second, 10, func() int { return 0 })
@@ -25,6 +23,17 @@ func TestKnownIssueBlockedShardShedsOtherWrites(t *testing.T) {
 		return m.refusedCount
 	}
 	require.Zero(t, countRefusals(minAcceptedLimit/2))
-	refusedCount := countRefusals(2 * minAcceptedLimit)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, refusedCount) })
+	require.Zero(t, countRefusals(2*minAcceptedLimit))
+}
+
+func TestBlockedRequestsDoNotFillLimit(t *testing.T) {
+	const blockedCount = 10_000
+	var m queueModel
+	for range blockedCount {
+		m.limiter.AcceptRequest(0)
+	}
+	m.limiter.ObserveBlockedCount(blockedCount)
+	m.runFor(30*time.Second, 10, func() int { return 30 })
+	require.Equal(t, 300_000, m.completedCount)
+	require.InDelta(t, targetQueueDelay, m.lastLatency, float64(targetQueueDelay/10))
 }

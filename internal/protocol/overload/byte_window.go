@@ -36,29 +36,14 @@ type byteWindow struct {
 	// progressAt is the last update at which a request had completed, or none was waiting for the window. Requests have been
 	// waiting for it since fullSince.
 	progressAt, fullSince, updatedAt env.Instant
-	isFailingOver                    bool
 	congestedUntil                   env.Instant
+	// isFailingOver suspends the window, unless isSaturated: the excess would then enter the link, and block every shard.
+	isFailingOver bool
+	// At least half of the window has been in use since busySince. saturatedUntil is timing.CongestedAfter after the last
+	// completion at which that had lasted longer than the detection of a failure. A failover postpones it.
+	busySince, saturatedUntil env.Instant
 	// backlogUntil is backlogDuration after the last failover. Until then, its backlog may explain a full window.
 	backlogUntil env.Instant
-	// largestSize is that of the largest recent request, which was accepted at about largestAt.
-	largestSize int
-	largestAt   env.Instant
-}
-
-func (w *byteWindow) observeRequest(size int) {
-	if size >= w.getLargestSize() {
-		w.largestSize = size
-	}
-	if size >= w.largestSize/2 {
-		w.largestAt = w.updatedAt
-	}
-}
-
-func (w *byteWindow) getLargestSize() int {
-	if w.updatedAt.Sub(w.largestAt) > timing.CongestedAfter {
-		return 0
-	}
-	return w.largestSize
 }
 
 func (w *byteWindow) observeCompletion(size int, latency time.Duration) {
@@ -75,10 +60,14 @@ func (w *byteWindow) observeCompletion(size int, latency time.Duration) {
 }
 
 // updateWindow runs once per loadWindow.
-func (w *byteWindow) updateWindow(now env.Instant, runningSize, waitingCount int, isFailingOver, isStarved bool) {
-	w.updatedAt, w.isFailingOver, w.blockedSize = now, isFailingOver, min(w.blockedSize, runningSize)
+func (w *byteWindow) updateWindow(now env.Instant, acceptedSize, exemptSize, waitingCount int, isFailingOver, isStarved bool) {
+	w.updatedAt, w.isFailingOver = now, isFailingOver
+	runningSize := w.computeRunningSize(acceptedSize, exemptSize)
+	w.blockedSize = min(w.blockedSize, runningSize)
 	// Completions arrive in bursts, so a full window may just have got some room.
-	isFull := waitingCount > 0 && runningSize-w.blockedSize >= w.getSize()/2
+	isBusy := runningSize-w.blockedSize >= w.getSize()/2
+	isFull := waitingCount > 0 && isBusy
+	w.updateSaturation(isBusy && !isStarved)
 	if w.completedSize > 0 || !isFull {
 		w.progressAt = now
 	}
@@ -90,15 +79,38 @@ func (w *byteWindow) updateWindow(now env.Instant, runningSize, waitingCount int
 		isFull = isFull && w.throughput >= previous/2 // Otherwise a stall has ended, and its backlog must be kept.
 		w.completedSize, w.fastSize, w.sampledAt = 0, 0, now
 	}
-	if isFailingOver || now.Sub(w.progressAt) >= rampTime {
+	// Behind a cut link, each further window would add byteWindowDelay to the backlog of a saturated node.
+	isCutOff := isFailingOver && w.sampledAt < w.blockedAt
+	if w.isSuspended() || now.Sub(w.progressAt) >= rampTime && !isCutOff {
 		w.blockedSize, w.blockedAt, w.progressAt, isFull = runningSize, now, now, false
 	}
-	if isFailingOver {
+	if w.isSuspended() {
 		w.backlogUntil = now.Add(backlogDuration)
 	}
 	if !isFull || now < w.backlogUntil || isStarved { // The bursts of a starved node say little about its capacity.
 		w.fullSince = now
 	}
+}
+
+func (w *byteWindow) updateSaturation(isBusy bool) {
+	if !isBusy || w.isSuspended() {
+		w.busySince = w.updatedAt
+	}
+	if w.completedSize > 0 && w.updatedAt.Sub(w.busySince) > timing.MaxDetectionTime || w.isFailingOver && w.isSaturated() {
+		w.saturatedUntil = w.updatedAt.Add(timing.CongestedAfter)
+	}
+}
+
+func (w *byteWindow) isSaturated() bool { return w.updatedAt < w.saturatedUntil }
+
+func (w *byteWindow) isSuspended() bool { return w.isFailingOver && !w.isSaturated() }
+
+// computeRunningSize includes exemptSize during a failover, because those writes enter the link when it ends.
+func (w *byteWindow) computeRunningSize(acceptedSize, exemptSize int) int {
+	if w.isFailingOver && w.isSaturated() {
+		return acceptedSize
+	}
+	return acceptedSize - exemptSize
 }
 
 // getSize counts the latest completions, so that a burst on an idle node does not wait for updateWindow.
@@ -111,11 +123,11 @@ func (w *byteWindow) getSize() int {
 }
 
 // getAllowedSizes returns Allowance.StartSize and Allowance.QueueSize.
-func (w *byteWindow) getAllowedSizes(runningSize int) (startSize, queueSize int) {
-	if w.isFailingOver {
+func (w *byteWindow) getAllowedSizes(acceptedSize, exemptSize int) (startSize, queueSize int) {
+	if w.isSuspended() {
 		return NoLimit, NoLimit
 	}
-	startSize = max(w.getSize()+w.blockedSize-runningSize, 0)
+	startSize = max(w.getSize()+w.blockedSize-w.computeRunningSize(acceptedSize, exemptSize), 0)
 	if w.updatedAt.Sub(w.fullSince) < rampTime {
 		return startSize, NoLimit
 	}

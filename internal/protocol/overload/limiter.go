@@ -66,7 +66,9 @@ type Limiter struct {
 	// acceptedCount and acceptedSize cover the requests that are accepted and not yet released.
 	acceptedCount int
 	acceptedSize  int
-	// waitingCount is that of the latest Backlog. "The queue" below means those requests and the accepted ones.
+	// blockedCount of them wait for a failed replica, so they are no load. Each window takes it from observedBlockedCount.
+	blockedCount, observedBlockedCount int
+	// waitingCount is that of the latest Backlog. "The queue" below means those requests and the accepted ones that are not blocked.
 	waitingCount int
 	concurrency  concurrencyWindow
 	bytes        byteWindow
@@ -101,7 +103,7 @@ type Limiter struct {
 
 // ShouldRefuse reports whether a request that arrives at now must be refused. A refusal keeps the limit in force.
 func (l *Limiter) ShouldRefuse(now env.Instant) bool {
-	if l.limit != 0 && l.acceptedCount >= l.limit {
+	if l.limit != 0 && l.acceptedCount-l.blockedCount >= l.limit {
 		l.refusedAt = now
 		return true
 	}
@@ -112,17 +114,17 @@ func (l *Limiter) ShouldRefuse(now env.Instant) bool {
 // ShouldRefuse changes nothing when it returns false.
 func (l *Limiter) HasRoomAfter(count, size int) bool {
 	count, size = l.acceptedCount+count, l.acceptedSize+size
-	return (l.limit == 0 || count < l.limit) && count < maxAcceptedCount && size < maxAcceptedSize
+	return (l.limit == 0 || count-l.blockedCount < l.limit) && count < maxAcceptedCount && size < maxAcceptedSize
 }
 
 // GetAllowance returns the current limits for the queue in front of the Limiter.
 func (l *Limiter) GetAllowance() Allowance {
 	allowance := Allowance{StartCount: max(l.concurrency.getSize(l.completedCount)-l.acceptedCount, 0), QueueCount: NoLimit}
 	if l.limit != 0 {
-		freeCount := max(l.limit-l.acceptedCount, 0)
+		freeCount := max(l.limit+l.blockedCount-l.acceptedCount, 0)
 		allowance = Allowance{StartCount: freeCount, QueueCount: freeCount}
 	}
-	allowance.StartSize, allowance.QueueSize = l.bytes.getAllowedSizes(l.acceptedSize - l.exemptSize)
+	allowance.StartSize, allowance.QueueSize = l.bytes.getAllowedSizes(l.acceptedSize, l.exemptSize)
 	return allowance
 }
 
@@ -134,11 +136,20 @@ func (l *Limiter) ObserveBacklog(now env.Instant, backlog Backlog) {
 	}
 }
 
+// ObserveBlockedCount takes the number of accepted requests that cannot complete until a replica returns or the mode changes.
+func (l *Limiter) ObserveBlockedCount(count int) { l.observedBlockedCount = count }
+
+// setBlockedCount does not count the requests that return to the queue as its growth.
+func (l *Limiter) setBlockedCount(count int) {
+	count = min(count, l.acceptedCount)
+	l.lowestCount += max(l.blockedCount-count, 0)
+	l.blockedCount = count
+}
+
 // AcceptRequest counts a request of size bytes until ReleaseRequest or CompleteRequest.
 func (l *Limiter) AcceptRequest(size int) {
 	l.acceptedCount++
 	l.acceptedSize += size
-	l.bytes.observeRequest(size)
 }
 
 // AddExemptSize excludes size bytes of accepted requests from Allowance.StartSize. The caller subtracts them when they end.
@@ -148,6 +159,7 @@ func (l *Limiter) AddExemptSize(size int) { l.exemptSize += size }
 func (l *Limiter) ReleaseRequest(size int) {
 	l.acceptedCount--
 	l.acceptedSize -= size
+	l.blockedCount = min(l.blockedCount, l.acceptedCount)
 	if l.acceptedCount < 0 || l.acceptedSize < 0 {
 		invariants.Failf("a request was released twice: acceptedCount=%d acceptedSize=%d", l.acceptedCount, l.acceptedSize)
 	}
@@ -165,13 +177,19 @@ func (l *Limiter) CompleteRequest(size int, latency time.Duration) {
 // isStarved that the node is short of CPU, which explains a lack of completions better.
 func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	l.concurrency.observeTick(now)
-	window, queueLength := now.Sub(l.windowStart), l.GetQueueLength()
+	window := now.Sub(l.windowStart)
 	if window < loadWindow {
 		return
 	}
+	if isFailingOver && isStarved { // A starved node also suspects healthy peers, which must not disable its limit.
+		l.setBlockedCount(0)
+	} else {
+		l.setBlockedCount(l.observedBlockedCount)
+	}
+	queueLength := l.GetQueueLength() - l.blockedCount
 	l.concurrency.updateSize(now, l.throughput, l.acceptedCount, isFailingOver)
 	l.concurrency.updateBlockedCount(now, l.acceptedCount, l.completedCount, isFailingOver)
-	l.bytes.updateWindow(now, l.acceptedSize-l.exemptSize, l.waitingCount, isFailingOver, isStarved)
+	l.bytes.updateWindow(now, l.acceptedSize, l.exemptSize, l.waitingCount, isFailingOver, isStarved)
 	isFailingOver = isFailingOver && !isStarved
 	isStalled := isFailingOver && l.completedCount == 0
 	if !isStalled {
@@ -212,7 +230,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 
 // isOverloaded judges the current run of windows with a long queue.
 func (l *Limiter) isOverloaded(now env.Instant, isStarved bool) bool {
-	duration, growth := now.Sub(l.longSince), float64(l.GetQueueLength()-l.lowestCount)
+	duration, growth := now.Sub(l.longSince), float64(l.GetQueueLength()-l.blockedCount-l.lowestCount)
 	switch {
 	case duration < overloadAfter || growth <= l.highestThroughput*maxQueueGrowth.Seconds():
 		return false
@@ -236,6 +254,3 @@ func (l *Limiter) GetThroughput() float64 { return l.throughput }
 
 // GetQueueLength returns the number of accepted requests plus that of the waiting ones.
 func (l *Limiter) GetQueueLength() int { return l.acceptedCount + l.waitingCount }
-
-// GetLargestRequestSize returns about the size of the largest request that was accepted within timing.CongestedAfter.
-func (l *Limiter) GetLargestRequestSize() int { return l.bytes.getLargestSize() }

@@ -95,7 +95,13 @@ func (g *Group) replicateEntries(member *peer) {
 	}
 	if member.State == ProgressProbe {
 		member.isProbeSent = true
-		g.sendAppend(member, g.leadership.savedIndex)
+		through := g.leadership.savedIndex
+		// An outage loses the entries in flight, so the member will probably reject this probe. With entries in it, the
+		// backlog of the outage would cross the link twice.
+		if member.next-1 > member.Match && member.next != member.missingIndex && g.isProbeLarge(member) {
+			through = member.next - 1
+		}
+		g.sendAppend(member, through)
 		return
 	}
 	for member.next <= g.leadership.savedIndex && member.reserveWindow() {
