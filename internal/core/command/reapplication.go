@@ -27,6 +27,13 @@ const (
 // MaxExportedWriteCount bounds Reapplication.Writes, which hold both the writes and the conditions of a Command.
 const MaxExportedWriteCount = 2 * MaxOperationCount
 
+// A part of a transaction that is too large for one command ends once it reaches MinPartSize. Each write and request ID counts
+// as at least MinPartItemSize.
+const (
+	MinPartSize     = 1 << 20
+	MinPartItemSize = MinPartSize / 1000
+)
+
 // AppendPromotionMarker appends the encoding of a Command with IsPromotionMarker.
 func AppendPromotionMarker(buffer []byte) []byte { return append(buffer, promotionMarkerFormat) }
 

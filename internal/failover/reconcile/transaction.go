@@ -9,12 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// A part of a transaction that is too large for one command ends once it reaches one of these limits.
-const (
-	maxPartSize  = 1 << 20
-	maxPartCount = 1000
-)
-
 // Transaction is a set of exported writes that is put back whole or not at all.
 type Transaction struct {
 	Shard base.ShardID
@@ -66,11 +60,11 @@ func (t *Transaction) visitParts(visit func(command.Reapplication) error) error 
 	empty.Writes, empty.Requests = nil, nil
 	part, partSize, hasRequests := empty, 0, false
 	reserveSize := func(size int) (err error) {
-		if partSize >= maxPartSize {
+		if partSize >= command.MinPartSize {
 			err = visit(part)
 			part, partSize = empty, 0
 		}
-		partSize += max(size, maxPartSize/maxPartCount)
+		partSize += max(size, command.MinPartItemSize)
 		return err
 	}
 	for piece, err := range t.iteratePieces {

@@ -84,7 +84,15 @@ func (b *Batch) checkPartialTransaction(handle *shardHandle, term base.Term) (is
 // FindPartialEpochs returns the lowest and the highest of the snapshot epochs from first to last that have only some parts
 // of a reapplied transaction. Both are zero if there is none.
 func (s *Image) FindPartialEpochs(first, last base.Epoch) (lowest, highest base.Epoch, err error) {
+	addEpochs := func(start, end base.Epoch) {
+		if start, end = max(start, first), min(end, last); start <= end {
+			lowest, highest = min(cmp.Or(lowest, start), start), max(highest, end)
+		}
+	}
 	for count := countPromotions(s.record.Applied.Term); count > 0 && err == nil; count-- {
+		if err = s.visitUnrecordedPartialEpochs(count, first, addEpochs); err != nil {
+			break
+		}
 		prefix := append(appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), count, nil), 0)
 		err = engine.ScanValues(s.view, prefix, makePrefixEnd(prefix), func(_, value []byte) (bool, error) {
 			parts, err := decodeRequestRecord(value)
@@ -99,13 +107,10 @@ func (s *Image) FindPartialEpochs(first, last base.Epoch) (lowest, highest base.
 				parts.epoch = max(parts.epoch, base.Epoch(release.fingerprint))
 			}
 			position, err := s.readPosition(count)
-			start, end := max(base.Epoch(parts.fingerprint)+1, first), min(parts.epoch, last)
 			if position.result.Version == parts.result.Version && position.fingerprint > 0 && s.IsWithinReapplication() {
-				end = last
+				parts.epoch = last
 			}
-			if start <= end {
-				lowest, highest = min(cmp.Or(lowest, start), start), max(highest, end)
-			}
+			addEpochs(base.Epoch(parts.fingerprint)+1, parts.epoch)
 			return true, err
 		})
 	}

@@ -3,13 +3,11 @@ package kv
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestSplitKeyAcrossPartsOfReapplication(t *testing.T) {
@@ -44,34 +42,51 @@ func TestPartialEpochsOfReapplication(t *testing.T) {
 		part.Writes[0].Key, part.Requests, part.RemainingPartCount = []byte{byte(epoch)}, nil, remainingPartCount
 		require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
 	}
-	findEpochs := func(first, last base.Epoch) []base.Epoch {
-		image, err := shard.store.OpenView(0)
-		require.NoError(t, err)
-		defer image.Close()
-		lowest, highest, err := image.FindPartialEpochs(first, last)
-		require.NoError(t, err)
-		return []base.Epoch{lowest, highest}
-	}
 	applyPart(10, 1, 2)
 	applyPart(20, 1, 1)
-	require.Equal(t, []base.Epoch{11, 25}, findEpochs(1, 25))
+	require.Equal(t, []base.Epoch{11, 25}, shard.findPartialEpochs(1, 25))
 	applyPart(30, 1, 0)
 	applyPart(40, 2, 0)
-	require.Equal(t, []base.Epoch{11, 30}, findEpochs(1, 50))
-	require.Equal(t, []base.Epoch{0, 0}, findEpochs(1, 10))
-	require.Equal(t, []base.Epoch{0, 0}, findEpochs(31, 50))
+	require.Equal(t, []base.Epoch{11, 30}, shard.findPartialEpochs(1, 50))
+	require.Equal(t, []base.Epoch{0, 0}, shard.findPartialEpochs(1, 10))
+	require.Equal(t, []base.Epoch{0, 0}, shard.findPartialEpochs(31, 50))
 }
 
-func TestKnownIssueVersion3ApplyRecordsNoPartialEpochs(t *testing.T) {
+func TestPartialEpochsOfVersion3Apply(t *testing.T) {
 	shard := newPromotedShard(t)
+	shard.store.RaiseVersion(version.V3)
 	shard.applyCommand(command.AppendPromotionMarker(nil))
-	part := makeReapplication(1, "first", conditionalRules)
-	part.RemainingPartCount = 1
-	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
-	image, err := shard.store.OpenView(0)
-	require.NoError(t, err)
+	applyPart := func(epoch base.Epoch, transaction base.Version, remainingPartCount uint64, valueSize int) {
+		shard.epoch = epoch
+		part := makeReapplication(transaction, "", conditionalRules)
+		part.Writes[0].Key, part.Writes[0].Value = []byte{byte(epoch)}, make([]byte, valueSize)
+		part.Requests, part.RemainingPartCount = nil, remainingPartCount
+		require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
+	}
+	applyPart(4, 1, 0, 100)
+	applyPart(7, 2, 0, 100)
+	applyPart(10, 3, 2, command.MinPartSize)
+	require.Equal(t, []base.Epoch{11, 15}, shard.findPartialEpochs(1, 15))
+	applyPart(20, 3, 1, command.MinPartSize)
+	applyPart(30, 3, 0, 100)
+	require.Equal(t, []base.Epoch{11, 30}, shard.findPartialEpochs(1, 35))
+
+	batch := shard.store.NewBatch()
+	batch.ExpireHistory(0, 25)
+	require.NoError(t, batch.Commit())
+	require.Equal(t, []base.Epoch{25, 30}, shard.findPartialEpochs(25, 35))
+
+	applyPart(40, 4, 1, command.MinPartSize)
+	shard.epoch = 50
+	require.Equal(t, command.StatusApplied, shard.putOtherKey())
+	require.Equal(t, []base.Epoch{41, 50}, shard.findPartialEpochs(41, 60))
+}
+
+func (s *promotedShard) findPartialEpochs(first, last base.Epoch) []base.Epoch {
+	image, err := s.store.OpenView(0)
+	require.NoError(s.t, err)
 	defer image.Close()
-	lowest, _, err := image.FindPartialEpochs(shard.epoch+1, shard.epoch+1)
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, lowest) })
+	lowest, highest, err := image.FindPartialEpochs(first, last)
+	require.NoError(s.t, err)
+	return []base.Epoch{lowest, highest}
 }
