@@ -12,7 +12,13 @@ ID and no record fails as `partly_reverted` with an unknown outcome. The writes 
 **The same mistake elsewhere.** `dr import` merges damaged replicas without a leader, and now stores the ranges too. So does the second execution after a
 revert, whose own record may be the lost one. A backup does not carry the ranges, so it [is refused](bug-backup-after-salvage.md) meanwhile.
 
-**Test.** kv: `TestRetryOfLostRequestIDFails`.
+The ranges first ended by the timestamps of log entries, so a leader whose clock was ahead ended them early. They now last for 11 minutes of the monotonic clock that
+expires keys. The leader stamps an entry every 5 s meanwhile, so they also end in a shard without writes.
 
-**Cost.** A new ID in a lost range cannot be told from a retry, so it is refused too, for up to 11 minutes. That can be every ID of the shard. The record
-needs cluster version 4. The window ends by the leader's timestamps, so a forward jump of its wall clock shortens it.
+**Tests.** kv: `TestRetryOfLostRequestIDFails`, `TestRetryOfLostRequestIDFailsDespiteClockOffset`. sim: `TestLostRequestIDsEndByElapsedTime`.
+
+**Cost.** A new ID in a lost range is refused too (`TestKnownIssueSalvageRefusesNewRequestIDs`). That can be every ID of the shard. The 11 minutes count from the salvage,
+because only a wall clock knows the time since the last write of a stopped shard. The record needs cluster version 4.
+
+No fix can accept such an ID. Take two shards that have applied the same write, one with the ID `lost-1` and one with `lost-2`. Once that block is unreadable and the log is
+truncated, nothing records which it was. `lost-2` is new in the first and a retry in the second, so both must refuse it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -71,6 +72,10 @@ func (s *importSalvage) importShards() error {
 	failure := s.visitImages(s.shards, func(shard base.ShardID, image *kv.MergedImage) error {
 		if len(image.Loss) == 0 {
 			return s.sendImage(shard, image)
+		}
+		if end := image.ComputeUnprotectedRetryEnd(); end.After(s.coordinator.GetWallTime()) {
+			return fmt.Errorf("below cluster version %d, a retry with a lost request ID would apply again: repeat the command after %s",
+				version.V4, end.UTC().Format(time.RFC3339))
 		}
 		losses[shard] = image.Loss
 		return nil

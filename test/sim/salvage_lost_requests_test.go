@@ -6,18 +6,78 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
+
+// damageRequestIDs returns a write of shard 0 whose request ID no replica can read.
+func (c *Cluster) damageRequestIDs() *Operation {
+	c.WaitUntilSettled()
+	write := c.NewPut(0, 0)
+	c.RunOperations(time.Second, write)
+	c.RunFor(time.Second)
+	for _, p := range c.GetLayout(0) {
+		p.Storage.State.DamageRange(engine.KeyRange{Start: []byte("r"), End: []byte("s")})
+	}
+	return write
+}
+
+func (c *Cluster) repeatWrite(write *Operation) (status command.Status) {
+	request, leader := command.Request{Command: write.request.Command}, c.FindLeader(0)
+	request.Responder = responderFunc(func(response *command.Response) { status = response.Result.Status })
+	leader.Call(func() { leader.GetNode().SubmitRequests(request) })
+	c.RunFor(time.Second)
+	return status
+}
+
+func TestLostRequestIDsEndByElapsedTime(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		write := c.damageRequestIDs()
+		salvageAndSettle(t, c, findAllLosses(t, c))
+		for _, p := range c.GetNodes() {
+			p.WallOffset += time.Hour
+		}
+		require.Equal(t, command.StatusPartlyReverted, c.repeatWrite(write))
+		c.RunFor(9 * time.Minute)
+		require.Equal(t, command.StatusPartlyReverted, c.repeatWrite(write))
+		c.RunFor(2 * time.Minute)
+		later := c.NewPut(0, 1)
+		c.RunOperations(time.Second, later)
+		require.Equal(t, command.StatusApplied, later.Response.Result.Status)
+	})
+}
+
+func TestVersion3ImportWaitsForRetriesOfLostRequestIDs(t *testing.T) {
+	t.Parallel()
+	versions := version.Range{Min: version.Negotiated, Max: version.V3}
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 1, Versions: versions}, func(c *Cluster) {
+		c.damageRequestIDs()
+		for _, p := range c.GetLayout(0) {
+			require.NoError(t, p.Storage.State.GetEngine().Flush())
+			p.holdDown()
+		}
+		c.HasChangedNodes, c.AllowsRebuilds = true, true
+		c.RunFor(5 * time.Second)
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.ErrorContains(t, err, "repeat the command after")
+
+		c.RunFor(11 * time.Minute)
+		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		var unconfirmed *failover.UnconfirmedLossError
+		require.ErrorAs(t, err, &unconfirmed)
+		_, err = c.confirmImportLoss(unconfirmed)
+		require.NoError(t, err)
+		c.RunOperations(time.Minute, c.NewScan(0))
+	})
+}
 
 func TestSalvageRefusesRequestIDsThatCanBeRetried(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
-		c.WaitUntilSettled()
-		c.RunOperations(time.Second, c.NewPut(0, 0))
-		c.RunFor(time.Second)
-		for _, p := range c.GetLayout(0) {
-			p.Storage.State.DamageRange(engine.KeyRange{Start: []byte("r"), End: []byte("s")})
-		}
+		c.damageRequestIDs()
 		c.RunFor(5 * time.Second)
 		findRefusal := func(delay time.Duration) error {
 			coordinator := c.NewSalvageCoordinator()

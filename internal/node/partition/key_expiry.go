@@ -114,8 +114,12 @@ func (r *replica) maybeStartExpiryStep() (isStarted bool) {
 		stampInterval = schedule.EmptyIndexTime / stampIntervalDivisor
 	}
 	stampInterval = min(max(stampInterval, minStampInterval.Milliseconds()), maxStampInterval.Milliseconds())
+	if schedule.HasLostRequests {
+		stampInterval = minStampInterval.Milliseconds()
+	}
+	needsClock := isRevertible || schedule.HasLostRequests
 	needsStamp, isDue := schedule.UncountedTime >= stampInterval, remainingTime <= 0 && !p.keyExpiry.isPaused()
-	if !hasDeadline && !isRevertible || !needsStamp && !isDue || !r.canProposeExpiration() {
+	if !hasDeadline && !needsClock || !needsStamp && !isDue || !r.canProposeExpiration() {
 		return false
 	}
 	freeCount, creditCount := min(minExpiryStepKeyCount+2*schedule.AddedCount, maxExpiryStepKeyCount), p.keyExpiry.credit/2
@@ -132,7 +136,7 @@ func (r *replica) maybeStartExpiryStep() (isStarted bool) {
 			keys = nil
 		}
 		p.keyExpiry.credit += creditCount - max(len(keys)-freeCount, 0)
-		if (len(keys) > 0 || (hasDeadline || isRevertible) && needsStamp) && r.leadership == l && r.canProposeExpiration() {
+		if (len(keys) > 0 || (hasDeadline || needsClock) && needsStamp) && r.leadership == l && r.canProposeExpiration() {
 			r.proposeExpirations(keys)
 		}
 	})

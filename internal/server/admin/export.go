@@ -235,8 +235,8 @@ func encodeItem(item command.Item) *adminpb.Item {
 }
 
 func (e *shardExport) copyShard() (err error) {
-	if end := e.view.GetLostRequestsEnd(); e.last.GetTime().Before(end) {
-		return fmt.Errorf("%w: start the backup after %s", errRequestsLost, end.UTC().Format(time.RFC3339))
+	if remaining := e.view.GetLostRequestsDuration(); remaining > 0 {
+		return fmt.Errorf("%w: start the backup after %s", errRequestsLost, time.Now().Add(remaining).UTC().Format(time.RFC3339))
 	}
 	state := e.view.GetState()
 	e.summary.Version = uint64(base.ComputeVersion(state.Applied.Term, state.Applied.Index))

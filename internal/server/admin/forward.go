@@ -93,6 +93,9 @@ func (s *Service) RemoveNode(ctx context.Context, request *twinkvv1.RemoveNodeRe
 }
 
 func (s *Service) PlaceShards(ctx context.Context, request *twinkvv1.PlaceShardsRequest) (*outcome, error) {
+	if err := checkSalvageCaller(ctx); err != nil && len(request.LostRecords) > 0 {
+		return nil, err
+	}
 	return s.forwardOperation(ctx, request)
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -127,10 +129,21 @@ func (s *salvageService) ListChangedKeys(request *adminpb.ListChangedKeysRequest
 	})
 }
 
+// checkSalvageCaller refuses, at any cluster version, a command that would drop request IDs which clients may still retry.
+func checkSalvageCaller(ctx context.Context) error {
+	if rpc.GetCallerVersion(ctx) < version.V4 {
+		return status.Error(codes.PermissionDenied, "a command of an earlier release may drop no records; run it again with the binary of the nodes")
+	}
+	return nil
+}
+
 // ProposeSalvage implements adminpb.SalvageServer. Nothing is dropped unless the audit event has committed.
 func (s *salvageService) ProposeSalvage(
 	ctx context.Context, request *adminpb.ProposeSalvageRequest,
 ) (*adminpb.ProposeSalvageResponse, error) {
+	if err := checkSalvageCaller(ctx); err != nil {
+		return nil, err
+	}
 	plan, err := kv.DecodeSalvagePlan(request.Plan)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "plan of shard=%d: %v", request.Shard, err)

@@ -99,9 +99,6 @@ func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 		clock.age += min(entry.Time-clock.lastTime, computeStep(window))
 	}
 	clock.lastTerm, clock.lastTime = entry.Term, entry.Time
-	if entry.Time > clock.lost.endTime || clock.period >= clock.lost.endPeriod {
-		clock.lost = lostRequests{}
-	}
 	if clock.age < computePeriodLength(window) {
 		return
 	}

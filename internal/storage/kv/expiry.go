@@ -79,6 +79,7 @@ func (c expiryClock) describeExpiry(stored storedExpiry) command.Expiry {
 
 // applyExpiration executes b.command, after the expiry clock has advanced to its stamp.
 func (b *Batch) applyExpiration(handle *shardHandle, version base.Version) error {
+	handle.clock.lost = handle.clock.lost.advanceTo(handle.clock.expiry, b.store.windowSeconds)
 	now, deletes := handle.clock.expiry.now, b.command.Writes
 	b.beforeWait.Call()
 	p := &b.prefetch

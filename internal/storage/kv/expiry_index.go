@@ -112,6 +112,8 @@ type ExpirySchedule struct {
 	HasRevertibleDeadline bool
 	// EmptyIndexTime is the time since a key last may have had a deadline.
 	EmptyIndexTime int64
+	// HasLostRequests is set while the shard has lostRequests, which only expiration commands end.
+	HasLostRequests bool
 }
 
 // PollExpiry returns false if no key of shard has a deadline. It also does so until the shard has applied an entry of
@@ -137,6 +139,7 @@ func (s *Store) PollExpiry(shard base.ShardID, term base.Term, reading int64) (s
 	if hasDeadline = schedule.EarliestDeadline != noDeadline; hasDeadline {
 		summary.indexedReading = reading
 	}
+	schedule.HasLostRequests = record.Applied.Term == term && record.clock.lost.ranges != ""
 	schedule.EmptyIndexTime = reading - summary.indexedReading
 	schedule.HasRevertibleDeadline = record.Applied.Term == term && record.clock.expiry.isStarted() &&
 		(!summary.isLatestKnown.Load() || summary.latestDeadline.Load() > record.clock.expiry.now)

@@ -19,16 +19,16 @@ const maxLostRequestRangeCount = 32
 type lostRequests struct {
 	// ranges is an encoded Loss whose bounds all have period zero.
 	ranges string
-	// The ranges expire at the first command after endTime, or in endPeriod if the leader's clock is behind.
-	endTime, endPeriod uint32
+	// remainingTime is in milliseconds, and counts from the expiryClock.now in countedUntil. No wall clock affects it.
+	remainingTime, countedUntil int64
 }
 
 func (l lostRequests) appendTo(buffer []byte) []byte {
-	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendBytes(buffer, l.ranges), l.endTime), l.endPeriod)
+	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendBytes(buffer, l.ranges), l.remainingTime), l.countedUntil)
 }
 
 func readLostRequests(reader *codec.Reader) lostRequests {
-	lost := lostRequests{string(reader.ReadBytes()), uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())}
+	lost := lostRequests{string(reader.ReadBytes()), int64(reader.ReadUvarint()), int64(reader.ReadUvarint())}
 	if _, err := DecodeLoss([]byte(lost.ranges)); err != nil {
 		reader.Fail()
 	}
@@ -45,23 +45,41 @@ func (l lostRequests) containsSlot(slotID []byte) bool {
 	return l.ranges != "" && !command.IsRewindRequestID(slotID) && l.decodeRanges().containsRecord(makeRequestLossKey(0, slotID))
 }
 
-// GetLostRequestsEnd returns the end of the deduplication window of the request IDs that a salvage has dropped. It is in the
-// past if there are none.
-func (s *Image) GetLostRequestsEnd() time.Time {
-	return time.Unix(int64(s.record.clock.lost.endTime), 0)
+// advanceTo returns l after an expiration command. It counts at most one step, because the first two stamps after a salvage can
+// include time from before it. computeRetryDuration allows for both.
+func (l lostRequests) advanceTo(clock expiryClock, windowSeconds uint32) lostRequests {
+	l.remainingTime -= min(clock.now-l.countedUntil, 1000*int64(computeStep(windowSeconds)))
+	if l.countedUntil = clock.now; l.remainingTime <= 0 {
+		return lostRequests{}
+	}
+	return l
+}
+
+// computeRetryDuration returns the deduplication window plus two steps.
+func computeRetryDuration(windowSeconds uint32) time.Duration {
+	return time.Duration(2*computePeriodLength(windowSeconds)) * time.Second
+}
+
+// GetLostRequestsDuration returns the rest of the deduplication window of the request IDs that a salvage has dropped, or zero.
+func (s *Image) GetLostRequestsDuration() time.Duration {
+	return time.Duration(s.record.clock.lost.remainingTime) * time.Millisecond
 }
 
 // ComputeLostRequestsEnd returns the end of the deduplication window of the request IDs in loss that the replica has applied or
-// logged. It is in the past if loss has none.
+// logged, according to the wall clock of its leader. It is zero if loss has none.
 func (s *Survey) ComputeLostRequestsEnd(loss Loss) time.Time {
 	patch := SalvagePatch{Loss: loss, result: s.record}
+	if patch.computeLostRequests(s.windowSeconds).ranges == "" {
+		return time.Time{}
+	}
+	lastTime := s.record.clock.lastTime
 	var decoded command.Command
 	for _, entry := range s.Entries {
 		if entry.Kind == raft.EntryNormal && command.DecodeCommand(entry.Data, &decoded) == nil && len(decoded.RequestID) > 0 {
-			patch.result.clock.lastTime = max(patch.result.clock.lastTime, entry.Time)
+			lastTime = max(lastTime, entry.Time)
 		}
 	}
-	return time.Unix(int64(patch.computeLostRequests(s.windowSeconds).endTime), 0)
+	return time.Unix(int64(lastTime), 0).Add(computeRetryDuration(s.windowSeconds))
 }
 
 // computeLostRequests returns the lostRequests of the shard after p.
@@ -91,5 +109,5 @@ func (p *SalvagePatch) computeLostRequests(windowSeconds uint32) lostRequests {
 	if ranges = MergeLosses(ranges, clock.lost.decodeRanges()).fillSingleKeyGaps(); len(ranges) > maxLostRequestRangeCount {
 		ranges = Loss{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
 	}
-	return lostRequests{string(ranges.Encode()), clock.lastTime + 2*computePeriodLength(windowSeconds), clock.period + periodCount}
+	return lostRequests{string(ranges.Encode()), computeRetryDuration(windowSeconds).Milliseconds(), clock.expiry.now}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -94,6 +95,15 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 	}
 	merged.header, merged.Loss = Image{record: record, windowSeconds: merged.target.windowSeconds}, merged.patch.Loss
 	return merged, nil
+}
+
+// ComputeUnprotectedRetryEnd returns the time until which a retry with a request ID in Loss would apply again. It is zero if the
+// image fails such retries, which needs version.V4.
+func (m *MergedImage) ComputeUnprotectedRetryEnd() time.Time {
+	if m.header.record.clock.lost == m.patch.computeLostRequests(m.target.windowSeconds) {
+		return time.Time{}
+	}
+	return m.target.ComputeLostRequestsEnd(m.Loss)
 }
 
 func (m *MergedImage) mergeSources(sources []*SalvageSource, log *logSuffix) (err error) {

@@ -44,37 +44,41 @@ func TestRetryOfLostRequestIDFails(t *testing.T) {
 	const startTime = 1000
 	damaged := makePrefixRange(append(appendPeriodPrefix(nil, 0, 0, periodCount), "lost"...))
 	store, _ := salvageRange(t, version.V4, []raft.Entry{makePut(1, startTime, "lost-1", "key", nil)}, damaged, 1)
-	results := make([]command.Result, 3)
-	require.NoError(t, store.NewBatch().Apply(0, []raft.Entry{
-		makePut(3, startTime+600, "lost-1", "key", nil),
-		makePut(4, startTime+600, "other", "key", nil),
-		makePut(5, startTime+700, "lost-2", "key", nil),
-	}, results))
-	for index, expected := range []command.Status{command.StatusPartlyReverted, command.StatusApplied, command.StatusApplied} {
-		require.Equal(t, expected, results[index].Status, "index=%d", index)
+	lastIndex := base.LogIndex(2)
+	applyEntry := func(entry raft.Entry) command.Status {
+		lastIndex++
+		batch, results := store.NewBatch(), make([]command.Result, 1)
+		entry.Index, entry.Term = lastIndex, 1
+		require.NoError(t, batch.Apply(0, []raft.Entry{entry}, results))
+		require.NoError(t, batch.Commit())
+		return results[0].Status
 	}
+	require.Equal(t, command.StatusApplied, applyEntry(makePut(0, startTime, "other", "key", nil)))
+	for seconds := uint32(0); seconds <= 660; seconds += 5 {
+		require.Equal(t, command.StatusPartlyReverted, applyEntry(makePut(0, startTime+seconds, "lost-1", "key", nil)), "seconds=%d", seconds)
+		applyEntry(raft.Entry{Data: command.AppendExpiration(nil, command.Stamp{Monotonic: 1 + 1000*int64(seconds)}, nil)})
+	}
+	require.Equal(t, command.StatusApplied, applyEntry(makePut(0, startTime+660, "lost-2", "key", nil)))
 }
 
 // putAfterSalvage loses every request ID that starts with "lost", of which only "lost-1" was used, and then applies a put of a
 // new leader whose clock is clockOffsetSeconds ahead.
-func putAfterSalvage(t *testing.T, clusterVersion version.Version, requestID string, clockOffsetSeconds uint32) command.Status {
+func putAfterSalvage(t *testing.T, requestID string, clockOffsetSeconds uint32) command.Status {
 	const startTime = 1000
 	damaged := makePrefixRange(append(appendPeriodPrefix(nil, 0, 0, periodCount), "lost"...))
-	store, _ := salvageRange(t, clusterVersion, []raft.Entry{makePut(1, startTime, "lost-1", "key", nil)}, damaged, 1)
+	store, _ := salvageRange(t, version.V4, []raft.Entry{makePut(1, startTime, "lost-1", "key", nil)}, damaged, 1)
 	put, results := makePut(3, startTime+clockOffsetSeconds, requestID, "key", nil), make([]command.Result, 1)
 	put.Term++
 	require.NoError(t, store.NewBatch().Apply(0, []raft.Entry{put}, results))
 	return results[0].Status
 }
 
-func TestKnownIssueRetryOfLostRequestIDAppliesAgain(t *testing.T) {
-	for _, status := range []command.Status{putAfterSalvage(t, version.V3, "lost-1", 0), putAfterSalvage(t, version.V4, "lost-1", 3600)} {
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusPartlyReverted, status) })
-	}
+func TestRetryOfLostRequestIDFailsDespiteClockOffset(t *testing.T) {
+	require.Equal(t, command.StatusPartlyReverted, putAfterSalvage(t, "lost-1", 3600))
 }
 
 func TestKnownIssueSalvageRefusesNewRequestIDs(t *testing.T) {
-	status := putAfterSalvage(t, version.V4, "lost-2", 0)
+	status := putAfterSalvage(t, "lost-2", 0)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplied, status) })
 }
 

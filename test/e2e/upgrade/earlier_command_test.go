@@ -5,11 +5,25 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
+
+// requireEarlierCallerDropsNoRecords uses a connection that states no version, like those of the earlier commands.
+func requireEarlierCallerDropsNoRecords(t *testing.T, c *mixedCluster) {
+	connection, err := grpc.NewClient(c.FindServer("east-1").GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = adminpb.NewSalvageClient(connection).ProposeSalvage(c.Context, &adminpb.ProposeSalvageRequest{})
+	require.ErrorContains(t, err, "with the binary of the nodes")
+	_, err = twinkvv1.NewAdminClient(connection).PlaceShards(c.Context, &twinkvv1.PlaceShardsRequest{LostRecords: []string{"any request ID"}})
+	require.ErrorContains(t, err, "with the binary of the nodes")
+}
 
 func TestFinalizedClusterRefusesEarlierCommands(t *testing.T) {
 	c := startMixedCluster(t, version.V3, 4)
@@ -17,6 +31,7 @@ func TestFinalizedClusterRefusesEarlierCommands(t *testing.T) {
 	require.NoError(t, c.newRelease.StartProcesses(c.Context, devcluster.TargetAll))
 	c.WaitUntilSettled()
 	c.runOldCommand("dr", "coverage")
+	requireEarlierCallerDropsNoRecords(t, c)
 	finalizeUpgrade(c.Fixture)
 	backupPath := t.TempDir()
 	c.runOldCommand("backup", backupPath)
