@@ -136,3 +136,22 @@ func TestKnownIssueSingleRestartReadmitsOldPrimary(t *testing.T) {
 	isServing := restartAfterFence(t, Options{NodeCount: 2}, selectLeader)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServing) })
 }
+
+// The other nodes have restarted long before the leader resumes with its earlier view of the shard.
+func TestResumedLeaderReadmitsNoOldPrimary(t *testing.T) {
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.cutLinkUntilAsync()
+		leader := c.FindLeader(0)
+		others := slices.DeleteFunc(c.GetSiteNodes(east), func(p *Process) bool { return p == leader })
+		leader.Pause()
+		for _, p := range others {
+			p.Kill()
+			p.Start()
+		}
+		c.RunFor(5 * time.Second)
+		leader.Resume()
+		c.RunFor(5 * time.Second)
+		require.False(t, slices.ContainsFunc(others, func(p *Process) bool { return p.GetNode().IsServing() }))
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -49,7 +50,9 @@ func (l *Leader) haveNodesStopped(since env.Instant) bool {
 		switch {
 		case node.Site != l.options.Self.Site:
 		case l.hasReportedSince(s, since) && l.hasAdmission(node, s):
-			isRunning[node.ID], isAnyServing = true, isAnyServing || s.report.Load.GetServingCount() > 0
+			isRunning[node.ID] = true
+			// An earlier report can count shards whose other voters have just stopped.
+			isAnyServing = isAnyServing || s.report.Load.GetServingCount() > 0 && l.hasReportedSince(s, since.Add(timing.FailoverInterval))
 		case l.state.FindRecord(node.ID).AdmissionCount > 0:
 			stoppedCount++
 		}
@@ -57,8 +60,8 @@ func (l *Leader) haveNodesStopped(since env.Instant) bool {
 	if stoppedCount < 2 {
 		return stoppedCount > len(isRunning)
 	}
-	// The layouts omit third voters, and the reports omit shards that are in an election.
-	return len(isRunning) < 2 || !isAnyServing && !slices.ContainsFunc(l.state.Topology.Layouts, func(layout topology.Layout) bool {
+	// The layouts omit third voters and forced recoveries, and the reports omit shards that are in an election.
+	return !isAnyServing && !slices.ContainsFunc(l.state.Topology.Layouts, func(layout topology.Layout) bool {
 		return isRunning[layout[topology.SlotLeader]] && isRunning[layout[topology.SlotPrimaryVoter]]
 	})
 }
