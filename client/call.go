@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
@@ -27,6 +28,9 @@ func (c *Client) runCalls(ctx context.Context, done <-chan struct{}, calls ...*r
 			var timeout time.Duration
 			if hasDeadline { // The process can be paused between two calls.
 				timeout = cmp.Or(time.Until(deadline), -1)
+			}
+			if call.Request.Generation != 0 {
+				call.InputAge = inputage.GetAge(ctx)
 			}
 			c.submitCall(call, timeout)
 		}

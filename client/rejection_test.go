@@ -50,3 +50,18 @@ func TestCallWithRequestIDFollowsEarlierPromotion(t *testing.T) {
 	_, err := putAfterPromotion(t, time.Minute)
 	require.NoError(t, err)
 }
+
+func TestCallWithRequestIDFollowsOnlyEarlierRecovery(t *testing.T) {
+	cluster, connected := startCluster(t, client.Options{})
+	putAfterRecovery := func(age time.Duration) error {
+		cluster.Nodes[0].Intercept(func(request *command.Request, execute executeFunc) *command.Response {
+			if !request.FollowsRecovery {
+				return &command.Response{Code: command.CodeNotServing, GenerationAge: age}
+			}
+			return execute()
+		})
+		return <-submitPut(connected, 0, client.WithRequestID([]byte("id")))
+	}
+	requireFailure(t, putAfterRecovery(time.Nanosecond), client.CodeUnavailable, client.OutcomeNotApplied)
+	require.NoError(t, putAfterRecovery(time.Minute))
+}

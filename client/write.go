@@ -33,7 +33,7 @@ type Transaction struct {
 	Writes     []Write
 	// RequestID makes a repetition of the same Transaction return the first result without applying it
 	// again, within the deduplication window of 10 minutes. If it is empty, the Client generates one.
-	// A call with a RequestID fails with [CodeUnavailable] if a promotion takes place during it.
+	// A call with a RequestID fails with [CodeUnavailable] if a promotion or a forced recovery takes place during it.
 	RequestID []byte
 	// RequireBothSites withholds the acknowledgment until every promotion would keep the Writes. Outside [ModeSync] that
 	// takes up to 2 s, and needs a secondary site that is current in all shards.
@@ -189,7 +189,7 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 	call.Handler = call
 	call.Request.Shard, call.Request.RequireBothSites = shard, transaction.RequireBothSites || c.requireBothSites
 	if len(transaction.RequestID) > 0 {
-		call.Request.Generation, call.MayRaiseGeneration = c.router.GetGeneration(), c.refresher != nil
+		call.Request.Generation = c.router.GetGeneration()
 	}
 	call.Request.Command = command.AppendCommand(make([]byte, 0, command.ComputeEncodedSize(scratch)), scratch)
 	return &call.Call

@@ -18,16 +18,24 @@ still forwarding the first call, or the secondary voter had stored a first attem
 
 | Rejected option | Reason |
 |---|---|
-| Every async rejection is `outcome-unknown` | A program that repeats unknown outcomes would loop at each failed condition for the whole outage |
+| Every async rejection of a chosen ID is `outcome-unknown` | This was built, and withdrawn. Each repetition then stayed unknown, through all four interfaces. A program that repeats unknown outcomes, as the manual says, would loop at each failed condition in every outage |
 | The promotion drops an unconfirmed end of a log | That entry may have been acknowledged in sync |
 | The promoted site waits for `max_write_stall` | It delays every recovery, and stops no revival |
 
-**The same mistake elsewhere.** `dr reconcile apply` already remembers rejected retries. Three cases remain, in which no surviving process knows of the rejection
-and the first call looks new: a network or a paused proxy delivers that call only after the promotion; an earlier release's client or proxy sends it; or `dr recover`, which
-starts no generation, drops the rejection within the call's deadline. A write that requires both sites has a final rejection across any promotion.
+**The same mistake elsewhere.** `dr reconcile apply` already remembers rejected retries.
 
-**Tests.** sim: `TestRevivableRejectionSaysSo`, `TestPromotedSiteRefusesCallOfEarlierGeneration`, `TestRejectionIsFinalUnderLeaderFromBeforeOutage`.
-client: `TestRevivableRejectionHasUnknownOutcome`, `TestCallWithRequestIDEndsAtPromotion`.
+- A paused proxy or node gave a call the generation in which it resumed. A forwarded call now counts as sent at the previous input of its connection, or when that was established.
+- An earlier release's client, proxy or node sends no generation. The leader derives the call's greatest possible age from its remaining timeout.
+- `dr recover` starts no generation. For 10 minutes after it, a leader that saw it reports its age, and only a younger call continues.
 
-**Cost.** If a shard's leader changes during an outage, its rejections of chosen IDs have an unknown outcome until the link returns. A call with a
-chosen ID that is waiting during a promotion fails as `unavailable`. The stream uses spare bits of a request's tag, which earlier servers ignore.
+**Not fixed.** A load balancer can hold the first call, and open its connection after the promotion. The promoted site has never heard of the rejection, and receives what it would for a
+new call. The primary site also received the same with and without that held call. So either every such rejection says that it is not final, or the promoted site refuses new calls too. Both
+are in the table above. A paused proxy of an earlier release, or one that the call has not reached, is such an intermediary.
+
+**Tests.** sim: `TestRevivableRejectionSaysSo`, `TestPromotedSiteRefusesCallOfEarlierGeneration`, `TestRejectionIsFinalUnderLeaderFromBeforeOutage`, `TestRecoveredShardRefusesEarlierCall`,
+`TestPromotedSiteRefusesEarlierCallOfEarlierRelease`, and the expected failure `TestKnownIssueLateCallOutlivesRejection`. e2e: `TestPausedProxyAppliesNoRejectedWriteAfterPromotion`.
+client: `TestRevivableRejectionHasUnknownOutcome`, `TestCallWithRequestIDEndsAtPromotion`, `TestCallWithRequestIDFollowsOnlyEarlierRecovery`.
+
+**Cost.** If a shard's leader changes during an outage, its rejections of chosen IDs have an unknown outcome until the link returns. A call with a chosen ID fails as `unavailable` if it is
+waiting during a promotion or a forced recovery, and so do those of the first 100 ms on a connection that was idle throughout it. A recovered shard's calls need a second round trip for 10 minutes.
+An earlier release's writes with a short timeout fail for up to 9 s after either event. The stream uses spare bits of a request's tag, which earlier servers ignore.

@@ -14,8 +14,9 @@ import (
 
 // Proxy has the addresses of a running `twinkv proxy`.
 type Proxy struct {
-	GRPCAddress string `json:"grpc_address"`
-	HTTPAddress string `json:"http_address"`
+	GRPCAddress string      `json:"grpc_address"`
+	HTTPAddress string      `json:"http_address"`
+	Process     *os.Process `json:"-"`
 }
 
 // StartProxy starts a proxy with further arguments. It must exit successfully on SIGTERM when the test ends.
@@ -36,5 +37,6 @@ func (f *Fixture) StartProxy(arguments ...string) (proxy Proxy) {
 	line, err := os.ReadFile(log.Name())
 	require.NoError(f.T, err)
 	require.NoError(f.T, json.Unmarshal(line, &proxy), "%s", line)
+	proxy.Process = command.Process
 	return proxy
 }

@@ -11,7 +11,49 @@ import (
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
-// A network holds the first call of an insert until after the promotion, which drops the async rejection of its retry.
+func TestRecoveredShardRefusesEarlierCall(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		deadNodes := holdDownNodes(layout[:2]...)
+		c.RunFor(3 * time.Second)
+		startedAt := c.now
+		c.recoverShards(t, deadNodes)
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		write := c.NewPut(0, 1)
+		write.request.Generation = 1
+		refusal := c.runSingleAttempt(write).Response
+		require.Equal(t, command.CodeNotServing, refusal.Code)
+		require.Positive(t, refusal.GenerationAge)
+		require.Less(t, refusal.GenerationAge, c.now-startedAt)
+		write.request.FollowsRecovery = true
+		c.RunOperations(time.Minute, write)
+	})
+}
+
+// Only the remaining timeout shows when the call of an earlier release began.
+func TestPromotedSiteRefusesEarlierCallOfEarlierRelease(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, _, _, _, _ *Process) {
+		evidence := c.DestroySite(east)
+		startedAt := c.now
+		c.Promote(evidence)
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		sendPut := func(timeout time.Duration) (code command.Code) {
+			request, leader := command.Request{}, c.FindLeader(0)
+			request.Command = command.AppendCommand(nil, &command.Command{RequestID: []byte("id"), Writes: []command.Write{{Key: []byte("absent"), Delete: true}}})
+			request.IsFromEarlierRelease, request.Timeout, code = true, timeout, command.CodeTimeout
+			request.Responder = responderFunc(func(response *command.Response) { code = response.Code })
+			leader.Call(func() { leader.GetNode().SubmitRequests(request) })
+			c.RunFor(time.Second)
+			return code
+		}
+		const maxTimeout = 9 * time.Second
+		require.Less(t, c.now-startedAt, maxTimeout)
+		require.Equal(t, command.CodeNotServing, sendPut(maxTimeout-(c.now-startedAt)))
+		require.Equal(t, command.CodeOK, sendPut(maxTimeout))
+	})
+}
+
+// A load balancer holds the first call of an insert until after the promotion, which drops the async rejection of its retry. It
+// then opens a connection, so the call gets the new generation.
 func TestKnownIssueLateCallOutlivesRejection(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: *firstSeed, ShardCount: 1}, func(c *Cluster) {
@@ -24,6 +66,7 @@ func TestKnownIssueLateCallOutlivesRejection(t *testing.T) {
 		require.Equal(t, command.StatusConditionFailed, retry.Result.Status)
 		c.promoteAfterRefusal(west, c.DestroySite(east))
 		c.RunFor(10 * time.Second)
+		insert.request.Generation = 2
 		late := c.runSingleAttempt(insert).Response
 		require.Equal(t, command.CodeOK, late.Code)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) {

@@ -21,6 +21,10 @@ type Request struct {
 	// Generation, unless zero, is the last one that may append Command. It is set if the caller has chosen the request ID:
 	// a later call with that ID may get a rejection, which a promotion can drop.
 	Generation base.Generation
+	// FollowsRecovery says that the call began after the shard's last forced recovery, according to a Response.GenerationAge.
+	FollowsRecovery bool
+	// IsFromEarlierRelease is set by the receiver if the sender knows neither Generation nor FollowsRecovery.
+	IsFromEarlierRelease bool
 	// Timeout is capped by the cluster's MaxWriteStall, which is also the meaning of zero.
 	Timeout time.Duration
 	// Tag is returned to Responder, which is called exactly once unless the process stops.
@@ -109,7 +113,8 @@ type Response struct {
 	// leader's log lacks. A promotion would keep that attempt, and drop the rejection.
 	MayBeRevived bool
 	// GenerationAge is positive if a leader refuses a Request of an earlier Generation. It is the time since the node
-	// entered its own, and so a lower bound of the time since the promotion.
+	// entered its own, and so a lower bound of the time since the promotion. For a Request that lacks FollowsRecovery, it is the time
+	// since the forced recovery.
 	GenerationAge time.Duration
 	// IsEarlyExpiry is set with CodeSnapshotExpired if the cause is confined to this replica, such as a full disk.
 	IsEarlyExpiry bool

@@ -19,6 +19,8 @@ const (
 	MaxAge = 3 * time.Minute
 	// idleMargin is how long before its expiry an idle connection is closed.
 	idleMargin = 17 * time.Second
+	// backlogInterval is how long after a silence the input may still be what was sent during it.
+	backlogInterval = 100 * time.Millisecond
 )
 
 // ErrExpired fails every Read that returns after Conn.GetExpiry.
@@ -31,6 +33,11 @@ type Conn struct {
 	maxAge        time.Duration
 	// readAt is the time of the latest input, measured from establishedAt. It does not change after the expiry.
 	readAt atomic.Int64
+	// sentAfter is a lower bound of the time at which the latest input was sent, on the same scale. It was last raised at raisedAt.
+	sentAfter atomic.Int64
+	// raisedAt and hasBacklog belong to the caller of Read. hasBacklog is set if the last Read filled its buffer.
+	raisedAt   time.Duration
+	hasBacklog bool
 }
 
 // WrapConnection takes a connection from which no request has been read.
@@ -45,7 +52,12 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		if now.After(c.GetExpiry()) {
 			return 0, ErrExpired
 		}
-		c.readAt.Store(int64(now.Sub(c.establishedAt)))
+		elapsed := now.Sub(c.establishedAt)
+		if previous := c.readAt.Swap(int64(elapsed)); !c.hasBacklog && elapsed-c.raisedAt >= backlogInterval {
+			c.sentAfter.Store(previous)
+			c.raisedAt = elapsed
+		}
+		c.hasBacklog = size == len(buffer)
 	}
 	return size, err
 }
@@ -77,7 +89,19 @@ type localAddress struct {
 // LocalAddr implements net.Conn.
 func (c *Conn) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
 
-// LimitContext ends the context of a request at the expiry of the Conn whose LocalAddr is address.
+type sentAfterKey struct{}
+
+// LimitContext ends the context of a request at the expiry of the Conn whose LocalAddr is address, and records its age for GetAge.
 func LimitContext(ctx context.Context, address net.Addr) (context.Context, context.CancelFunc) {
-	return context.WithDeadline(ctx, address.(localAddress).connection.GetExpiry())
+	c := address.(localAddress).connection
+	ctx = context.WithValue(ctx, sentAfterKey{}, c.establishedAt.Add(time.Duration(c.sentAfter.Load())))
+	return context.WithDeadline(ctx, c.GetExpiry())
+}
+
+// GetAge returns an upper bound of the time since the request of ctx was sent, or zero without LimitContext.
+func GetAge(ctx context.Context) time.Duration {
+	if sentAfter, found := ctx.Value(sentAfterKey{}).(time.Time); found {
+		return time.Since(sentAfter)
+	}
+	return 0
 }

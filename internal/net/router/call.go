@@ -25,7 +25,7 @@ var (
 	errNotLeader     = errors.New("the node does not lead the shard")
 	errNotServing    = errors.New("the node is not admitted, or is fenced")
 	errOverloaded    = errors.New("the leader is overloaded")
-	errPromoted      = errors.New("a promotion has ended the generation in which the call began; repeat it with the same request ID")
+	errPromoted      = errors.New("the call may have been sent before a promotion or a forced recovery; repeat it with the same request ID")
 	errOldGeneration = errors.New("the node belongs to an old generation")
 )
 
@@ -61,9 +61,8 @@ type Call struct {
 	// Request has Shard, and Command or Query. Its Timeout covers all attempts; zero means the maximum.
 	Request command.Request
 	Handler Handler
-	// MayRaiseGeneration says that Request.Generation may be outdated, because an idle client learns of no promotion. It is
-	// then raised if a leader proves that its generation began before the Call.
-	MayRaiseGeneration bool
+	// InputAge bounds the time for which a forwarded request has waited before Submit.
+	InputAge time.Duration
 	// Node, unless zero, gets the only attempt.
 	Node base.NodeID
 

@@ -49,9 +49,11 @@ type Router struct {
 	maxWriteStall atomic.Int64
 	closed        atomic.Bool
 
-	generation     atomic.Uint64
-	highestStateID atomic.Uint64
-	pendingSize    atomic.Int64
+	generation atomic.Uint64
+	// generationRaisedAt is when the Router learned of the last promotion.
+	generationRaisedAt atomic.Int64
+	highestStateID     atomic.Uint64
+	pendingSize        atomic.Int64
 
 	// mismatch is why the nodes refused the last request for a topology, or nil.
 	mismatch atomic.Pointer[error]
@@ -100,6 +102,9 @@ func (r *Router) Submit(call *Call) {
 	now := r.getTime()
 	call.deadline = now + timeout
 	call.submittedAt = now
+	if call.Request.Generation > 1 && int64(now-call.InputAge) < r.generationRaisedAt.Load() {
+		call.Request.Generation-- // Only a leader can tell whether the call began after the promotion.
+	}
 	if r.pendingSize.Add(call.getSize()) > r.options.MaxPendingSize {
 		r.finishCall(call, nil, ErrQueueFull)
 		return
@@ -136,11 +141,6 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 			return
 		}
 		if now >= call.deadline {
-			r.expireCall(call)
-			return
-		}
-		if last := call.Request.Generation; last != 0 && last < r.GetGeneration() && !call.MayRaiseGeneration {
-			call.cause = errPromoted
 			r.expireCall(call)
 			return
 		}
@@ -247,14 +247,25 @@ func (r *Router) adoptMaxWriteStall(call *Call, response *command.Response) {
 	call.deadline = min(call.deadline, call.submittedAt+r.GetMaxTimeout())
 }
 
-// handleGenerationRefusal repeats call in the generation of response if that is older than call, and otherwise ends it.
+// handleGenerationRefusal repeats call if the promotion or the forced recovery that response reports is older, and otherwise ends it.
 func (r *Router) handleGenerationRefusal(call *Call, response *command.Response) {
 	now := r.getTime()
-	if call.MayRaiseGeneration = call.MayRaiseGeneration && now-call.submittedAt < response.GenerationAge; call.MayRaiseGeneration {
-		call.Request.Generation = response.Generation
-	}
 	call.endAttempt(false)
+	if now-call.submittedAt+call.InputAge >= response.GenerationAge {
+		call.cause = errPromoted
+		r.expireCall(call)
+		return
+	}
+	call.Request.FollowsRecovery = call.Request.Generation >= response.Generation
+	call.Request.Generation = max(call.Request.Generation, response.Generation)
 	r.dispatchCall(call, now)
+}
+
+func (r *Router) raiseGeneration(generation base.Generation) {
+	if generation > max(r.GetGeneration(), 1) {
+		r.generationRaisedAt.Store(int64(r.getTime()))
+	}
+	raiseValue(&r.generation, uint64(generation))
 }
 
 // observeResponse learns from response, and reports whether its generation is acceptable. A refusal that
@@ -264,7 +275,7 @@ func (r *Router) observeResponse(source base.NodeID, response *command.Response)
 		return true
 	}
 	r.observeStateID(source, response)
-	raiseValue(&r.generation, uint64(response.Generation))
+	r.raiseGeneration(response.Generation)
 	if IsNewer(response.Generation, response.TopologyVersion, r.GetTopology()) {
 		r.options.RequestRefresh(source)
 	}

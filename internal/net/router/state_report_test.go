@@ -16,6 +16,8 @@ type reportRecorder struct {
 	targetIDs []base.NodeID
 }
 
+func (r *reportRecorder) GetTime() time.Duration { return 0 }
+
 func (r *reportRecorder) ReportState(_ command.StateReport, targets []topology.Node) {
 	for _, target := range targets {
 		r.targetIDs = append(r.targetIDs, target.ID)

@@ -78,7 +78,7 @@ func (r *Router) replaceTable(next *topology.Topology, maxWriteStall time.Durati
 		}
 		table.targets[shard].Store(target)
 	}
-	raiseValue(&r.generation, uint64(next.Generation))
+	r.raiseGeneration(next.Generation)
 	r.table.Store(table)
 	return slices.DeleteFunc(slices.Clone(previous.peers), func(member *peer) bool {
 		return member == nil || member == table.findPeer(member.node.ID)

@@ -32,6 +32,9 @@ func (c *Client) SendRequest(request *command.Request) {
 		// A server that does not know stallTagBit keeps it in the tag by which it finds the scan.
 		tagged.Query = command.MakeScanCancellation(scanTag | stallTagBit)
 	}
+	if request.FollowsRecovery {
+		tagged.Tag |= recoveryTagBit
+	}
 	if request.AllowsDeferral {
 		tagged.Tag |= deferralTagBit
 	}

@@ -56,8 +56,10 @@ const (
 	generationTagShift = 42
 	generationTagBits  = deferralTagBit - 1<<generationTagShift
 	// stallTagBit is set by a client that can decode kindMaxWriteStall.
-	stallTagBit   = 1 << 41
-	optionTagBits = expiryTagBit | deferralTagBit | generationTagBits | stallTagBit
+	stallTagBit = 1 << 41
+	// recoveryTagBit is Request.FollowsRecovery.
+	recoveryTagBit = 1 << 40
+	optionTagBits  = expiryTagBit | deferralTagBit | generationTagBits | stallTagBit | recoveryTagBit
 	// deferralFlag replaces the encoded Response.BothSites, and precedes the Deferral.
 	deferralFlag = 2
 	// revivalFlag replaces it for Response.MayBeRevived.
@@ -133,6 +135,7 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 	}
 	request.AllowsDeferral = header.tag&deferralTagBit != 0
 	request.Generation = base.Generation(header.tag & generationTagBits >> generationTagShift)
+	request.FollowsRecovery, request.IsFromEarlierRelease = header.tag&recoveryTagBit != 0, header.tag&stallTagBit == 0
 	if header.kind == kindCommand {
 		request.RequireBothSites = reader.ReadBool()
 		request.Command = reader.ReadFixed(reader.GetRemaining())

@@ -20,6 +20,7 @@ func TestRequestRoundTrip(t *testing.T) {
 		}
 		expected.AllowsDeferral = expected.Tag&deferralTagBit != 0
 		expected.Generation = base.Generation(expected.Tag & generationTagBits >> generationTagShift)
+		expected.FollowsRecovery, expected.IsFromEarlierRelease = expected.Tag&recoveryTagBit != 0, expected.Tag&stallTagBit == 0
 		if rapid.Bool().Draw(t, "isWrite") {
 			expected.Command, expected.RequireBothSites = data.Draw(t, "command"), rapid.Bool().Draw(t, "requireBothSites")
 		} else {

@@ -2,10 +2,13 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // A leader sends an entry before its own disk has it, so a member in the other site can hold an entry of an earlier term
@@ -34,11 +37,41 @@ func (r *replica) mayHaveRevivableEntries() bool {
 	return l.unconfirmedIndex != 0
 }
 
-// refuseEarlierGeneration answers a request whose command.Request.Generation has ended.
-func (p *Partition) refuseEarlierGeneration(shard base.ShardID, w waiter) {
+func (r *replica) observeRecovery() {
+	term := r.group.GetTerm()
+	if r.observedTerm != 0 && term.GetRecoveryNumber() > r.observedTerm.GetRecoveryNumber() {
+		r.recoveredAt = r.partition.now
+	}
+	r.observedTerm = term
+}
+
+// findRecoveryAge returns the time since a promotion or a forced recovery that may have dropped the rejection of a later call
+// with the same request ID, or zero if request is known to be newer. r may be nil.
+func (p *Partition) findRecoveryAge(r *replica, request *command.Request) time.Duration {
+	if request.Generation != 0 && request.Generation < p.identity.Generation {
+		return max(p.now.Sub(p.generationStartedAt), 1)
+	}
+	if r == nil || r.recoveredAt == 0 {
+		return 0
+	}
+	switch age := max(p.now.Sub(r.recoveredAt), 1); {
+	case request.IsFromEarlierRelease:
+		// Its call began with a timeout of at most nine tenths of MaxWriteStall.
+		if command.IsClientCommand(request.Command) && p.settings.MaxWriteStall*9/10-request.Timeout >= age {
+			return age
+		}
+	case r.observedTerm.GetRecoveryNumber() == failover.ComputeFirstTerm(p.identity.Generation).GetRecoveryNumber():
+	case request.Generation != 0 && !request.FollowsRecovery && age < kv.DefaultDeduplicationWindow:
+		return age
+	}
+	return 0
+}
+
+// refuseEarlierCall answers a request with the result of findRecoveryAge.
+func (p *Partition) refuseEarlierCall(shard base.ShardID, w waiter, age time.Duration) {
 	p.runSerially(shard, func() {
 		response := p.makeResponse(command.CodeNotServing)
-		response.GenerationAge = max(p.now.Sub(p.generationStartedAt), 1)
+		response.GenerationAge = age
 		p.respond(&w, response)
 	})
 }

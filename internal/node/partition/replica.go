@@ -29,6 +29,9 @@ type replica struct {
 	// timerAt is when a replica that does not lead next campaigns, and inquiryAt when it asks about its removal.
 	inquiryAt env.Instant
 	timerAt   env.Instant
+	// recoveredAt is when this process saw observedTerm pass a promotion or a forced recovery, or zero.
+	recoveredAt  env.Instant
+	observedTerm base.Term
 	// trimmedIndex is the index through which the archive has been trimmed.
 	trimmedIndex base.LogIndex
 	shard        base.ShardID
@@ -216,6 +219,7 @@ func (r *replica) flush() {
 
 // updateLeadership creates or ends the leadership state when the Raft role has changed.
 func (r *replica) updateLeadership() {
+	r.observeRecovery()
 	isLeader := r.group.GetRole() == raft.RoleLeader
 	if r.leadership != nil && (!isLeader || r.leadership.term != r.group.GetTerm()) {
 		r.endLeadership(command.CodeNotLeader)

@@ -86,8 +86,8 @@ func (p *Partition) startRequest(request *command.Request) {
 		}
 		return
 	}
-	if request.Generation != 0 && request.Generation < p.identity.Generation && p.checkLeader(r) == command.CodeOK {
-		p.refuseEarlierGeneration(request.Shard, w)
+	if age := p.findRecoveryAge(r, request); age > 0 && p.checkLeader(r) == command.CodeOK {
+		p.refuseEarlierCall(request.Shard, w, age)
 		return
 	}
 	code := p.checkRequest(r, request)

@@ -1,0 +1,67 @@
+package interfaces_test
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+// The HTTP call waits in the proxy's accept queue, and the gRPC call in an established connection.
+func TestPausedProxyAppliesNoRejectedWriteAfterPromotion(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{ShardCount: 4})
+	proxy := f.StartProxy()
+	grpcConnection, err := rpc.Endpoints{}.Dial(proxy.GRPCAddress)
+	require.NoError(t, err)
+	defer grpcConnection.Close()
+	require.NoError(t, getError(twinkvv1.NewKVClient(grpcConnection).Get(f.Context, &twinkvv1.GetRequest{Key: []byte("grpc")})))
+	require.NoError(t, proxy.Process.Signal(syscall.SIGSTOP))
+	resumeProxy := func() { require.NoError(t, proxy.Process.Signal(syscall.SIGCONT)) }
+	defer resumeProxy()
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+
+	grpcCall, err := grpcConnection.NewStream(f.Context, &grpc.StreamDesc{}, twinkvv1.KV_Put_FullMethodName)
+	require.NoError(t, err)
+	require.NoError(t, grpcCall.SendMsg(&twinkvv1.PutRequest{Key: []byte("grpc"), IfAbsent: true, RequestId: []byte("grpc")}))
+	httpConnection, err := net.Dial("tcp", proxy.HTTPAddress)
+	require.NoError(t, err)
+	defer httpConnection.Close()
+	_, err = io.WriteString(httpConnection, "PUT /v1/kv/http HTTP/1.1\r\nHost: localhost\r\nIf-None-Match: *\r\nIdempotency-Key: http\r\n\r\n")
+	require.NoError(t, err)
+
+	f.WaitForMode("async")
+	for _, key := range []string{"grpc", "http"} {
+		f.RunCommand("put", key, "other")
+		f.RequireRefusal(5, "not-applied", "put", key, "", "--if-absent", "--request-id", key)
+	}
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	f.RunCommand("dr", "promote")
+	resumeProxy()
+
+	const cause = "before a promotion"
+	require.ErrorContains(t, grpcCall.RecvMsg(&twinkvv1.WriteResponse{}), cause)
+	response, err := http.ReadResponse(bufio.NewReader(httpConnection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(body), cause)
+	for _, key := range []string{"grpc", "http"} {
+		insert := client.NewPut([]byte(key), nil, client.IfAbsent(), client.WithRequestID([]byte("new-"+key)))
+		require.NoError(t, getError(httpDriver{"http://" + proxy.HTTPAddress}.Commit(f.Context, insert)))
+	}
+}
