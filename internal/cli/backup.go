@@ -250,7 +250,11 @@ func (g *globalFlags) fetchShardMap(ctx context.Context, endpoints rpc.Endpoints
 	ctx, cancel := context.WithTimeout(ctx, g.dialTimeout)
 	defer cancel()
 	shardMap, err := rpc.TryEndpoints(ctx, endpoints, func(ctx context.Context, connection *grpc.ClientConn) (*twinkvv1.ShardMap, error) {
-		return twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{})
+		shardMap, err := twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{})
+		if shardMap.GetMayBeOutdated() {
+			return nil, errors.New("the node is fenced or not admitted")
+		}
+		return shardMap, err
 	})
 	if err != nil {
 		return nil, attachExitCode(exitUnreachable, err)

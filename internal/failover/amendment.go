@@ -48,6 +48,8 @@ func MergePromotionRecords(current, other *controlpb.PromotionRecord) (*controlp
 		ExportedStores:       uniteSets(current.GetExportedStores(), other.ExportedStores),
 		PipedStores:          uniteSets(current.GetPipedStores(), other.PipedStores),
 		SyncedStores:         uniteSets(current.GetSyncedStores(), other.SyncedStores),
+		ExportedFingerprints: uniteSets(current.GetExportedFingerprints(), other.ExportedFingerprints),
+		SyncedFingerprints:   uniteSets(current.GetSyncedFingerprints(), other.SyncedFingerprints),
 		SkippedRemovalShards: uniteSets(current.GetSkippedRemovalShards(), other.SkippedRemovalShards),
 	}
 	if current != nil {

@@ -101,7 +101,8 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 	}
 	p.promotion.nextExchangeAt = now.Add(timing.PromotionRecordInterval)
 	request := &controlpb.PromotionRecord{Report: local.Report, Amendments: local.Amendments,
-		ExportedStores: local.ExportedStores, PipedStores: local.PipedStores, SyncedStores: local.SyncedStores}
+		ExportedStores: local.ExportedStores, PipedStores: local.PipedStores, SyncedStores: local.SyncedStores,
+		ExportedFingerprints: local.ExportedFingerprints, SyncedFingerprints: local.SyncedFingerprints}
 	controllers.SubmitAdmin("", request, func(response proto.Message, _ error) {
 		committed, _ := response.(*controlpb.PromotionRecord)
 		if committed.GetReport().GetGeneration() != p.promotion.record.Report.Generation {

@@ -163,6 +163,9 @@ func (n *Node) makeDiskReport() *controlpb.DiskReport {
 	if !v.IsVerified && !v.isNewDisk {
 		report.UnverifiedEpoch = new(uint64(n.partition.GetEpoch()))
 	}
+	if !n.isServing {
+		report.Fingerprint = uint64(n.partition.ComputeFingerprint())
+	}
 	if v.surveyID != 0 && n.isServing {
 		report.SurveyId = v.surveyID
 		n.partition.AnswerSurvey(v.surveyStartedAt, report)

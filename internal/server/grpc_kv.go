@@ -174,6 +174,7 @@ func (s *nodeKVService) GetShardMap(_ context.Context, request *twinkvv1.GetShar
 		return nil, newRefusal(client.CodeInvalid, "cluster_id=%x, and this node belongs to cluster ID=%x", request.ClusterId, current.ClusterID)
 	}
 	response := describeShardMap(current, s.backend.GetSettings())
+	response.MayBeOutdated = !s.backend.IsServing()
 	if router.IsNewer(current.Generation, current.Version, &topology.Topology{Generation: base.Generation(request.Generation), Version: request.Version}) {
 		shardmap.AddPlacement(response, current)
 	}

@@ -46,6 +46,8 @@ type Backend interface {
 	stream.Backend
 	GetSettings() topology.Settings
 	GetStatus(context.Context) (*twinkvv1.Status, error)
+	// IsServing reports whether the node is admitted and not fenced.
+	IsServing() bool
 	// IsReady reports whether the node accepts requests and knows of a serving shard.
 	IsReady() bool
 	// HasAvailableShard reports whether it reaches one of its own shards.

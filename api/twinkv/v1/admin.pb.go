@@ -718,8 +718,10 @@ type PromotionStatus struct {
 	ExportUnneeded bool `protobuf:"varint,9,opt,name=export_unneeded,json=exportUnneeded,proto3" json:"export_unneeded,omitempty"`
 	// The IDs of the stores of the fenced generation that have no unexported dropped write.
 	ExportedStores []uint32 `protobuf:"varint,10,rep,packed,name=exported_stores,json=exportedStores,proto3" json:"exported_stores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Identifies the copies of those stores that were exported.
+	ExportedFingerprints []uint64 `protobuf:"fixed64,11,rep,packed,name=exported_fingerprints,json=exportedFingerprints,proto3" json:"exported_fingerprints,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PromotionStatus) Reset() {
@@ -818,6 +820,13 @@ func (x *PromotionStatus) GetExportUnneeded() bool {
 func (x *PromotionStatus) GetExportedStores() []uint32 {
 	if x != nil {
 		return x.ExportedStores
+	}
+	return nil
+}
+
+func (x *PromotionStatus) GetExportedFingerprints() []uint64 {
+	if x != nil {
+		return x.ExportedFingerprints
 	}
 	return nil
 }
@@ -3517,7 +3526,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x9c\x03\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xd1\x03\n" +
 	"\x0fPromotionStatus\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x14\n" +
 	"\x05basis\x18\x02 \x01(\tR\x05basis\x12\x18\n" +
@@ -3530,7 +3539,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCount\x12'\n" +
 	"\x0fexport_unneeded\x18\t \x01(\bR\x0eexportUnneeded\x12'\n" +
 	"\x0fexported_stores\x18\n" +
-	" \x03(\rR\x0eexportedStores\"\x95\x01\n" +
+	" \x03(\rR\x0eexportedStores\x123\n" +
+	"\x15exported_fingerprints\x18\v \x03(\x06R\x14exportedFingerprints\"\x95\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\"\n" +

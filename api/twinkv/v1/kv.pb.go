@@ -1482,7 +1482,9 @@ type ShardMap struct {
 	// Four node IDs for each shard: leader, primary voter, secondary voter and learner. Zero means none.
 	Layouts []uint32 `protobuf:"varint,6,rep,packed,name=layouts,proto3" json:"layouts,omitempty"`
 	// The ShardMapNode.site of the primary site. It is set together with nodes and layouts.
-	PrimarySite   uint32 `protobuf:"varint,7,opt,name=primary_site,json=primarySite,proto3" json:"primary_site,omitempty"`
+	PrimarySite uint32 `protobuf:"varint,7,opt,name=primary_site,json=primarySite,proto3" json:"primary_site,omitempty"`
+	// Set if the node is fenced or not admitted, so that it may have missed a promotion.
+	MayBeOutdated bool `protobuf:"varint,8,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1566,13 @@ func (x *ShardMap) GetPrimarySite() uint32 {
 		return x.PrimarySite
 	}
 	return 0
+}
+
+func (x *ShardMap) GetMayBeOutdated() bool {
+	if x != nil {
+		return x.MayBeOutdated
+	}
+	return false
 }
 
 type ShardMapNode struct {
@@ -1770,7 +1779,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xfc\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa4\x02\n" +
 	"\bShardMap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1781,7 +1790,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x12max_write_stall_ms\x18\x04 \x01(\x03R\x0fmaxWriteStallMs\x12-\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x17.twinkv.v1.ShardMapNodeR\x05nodes\x12\x18\n" +
 	"\alayouts\x18\x06 \x03(\rR\alayouts\x12!\n" +
-	"\fprimary_site\x18\a \x01(\rR\vprimarySite\"\x90\x01\n" +
+	"\fprimary_site\x18\a \x01(\rR\vprimarySite\x12&\n" +
+	"\x0fmay_be_outdated\x18\b \x01(\bR\rmayBeOutdated\"\x90\x01\n" +
 	"\fShardMapNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -38,6 +38,7 @@ func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
 		described.ExportedStores = slices.DeleteFunc(slices.Clone(record.ExportedStores), func(store uint32) bool {
 			return slices.Contains(record.PipedStores, store) && !slices.Contains(record.SyncedStores, store)
 		})
+		described.ExportedFingerprints = record.SyncedFingerprints
 		described.ExportUnneeded = !hasAttestedDisks(record) && len(described.PossiblyMissingStateIds) == 0
 	}
 	return described

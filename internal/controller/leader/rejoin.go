@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // A disk of the fenced generation may hold the only copy of acknowledged writes that the promotion dropped. It
@@ -47,7 +48,8 @@ func (l *Leader) needsExport(node *topology.Node, s *session) bool {
 		return false
 	case record == nil:
 		return true // No promoted node has reported the verdict yet.
-	case slices.Contains(record.ExportedStores, uint32(s.header.From)):
+	case slices.Contains(record.ExportedStores, uint32(s.header.From)) &&
+		!offline.Fingerprint(s.report.Disk.GetFingerprint()).IsOtherCopy(record.ExportedFingerprints):
 		return false
 	case hasAttestedDisks(record):
 		return true // No state ID exposes a falsely attested disk. Only the export compares the logs.

@@ -82,6 +82,8 @@ type Summary struct {
 	SupersededShards []base.ShardID
 	// ExportedStores hold no such entry, and no replica of a shard that is unavailable or has a *PartialShardError.
 	ExportedStores []base.StoreID
+	// fingerprints has those of the stores that were read.
+	fingerprints map[base.StoreID]offline.Fingerprint
 	// IsPiped is set by a caller that cannot tell whether the export is stored.
 	IsPiped bool
 	// HighestStateID is the highest in any store that was read.
@@ -131,7 +133,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 	if err != nil {
 		return nil, err
 	}
-	summary, affectedShards := &Summary{}, indexAffectedShards(plan)
+	summary, affectedShards := &Summary{fingerprints: map[base.StoreID]offline.Fingerprint{}}, indexAffectedShards(plan)
 	var tasks []*shardTask
 	logsByShard, unreadableEnds := readLogs(plan, choices, sources, summary)
 	for shard, logs := range logsByShard {
@@ -224,16 +226,18 @@ func readLogs(
 			sourceIndexes[identity.Store] = index
 			summary.StoreCount++
 			summary.HighestStateID = max(summary.HighestStateID, identity.StateID)
-			failure := errors.Join(store.LogDamage, store.StateDamage)
+			failure, fingerprint := errors.Join(store.LogDamage, store.StateDamage), offline.MakeFingerprint(identity.Store)
 			for _, shard := range store.ListShards() {
 				log, err := describeStoredLog(store, index, shard, choices[shard])
 				if failure = errors.Join(failure, err); log != nil {
 					logsByShard[shard] = append(logsByShard[shard], log)
+					fingerprint.AddLog(shard, log.GetLastID())
 				} else if store.StateDamage != nil {
 					unreadableEnds[shard] = append(unreadableEnds[shard], store.ComputeLogEndBound(shard))
 				}
 			}
 			if failure == nil {
+				summary.fingerprints[identity.Store] = fingerprint
 				summary.ExportedStores = append(summary.ExportedStores, identity.Store)
 			}
 			return failure

@@ -15,10 +15,18 @@ import (
 func RecordExport(coordinator *failover.Coordinator, plan *failoverpb.Plan, summary *Summary) (amendment *twinkvv1.Amendment, err error) {
 	err = coordinator.UpdateRecord(plan.Report.Generation, func(record *controlpb.PromotionRecord) {
 		stores := controlpb.ConvertIDs[uint32](summary.ExportedStores)
+		var fingerprints []uint64
+		for _, store := range summary.ExportedStores {
+			if fingerprint, wasRead := summary.fingerprints[store]; wasRead {
+				fingerprints = append(fingerprints, uint64(fingerprint))
+			}
+		}
+		record.ExportedFingerprints = append(record.ExportedFingerprints, fingerprints...)
 		if record.ExportedStores = append(record.ExportedStores, stores...); summary.IsPiped {
 			record.PipedStores = append(record.PipedStores, stores...)
 		} else {
 			record.SyncedStores = append(record.SyncedStores, stores...)
+			record.SyncedFingerprints = append(record.SyncedFingerprints, fingerprints...)
 		}
 		source, now := fmt.Sprintf("the export by %s", coordinator.Operator), coordinator.GetWallTime()
 		amendment = failover.AmendForFencedSite(record, summary.HighestStateID, source, now)

@@ -58,6 +58,8 @@ type importer struct {
 	Options
 	target  *client.Client
 	summary Summary
+	// generation is the one that served a read before the first put, or zero before that.
+	generation uint32
 	// A line's request ID starts with requestIDPrefix, its number and round, so a delayed attempt cannot replace a later write.
 	requestIDPrefix string
 	round           int
@@ -72,7 +74,6 @@ type importer struct {
 // After a promotion it processes the remaining lines, and then fails.
 func Import(ctx context.Context, target *client.Client, input io.Reader, options Options) (Summary, error) {
 	i := &importer{Options: options, target: target, requestIDPrefix: rand.Text(), keys: map[string]bool{}}
-	generation := target.GetGeneration()
 	cancelableInput := NewCancelableReader(ctx, input)
 	defer cancelableInput.Close()
 	err := VisitLines(cancelableInput, func(line Line) error { return i.addLine(ctx, line) })
@@ -82,7 +83,7 @@ func Import(ctx context.Context, target *client.Client, input io.Reader, options
 	if err == nil || errors.Is(err, ErrInvalidInput) {
 		err = errors.Join(err, i.commitBatch(ctx))
 	}
-	if target.GetGeneration() != generation {
+	if i.generation != 0 && target.GetGeneration() != i.generation {
 		err = errors.Join(err, errors.New("the cluster was promoted during the import, which may have dropped imported keys: import all lines again"))
 	}
 	i.summary.HighestStateID = target.GetHighestStateID()
@@ -103,6 +104,13 @@ func (i *importer) addLine(ctx context.Context, line Line) error {
 func (i *importer) commitBatch(ctx context.Context) error {
 	if len(i.lines) == 0 {
 		return nil
+	}
+	if i.generation == 0 {
+		// The client's first shard map may come from a site that an earlier promotion has fenced.
+		if _, _, err := i.compareLines(ctx, i.lines[:1]); err != nil {
+			return err
+		}
+		i.generation = i.target.GetGeneration()
 	}
 	summary, pending := i.summary, i.lines
 	for i.round = 0; i.round < maxRoundCount && len(pending) > 0; i.round++ {

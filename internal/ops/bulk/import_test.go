@@ -19,9 +19,11 @@ func TestImportWritesKeyThatDisappearsBeforeItsComparison(t *testing.T) {
 	store := cluster.Connect(client.Options{})
 	_, err := store.Put(t.Context(), key, []byte("expiring"))
 	require.NoError(t, err)
-	var isRemoved atomic.Bool
+	var hasPut, isRemoved atomic.Bool
 	cluster.Nodes[0].Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
-		if request.Command == nil && !isRemoved.Swap(true) {
+		if request.Command != nil {
+			hasPut.Store(true)
+		} else if hasPut.Load() && !isRemoved.Swap(true) {
 			request.Command = command.AppendCommand(nil, &command.Command{RequestID: []byte("removal"), Writes: []command.Write{{Key: key, Delete: true}}})
 			execute()
 			request.Command = nil

@@ -3,6 +3,7 @@
 package quarantine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
@@ -79,8 +81,9 @@ func PurgeStores(dataDirectory string, cluster Cluster, isLossConfirmed bool) (d
 	}
 	for _, name := range datadir.ListQuarantineNames(dataDirectory) {
 		path := filepath.Join(dataDirectory, name)
+		fingerprint, _ := offline.ReadFingerprint(path) // An unreadable store matches no export.
 		storeErr := visitIdentity(path, func(identity raftlog.Identity) error {
-			if err := cluster.checkPurge(identity); err != nil && !isLossConfirmed {
+			if err := cmp.Or(cluster.checkPurge(identity), cluster.checkExportedCopy(identity, fingerprint)); err != nil && !isLossConfirmed {
 				return fmt.Errorf("%s may hold the only copy of an acknowledged write: %w; resolve that, or pass --confirm-data-loss CLUSTER_NAME", path, err)
 			}
 			if err := datadir.MoveStore(path, purgedPath); err != nil {

@@ -1,6 +1,7 @@
 package quarantine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -99,6 +101,16 @@ func (c Cluster) checkPurge(identity raftlog.Identity) error {
 		if isNextPromotion && !slices.Contains(event.CurrentStores, uint32(identity.Store)+uint32(base.StoreSerialGap)) {
 			return errors.New("the promotion did not record it as its node's store, and the audit log may lack a loss from before that")
 		}
+	}
+	return nil
+}
+
+// checkExportedCopy fails if the exports have read only other copies of the store with identity and fingerprint.
+func (c Cluster) checkExportedCopy(identity raftlog.Identity, fingerprint offline.Fingerprint) error {
+	promotion := c.Status.GetPromotion()
+	needsExport := uint32(identity.Generation)+1 == c.Status.GetGeneration() && !promotion.GetExportUnneeded()
+	if needsExport && cmp.Or(fingerprint, offline.MakeFingerprint(identity.Store)).IsOtherCopy(promotion.GetExportedFingerprints()) {
+		return errors.New("`twinkv dr reconcile` has exported only a copy of it that has other log entries")
 	}
 	return nil
 }

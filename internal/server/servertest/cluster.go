@@ -177,6 +177,9 @@ func (n *Node) GetStatus(context.Context) (*twinkvv1.Status, error) {
 	return n.cluster.Status.Load(), nil
 }
 
+// IsServing implements server.Backend.
+func (n *Node) IsServing() bool { return n.IsReady() }
+
 // IsReady implements server.Backend.
 func (n *Node) IsReady() bool { return n.GetTopology() != nil }
 

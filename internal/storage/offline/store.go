@@ -41,10 +41,7 @@ func FindSources(directories []string) ([]Source, error) {
 			if err != nil || !entry.IsDir() || !isDirectory(path, datadir.LogDirectory) || !isDirectory(path, datadir.StateDirectory) {
 				return err
 			}
-			sources = append(sources, Source{
-				Name: filepath.Clean(path), IsRolledBack: datadir.IsMarkedRolledBack(path),
-				Open: func() (disk.FS, engine.Engine, func(), error) { return openFiles(path) },
-			})
+			sources = append(sources, makeSource(path))
 			return fs.SkipDir
 		})
 		if err != nil {
@@ -52,6 +49,13 @@ func FindSources(directories []string) ([]Source, error) {
 		}
 	}
 	return sources, nil
+}
+
+func makeSource(path string) Source {
+	return Source{
+		Name: filepath.Clean(path), IsRolledBack: datadir.IsMarkedRolledBack(path),
+		Open: func() (disk.FS, engine.Engine, func(), error) { return openFiles(path) },
+	}
 }
 
 func isDirectory(parent, name string) bool {

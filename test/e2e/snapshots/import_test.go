@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/ops/bulk"
@@ -73,4 +74,18 @@ func TestImportFailsAfterPromotion(t *testing.T) {
 	require.ErrorContains(t, err, "was promoted")
 	require.Equal(t, 3, summary.LastLine)
 	require.Greater(t, summary.HighestStateID, uint64(2))
+}
+
+func TestBulkCommandsIgnoreFencedNodes(t *testing.T) {
+	f := startSmallFixture(t, 2)
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", "dev", "--no-evidence")
+	f.RunCommand("dr", "promote")
+	f.RunCommand("backup", t.TempDir())
+	fenced, err := client.Connect(f.Context, client.Options{Endpoints: []string{f.FindServer("east-1").GRPCAddress}})
+	require.NoError(t, err)
+	defer fenced.Close()
+	require.EqualValues(t, 1, fenced.GetGeneration())
+	options := bulk.Options{RetryTimeout: time.Minute, ReportProgress: func(bulk.Summary) {}}
+	_, err = bulk.Import(f.Context, fenced, strings.NewReader(`{"key": "key", "value": ""}`), options)
+	require.NoError(t, err)
 }

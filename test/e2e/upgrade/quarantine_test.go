@@ -3,6 +3,7 @@ package upgrade
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,50 @@ func TestPurgeKeepsUnexportedWrites(t *testing.T) {
 	defer file.Close()
 	require.Zero(t, cli.RunCommand(f.Context, []string{"dr", "reconcile", "--config", f.Cluster.GetClientConfigPath(), paths[0]}, nil, file, t.Output()))
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.ExportedStores) > 0 })
+	f.RunWithClusterFile("node", "purge", "east-1")
+	require.NoDirExists(t, paths[0])
+}
+
+func TestExportOfOlderCopyDoesNotCoverDisk(t *testing.T) {
+	t.Parallel()
+	f, copyDirectory := e2e.Start(t, quarantineOptions), t.TempDir()
+	exportStores := func(paths ...string) {
+		file, err := os.Create(filepath.Join(t.TempDir(), droppedExportName))
+		require.NoError(t, err)
+		defer file.Close()
+		require.Zero(t, cli.RunCommand(f.Context, append([]string{"dr", "reconcile", "--config", f.Cluster.GetClientConfigPath()}, paths...), nil, file, t.Output()))
+	}
+	f.RunCommand("maintenance", "start")
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	for _, name := range []string{"east-1", "east-2"} {
+		require.NoError(t, os.CopyFS(filepath.Join(copyDirectory, name), os.DirFS(filepath.Join(getDataPath(f), name))))
+	}
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("put", droppedKey, "replicated")
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return !slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.Health != "up" })
+	})
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.RunCommand("put", droppedKey, "dropped")
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced=dev", "--no-evidence")
+	f.RunCommand("dr", "promote")
+	exportStores(copyDirectory)
+	require.NoError(t, f.Cluster.HealLink(f.Context))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.SiteEast))
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return len(status.Promotion.GetExportedStores()) == 2 && len(status.Promotion.GetUnexportedNodes()) == 2
+	})
+	f.RequireRefusal(1, "dr reconcile", "dr", "rejoin")
+
+	f.RunCommand("dr", "rejoin", "--confirm-data-loss=dev")
+	f.WaitUntilSettled()
+	requireNodeRefusal(f, "only a copy", "purge", "east-1")
+	requireNodeRefusal(f, "only a copy", "purge", "east-2")
+	paths, err := filepath.Glob(filepath.Join(getDataPath(f), "east-?", "quarantine-*"))
+	require.NoError(t, err)
+	exportStores(paths...)
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.ExportedFingerprints) == 4 })
 	f.RunWithClusterFile("node", "purge", "east-1")
 	require.NoDirExists(t, paths[0])
 }
