@@ -106,7 +106,8 @@ func (s *scenario) purgeNode(p *sim.Process) {
 	err := cmp.Or(os.RemoveAll(dataDirectory), s.writeClusterFile(dataDirectory))
 	for index, storage := range p.Quarantined {
 		paths = append(paths, datadir.MakeQuarantinePath(filepath.Join(dataDirectory, p.String()), sim.StartTime.Add(time.Duration(index)*time.Second)))
-		err = cmp.Or(err, copyLog(storage.Log, filepath.Join(paths[index], datadir.LogDirectory)))
+		err = cmp.Or(err, copyLog(storage.Log, filepath.Join(paths[index], datadir.LogDirectory)),
+			copyLog(storage.State.Tables, filepath.Join(paths[index], datadir.StateDirectory)))
 	}
 	if err != nil {
 		s.Failf("write the data directory of %s: %v", p, err)
