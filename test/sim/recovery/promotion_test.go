@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -60,6 +62,8 @@ type promotion struct {
 	isRejoined bool
 	// mayDropRewind is set if the disaster interrupted or closely followed a restore or a revert.
 	mayDropRewind bool
+	// undecidedShards is the result of findUndecidedShards.
+	undecidedShards map[base.ShardID]bool
 }
 
 // runDisaster destroys the primary site during an outage, and promotes the other one.
@@ -83,12 +87,13 @@ func (s *scenario) runDisasterInAsync() {
 }
 
 func (s *scenario) promoteAfterOutage(o *outage) {
+	undecidedShards := s.findUndecidedShards(o.primarySite)
 	s.DestroySite(o.primarySite)
 	stoppedAt := s.GetTime()
 	s.abandonCalls()
 	s.recordOutdatedStores()
 	knownStores := s.listKnownStores(o.primarySite.GetOther())
-	p := &promotion{fencedSite: o.primarySite, reconciliation: makeReconciliation()}
+	p := &promotion{fencedSite: o.primarySite, reconciliation: makeReconciliation(), undecidedShards: undecidedShards}
 	if s.Options.NodeCount > 2 && o.diverged != nil && s.DrawChance(0.8) {
 		p.missingNode = s.GetLayout(s.computeShard(o.diverged.account))[topology.SlotSecondaryVoter]
 		p.missingNode.Kill()
@@ -125,6 +130,27 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	}
 	s.checkPromotion(p, o.diverged, stoppedAt)
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
+}
+
+// findUndecidedShards returns the shards in which the secondary site has an uncommitted command, and primarySite has a later term.
+// If that command has changed no key, only the log entries of primarySite show that its new leader has kept it.
+func (s *scenario) findUndecidedShards(primarySite base.SiteID) map[base.ShardID]bool {
+	shards := map[base.ShardID]bool{}
+	for shard := range base.ShardID(s.Options.ShardCount) {
+		var lastTerm base.Term
+		for _, p := range s.GetSiteNodes(primarySite) {
+			if group := p.GetGroup(shard); group != nil {
+				lastTerm = max(lastTerm, group.GetLastID().Term)
+			}
+		}
+		for _, p := range s.GetSiteNodes(primarySite.GetOther()) {
+			if group := p.GetGroup(shard); group != nil && group.GetLastID().Term < lastTerm {
+				tail := group.GetEntries(group.GetCommitIndex()+1, group.GetLastID().Index, math.MaxInt)
+				shards[shard] = shards[shard] || slices.ContainsFunc(tail, func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal })
+			}
+		}
+	}
+	return shards
 }
 
 // isMovingReplica reports whether a running node lacks the data of a shard that a repair has assigned to it.

@@ -297,6 +297,7 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 	for _, e := range u.executions {
 		t := e.transaction
 		addReason("request_repeated", string(t.RequestID), len(t.executions) > 1, t.answeredAt > p.promotedAt)
+		addReason("key_diverged", "", u.isMerged && p.undecidedShards[e.unit.Shard], false)
 		addReason("possibly_deleted", "", p.salvagedShards[e.unit.Shard], false)
 		addReason("possibly_rejected", "", p.salvagedShards[e.unit.Shard], false)
 		for _, condition := range t.Conditions {
