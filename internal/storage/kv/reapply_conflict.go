@@ -71,6 +71,9 @@ func (r reapplier) checkClientConditions() (command.Result, error) {
 // checkRejectedKeys recognizes a rejected retry by its keys, because a merged transaction may lack its request ID.
 func (r reapplier) checkRejectedKeys() (command.Result, error) {
 	for index := range r.Writes {
+		if r.Writes[index].IsCondition { // A retry would not write that key.
+			continue
+		}
 		isRejected, isKnown, err := r.findTombstone(rejectedRequest, makeRejectedKeySubject(r.Writes[index].Key))
 		if isRejected || !isKnown {
 			return command.Result{Status: command.StatusRejectionsUnknown, FailedCondition: index}, err

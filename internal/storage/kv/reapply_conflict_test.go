@@ -114,3 +114,16 @@ func TestRequestIDOfTwoDroppedTransactionsIsNoRetry(t *testing.T) {
 	require.Equal(t, command.StatusApplied, shard.reapplyRequest(5, "repeated", conditionalRules))
 	require.Equal(t, command.StatusApplied, shard.reapplyRequest(9, "repeated", conditionalRules))
 }
+
+func TestRejectedWriteOfConditionKeyIsNoRetry(t *testing.T) {
+	shard, key := newPromotedShard(t), []byte("rejected")
+	shard.applyCommand(command.AppendVersion4PromotionMarker(nil))
+	rejected := command.Command{RequestID: []byte("id"), Conditions: []command.Condition{{Key: key, Version: 1}}, Writes: []command.Write{{Key: key}}}
+	require.Equal(t, command.StatusConditionFailed, shard.applyCommand(command.AppendCommand(nil, &rejected)))
+	for isCondition, expected := range map[bool]command.Status{false: command.StatusRejectionsUnknown, true: command.StatusApplicable} {
+		merged := makeReapplication(1, "merged", command.ReapplicationRules{HasVersion4: true, IsMerged: true})
+		merged.IsDryRun = true
+		merged.Writes = append(merged.Writes, command.ExportedWrite{Write: command.Write{Key: key}, Version: 1, IsCondition: isCondition})
+		require.Equal(t, expected, shard.applyCommand(command.AppendReapplication(nil, merged)))
+	}
+}

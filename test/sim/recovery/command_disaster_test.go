@@ -109,6 +109,7 @@ func (s *scenario) interruptApply() {
 					first.reapplyExecution(e, next.state)
 					next.reapplied = append(next.reapplied, &lostExecution{
 						execution: e.execution, account: a, deadline: e.deadline, isAcknowledged: exitCode == 0 || exitCode == exitConflicts,
+						isReapplied: true,
 					})
 				}
 			}

@@ -22,6 +22,8 @@ type lostExecution struct {
 	deadline time.Duration
 	// isAcknowledged is set if a client or `dr reconcile apply` has reported the execution.
 	isAcknowledged bool
+	// isReapplied is set if the promotion took back its `dr reconcile apply`. A removal has such an epoch as one transaction.
+	isReapplied bool
 	// unit is zero until an export has the execution.
 	unit unitID
 }
@@ -233,6 +235,8 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 	p := s.promotion
 	if u.isMerged {
 		s.counts["merged transaction"]++
+	} else if slices.ContainsFunc(u.executions, p.isRemovedReapplication) {
+		s.counts["removed epoch of an apply"]++
 	} else if slices.ContainsFunc(u.executions, func(e *lostExecution) bool { return e.account != u.executions[0].account }) {
 		s.Failf("one conflict would discard transactions that share no key: %v", u)
 	}
@@ -254,6 +258,10 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 		p.reapplyExecution(e, getExpectedState(expected, e.account))
 		s.counts["reconciled transaction"]++
 	}
+}
+
+func (p *promotion) isRemovedReapplication(e *lostExecution) bool {
+	return e.isReapplied && e.unit.Transaction <= p.report.findShard(e.unit.Shard).RemovedVersions.Last
 }
 
 // getExpectedState adds a copy of the current state of a to expected, unless that has one.
