@@ -11,11 +11,13 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/shardmap"
 	"github.com/puvela/twinkv/internal/server/admin"
@@ -128,7 +130,8 @@ func (s *clientStream) SendMsg(request any) error {
 		server, encoded = s.bridge.findServer(s.process), s.bridge.replaceRandomIDs(encoded)
 	})
 	if s.err = status.Error(codes.Unavailable, errNodeStopped.Error()); server != nil && s.ctx.Err() == nil {
-		stream := &serverStream{ctx: peer.NewContext(s.ctx, &peer.Peer{Addr: &net.UnixAddr{Name: "operator"}}), request: encoded}
+		ctx := metadata.NewIncomingContext(s.ctx, metadata.Pairs("user-agent", fmt.Sprintf("twinkv-cluster-version/%d", version.Latest)))
+		stream := &serverStream{ctx: peer.NewContext(ctx, &peer.Peer{Addr: &net.UnixAddr{Name: "operator"}}), request: encoded}
 		s.err = status.Convert(server.handlers[s.method](stream)).Err()
 		s.responses = stream.responses
 	}
