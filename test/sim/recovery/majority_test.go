@@ -42,7 +42,7 @@ func (s *scenario) runMajorityLoss() {
 	o := s.startOutage()
 	sim.DrawItem(s.Cluster, []func(){func() {}, o.cutLinkBriefly, o.enterAsync, o.enterAsync, o.enterAsync, o.startCatchUp, o.cutSomeNodes})()
 	isAsync := s.GetStateID().GetMode() == base.ModeAsync
-	if isAsync && s.DrawChance(0.5) {
+	if isAsync && s.DrawChance(0.5) || *scriptName == "forced-recoveries" {
 		o.runWithoutTraffic(s.takeFullBackup)
 		s.nextSteps = append(s.nextSteps, s.takeIncrementalBackup, s.restoreInPlace)
 	}

@@ -17,6 +17,14 @@ var scripts = map[string]func(*scenario){
 	"base-on-stopped-node":      func(s *scenario) { s.continueBackupAfterCrash(false) },
 	"revert-after-removal":      (*scenario).revertAfterRemoval,
 	"revert-with-lagging-shard": (*scenario).revertWithLaggingShard,
+	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
+		s.runMajorityLoss()
+		for range 3 {
+			s.takeIncrementalBackup()
+			s.restoreBackup(overwriteFlag, deleteExtraKeysFlag)
+		}
+		s.isClusterLost = false
+	},
 	"switchovers": func(s *scenario) { // A seed otherwise has one of these random steps, or none.
 		for range 5 {
 			s.interruptSwitchover()
