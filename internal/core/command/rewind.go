@@ -231,8 +231,12 @@ func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isExempt func(*Rewi
 		return presence
 	}
 	for _, rewind := range r {
+		if !bytes.HasPrefix(key, rewind.Prefix) || isExempt(rewind) {
+			effects = append(effects, PresenceKept)
+			continue
+		}
 		switch own := combineEffects(rewind.Epoch, true); {
-		case own == PresenceRemoved || !bytes.HasPrefix(key, rewind.Prefix) || isExempt(rewind):
+		case own == PresenceRemoved:
 			effects = append(effects, PresenceKept)
 		case own == PresenceUnknown || !rewind.IsFinished || rewind.IsInexact:
 			effects = append(effects, PresenceUnknown)
@@ -256,7 +260,7 @@ func (r Rewinds) ComputeScope(record *RequestRecord, prefix []byte) (scope Scope
 		boundaries = append(boundaries, rule.Prefix)
 	}
 	slices.SortFunc(boundaries, bytes.Compare)
-	for _, boundary := range boundaries {
+	for _, boundary := range slices.CompactFunc(boundaries, bytes.Equal) {
 		rule := ScopeRule{Prefix: boundary, Presence: PresenceRemoved}
 		if bytes.HasPrefix(boundary, prefix) {
 			rule = r.computeRule(record, boundary)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -60,9 +61,11 @@ func convertRequests(
 	rewinds := command.CollectRewinds(records)
 	records = slices.DeleteFunc(records, func(record command.RequestRecord) bool { return record.Rewind != nil })
 	mergesShards := targetCount%source.ShardCount != 0 // Otherwise the target shard implies source.
+	scopes := newScopeCache(rewinds, prefix)
 	for index := range records {
 		record := &records[index]
-		record.Scope = rewinds.ComputeScope(record, prefix)
+		record.Scope = scopes.computeScope(record)
+		record.IsImported = false // The target sets it from version.V4 on, and an earlier binary cannot decode it.
 		if mergesShards && record.Result.Status == command.StatusApplied && !slices.Contains(record.Origins, source) {
 			record.Origins = append(slices.Clip(record.Origins), source)
 		}
@@ -114,7 +117,9 @@ func (r *restorer) makeRequestBatches(records []command.RequestRecord, keyLists 
 		size += record.GetSize() + len(request.Annotation)
 	}
 	for _, list := range keyLists {
-		batches = append(batches, encodeRewinds(list))
+		if !list.IsInverted || r.nodes.Version >= version.V4 { // Without a list, its request IDs have command.PresenceUnknown.
+			batches = append(batches, encodeRewinds(list))
+		}
 	}
 	return batches
 }

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/server/adminpb"
+)
+
+func makeAppliedRecord(epoch base.Epoch) command.RequestRecord {
+	return command.RequestRecord{RequestID: []byte("id"), Epoch: epoch, Result: command.Result{Status: command.StatusApplied, Version: 1}}
+}
+
+func TestScopesAreNotComputedForEachRequest(t *testing.T) {
+	const requestCount = 20_000
+	var records []command.RequestRecord
+	for tenant := range base.Epoch(3) {
+		rewind := &command.Rewind{Prefix: fmt.Append(nil, tenant), End: 1000 * (tenant + 1), IsFinished: true, KeptHashes: []uint64{uint64(tenant)}}
+		records = append(records, command.RequestRecord{Epoch: rewind.End, Rewind: rewind})
+	}
+	for epoch := range base.Epoch(requestCount) {
+		records = append(records, makeAppliedRecord(epoch))
+	}
+	allocationCount := testing.AllocsPerRun(1, func() { convertRequests(slices.Clone(records), nil, command.Origin{ShardCount: 1}, 1) })
+	require.Less(t, allocationCount, 5.0*requestCount)
+}
+
+func TestCachedScopesEqualComputedScopes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawEpoch := func() base.Epoch { return base.Epoch(rapid.IntRange(0, 8).Draw(t, "epoch")) }
+		drawPrefix := func() []byte { return []byte(rapid.SampledFrom([]string{"", "a", "ab", "b"}).Draw(t, "prefix")) }
+		var rewinds, requests []command.RequestRecord
+		for range rapid.IntRange(0, 4).Draw(t, "rewindCount") {
+			rewinds = append(rewinds, command.RequestRecord{Epoch: drawEpoch(), Rewind: &command.Rewind{
+				Prefix: drawPrefix(), First: drawEpoch(), End: drawEpoch(), IsFinished: rapid.Bool().Draw(t, "isFinished"),
+				KeptHashes: rapid.SliceOfN(rapid.Uint64Range(1, 2), 0, 1).Draw(t, "keptHashes"),
+			}})
+		}
+		for range 30 {
+			record := makeAppliedRecord(drawEpoch())
+			switch rapid.IntRange(0, 3).Draw(t, "variant") {
+			case 0:
+				record.Result.Status = command.StatusConditionFailed
+			case 1:
+				record.Scope = command.Scope{{Prefix: drawPrefix(), Presence: command.PresenceRemoved}}
+			}
+			requests = append(requests, record)
+		}
+		prefix := drawPrefix()
+		converted, _ := convertRequests(slices.Concat(rewinds, requests), prefix, command.Origin{ShardCount: 1}, 1)
+		for index := range requests {
+			require.Equal(t, command.CollectRewinds(rewinds).ComputeScope(&requests[index], prefix), converted[index].Scope)
+		}
+	})
+}
+
+func TestVersion3TargetGetsNoVersion4Annotation(t *testing.T) {
+	imported := makeAppliedRecord(1)
+	imported.IsImported = true
+	inverted := command.RequestRecord{Epoch: 2, Rewind: &command.Rewind{End: 2, IsFinished: true, IsInverted: true, KeptHashes: []uint64{1}}}
+	for clusterVersion, expectedStatus := range map[version.Version]command.Status{
+		version.V3: command.StatusPartlyReverted, version.V4: command.StatusApplied,
+	} {
+		records, keyLists := convertRequests([]command.RequestRecord{imported, inverted}, nil, command.Origin{ShardCount: 1}, 1)
+		r := restorer{nodes: &nodeCaller{Cluster: Cluster{Version: clusterVersion}}, plans: make([]shardPlan, 1)}
+		var sent []command.RequestRecord
+		for _, request := range slices.Concat(r.makeRequestBatches(records, keyLists, 0)...) {
+			record, err := adminpb.DecodeRequest(request)
+			require.NoError(t, err)
+			require.False(t, record.IsImported)
+			require.True(t, record.Rewind == nil || clusterVersion == version.V4)
+			sent = append(sent, record)
+		}
+		result, isDecided := command.CollectRewinds(sent).DecideRetry(sent[:1], 0, []command.Write{{Key: []byte("key")}})
+		require.True(t, isDecided)
+		require.Equal(t, expectedStatus, result.Status)
+	}
+}
