@@ -91,3 +91,16 @@ func TestLateNodeImportsDrainedShardOnce(t *testing.T) {
 		})
 	}, 0)
 }
+
+// promoteAfterRefusal fails if its prediction differs from the refusals.
+func TestRefusalOfOutdatedReplicaIsPredicted(t *testing.T) {
+	runOutdatedReplicaTest(t, func(c *Cluster, outdated []*Process, _ []string) {
+		evidence := c.DestroySite(east)
+		require.Zero(t, c.countOutdatedShards(west))
+		outdated[0].release()
+		c.RunFor(time.Second)
+		require.Equal(t, 1, c.countOutdatedShards(west))
+		c.promoteAfterRefusal(west, evidence)
+		require.Equal(t, []int{1, 1}, []int{c.counts["fence refused"], c.counts["promote refused"]})
+	})
+}
