@@ -12,6 +12,9 @@
 - It keeps its log while the other site has only learners. When the node's archives reach their limit or its disk is low, it frees those entries before any other archive is trimmed.
 - A forced configuration resets the index through which it may free entries. Without that it freed them before its new partner had pulled them, which `TestRandomForcedRecoveries` showed.
 
+The first version started early only if the member's addition had committed before its pull. Beside 3,000 operations/s, one run of it still dropped 17 of 64 writes.
+Without that condition, three runs dropped none (`TestThirdVoterConnectsToSecondaryBeforeItsAdditionCommits`).
+
 The shard still needs `dr recover`, because two of its three voters are gone (I1). Writes that had not reached the third voter are on no surviving disk.
 
 **Elsewhere.** A third voter that replaces a primary node starts earlier too, so that node can catch up from it.

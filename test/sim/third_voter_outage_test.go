@@ -57,3 +57,18 @@ func TestThirdVoterFreesOutageEntriesAtArchiveLimit(t *testing.T) {
 		require.Less(t, third.getShardState(0).ArchiveSize, int64(maxArchiveSize/8))
 	})
 }
+
+// The other primary voter is slow, so the new member pulls its image before its addition commits.
+func TestThirdVoterConnectsToSecondaryBeforeItsAdditionCommits(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+		defer c.Network.CutLink()()
+		c.RunOperations(10*time.Second, c.NewPut(0, 2))
+		c.waitForConfigChanges(1)
+		c.dropEntriesTo(layout[1])
+		third := c.GetProcess(c.getLeaderConfig().Members[len(layout)].ID.GetNode())
+		c.WaitUntil("the image", 5*time.Second, func() bool { return third.GetGroup(0) != nil && third.GetGroup(0).GetCommitIndex() > 0 })
+		require.True(t, layout[0].GetGroup(0).HasPendingConfig())
+		require.LessOrEqual(t, third.GetGroup(0).GetFirstIndex(), layout[2].GetGroup(0).GetLastID().Index+1)
+		c.Network.Filter = nil
+	})
+}

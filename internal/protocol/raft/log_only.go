@@ -60,19 +60,15 @@ func (g *Group) KeepsOutageEntries() (keeps bool) {
 // ReleaseOutageEntries makes KeepsOutageEntries false until the replica restarts.
 func (g *Group) ReleaseOutageEntries() { g.hasReleasedOutageEntries = true }
 
-// GetLogOnlyStartIndex returns the lowest useful index of the first image of the newest member, if that is log-only. It is below the
-// applied index only if some member lacks the entries after it, and these change neither the marker nor the
-// configuration, apart from adding the new member.
+// GetLogOnlyStartIndex returns the lowest useful index of the first image of a new log-only member. It is below the
+// applied index only if some member lacks the entries in between, and these change neither the marker nor the
+// configuration, apart from adding the new member. That addition need not have committed yet.
 func (g *Group) GetLogOnlyStartIndex() base.LogIndex {
-	current, previous := g.configs[0], g.supersededConfig
-	if previous.config == nil || current.index > g.applied.Index {
-		return g.applied.Index
+	configIndex, members, previous := g.configs[0].index, g.configs[0].config.Members, g.supersededConfig
+	if last := len(members) - 1; previous.config != nil && members[last].LogOnly && slices.Equal(members[:last], previous.config.Members) {
+		configIndex = previous.index
 	}
-	members := current.config.Members
-	if last := len(members) - 1; !members[last].LogOnly || !slices.Equal(members[:last], previous.config.Members) {
-		return g.applied.Index
-	}
-	return min(max(previous.index, g.markerIndex, g.retain), g.applied.Index)
+	return min(max(configIndex, g.markerIndex, g.retain), g.applied.Index)
 }
 
 // SetLogOnlyTrimming makes a leader let its log-only members free the entries that only learners lack, in either site.
