@@ -92,6 +92,10 @@ func (b *backend) Advance() env.Instant {
 
 // updateQueueLimits passes the node's limits to the queue, and the queue's refusals to the node.
 func (b *backend) updateQueueLimits() {
+	// If the throughput falls, the queue can outlast the deadlines of its writes, whose outcomes would then be unknown.
+	for _, request := range b.queue.takeExpiredWrites(b.loop.GetInstant(), b.GetSettings().MaxWriteStall/2) {
+		b.refuseRequests([]*command.Request{&request})
+	}
 	writes, reads, needsTake := b.queue.setAllowances(b.GetAllowances())
 	b.ObserveBacklogs(writes, reads)
 	if needsTake {

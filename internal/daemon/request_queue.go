@@ -2,8 +2,11 @@ package daemon
 
 import (
 	"sync"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 )
 
@@ -22,7 +25,7 @@ const (
 // requestQueue holds the requests that wait for the node's thread. Writes have their own limit, and precede reads.
 //
 // While the node sheds load, the queue refuses the excess on arrival, so that a refusal neither waits for that thread
-// nor takes its time. A request that it has admitted stays until the node can start it.
+// nor takes its time. A request that it has admitted stays until the node can start it, or takeExpiredWrites removes it.
 type requestQueue struct {
 	mutex         sync.Mutex
 	writes, reads requestFIFO
@@ -72,6 +75,13 @@ func (q *requestQueue) takeRequests(spare []command.Request) (requests []command
 	return requests, q.scheduleTakeLocked()
 }
 
+// takeExpiredWrites removes the writes that have waited for timeout. It must be called once per timing.TickInterval or more.
+func (q *requestQueue) takeExpiredWrites(now env.Instant, timeout time.Duration) []command.Request {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.writes.takeExpired(now, timeout)
+}
+
 // scheduleTakeLocked reports whether takeRequests would return a request, and is not scheduled yet.
 func (q *requestQueue) scheduleTakeLocked() (needsTake bool) {
 	isReady := q.writes.canStartRequest() || q.reads.canStartRequest()
@@ -89,6 +99,27 @@ type requestFIFO struct {
 	allowance  overload.Allowance
 	// hasRefused covers the time since the last setAllowance.
 	hasRefused bool
+	// removedCount is the number of requests that have ever left. samples are at least timing.TickInterval apart.
+	removedCount int
+	samples      []arrivalSample
+}
+
+// arrivalSample has the number of requests that had ever entered a requestFIFO at sampledAt.
+type arrivalSample struct {
+	addedCount int
+	sampledAt  env.Instant
+}
+
+func (f *requestFIFO) takeExpired(now env.Instant, timeout time.Duration) (expired []command.Request) {
+	if len(f.samples) == 0 || now.Sub(f.samples[len(f.samples)-1].sampledAt) >= timing.TickInterval {
+		f.samples = append(f.samples, arrivalSample{f.removedCount + f.countWaiting(), now})
+	}
+	for ; len(f.samples) > 1 && now.Sub(f.samples[0].sampledAt) >= timeout; f.samples = f.samples[1:] {
+		if count := f.samples[0].addedCount - f.removedCount; count > 0 {
+			expired, f.hasRefused = f.moveFront(expired, count), true
+		}
+	}
+	return expired
 }
 
 func (f *requestFIFO) countWaiting() int { return len(f.requests) - f.head }
@@ -131,7 +162,7 @@ func (f *requestFIFO) moveFront(destination []command.Request, count int) []comm
 	}
 	destination = append(destination, front...)
 	clear(front)
-	f.head += count
+	f.head, f.removedCount = f.head+count, f.removedCount+count
 	if waiting := f.requests[f.head:]; len(waiting) <= f.head {
 		f.requests, f.head = append(f.requests[:0], waiting...), 0
 		clear(waiting)

@@ -3,11 +3,14 @@ package daemon
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 )
 
@@ -114,4 +117,25 @@ func TestReadsKeepAShareOfALongIteration(t *testing.T) {
 	queue.addRequests(slices.Repeat([]command.Request{{Command: []byte{1}}, {}}, 4000))
 	requests, _ := queue.takeRequests(nil)
 	require.Len(t, requests, 4000+1000)
+}
+
+func TestQueuedWritesExpireWhenThroughputFalls(t *testing.T) {
+	const timeout, tickCount = 5 * time.Second, 400
+	queue, startedCount, expiredCount := newRequestQueue(), 0, 0
+	allowance := overload.Unlimited
+	allowance.StartCount = 1
+	for tick := range tickCount {
+		now := env.Instant(time.Duration(tick) * timing.TickInterval)
+		queue.addRequests(slices.Repeat([]command.Request{{Command: []byte{1}, Tag: uint64(now)}}, 10))
+		for _, request := range queue.takeExpiredWrites(now, timeout) {
+			require.Equal(t, timeout, now.Sub(env.Instant(request.Tag)))
+			expiredCount++
+		}
+		queue.setAllowances(allowance, overload.Unlimited)
+		started, _ := queue.takeRequests(nil)
+		require.Len(t, started, 1)
+		require.Less(t, now.Sub(env.Instant(started[0].Tag)), timeout)
+		startedCount++
+	}
+	require.Equal(t, 10*tickCount, startedCount+expiredCount+queue.writes.size)
 }
