@@ -16,6 +16,8 @@ with 9,000 `payment-lifecycle` operations/s and a backlog of 820 MB. Other progr
 | The same, and a busy source makes up for late iterations | 3.4, 4.1, 2.5 | 31, 125, 6.7 | 124, 166, 112 | 12,950, 37,372, 0 |
 | Control without a cut | 1.1 | 2.0 | | None |
 
+One more pair ran at load averages of 4 to 11. The unchanged code had 4.0, and 6.3 at worst, in 33 s. The last variant had 2.8 and 5.7 in 136 s.
+
 At 6,000 operations/s the unchanged code had 1.5 in 22 s. The last two variants had 0.7 (after a disturbed baseline), 2.3 (with 30,519 failures) and 1.6, in 57 to 127 s.
 At 5,000 the unchanged code had 1.3 in 28 s. At 15,000 the last variant finished a smaller backlog in 71 s, with a ratio of 10 and 43,625 failures. No run had an unknown outcome.
 
