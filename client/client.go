@@ -152,7 +152,7 @@ func (c *Client) Close() {
 // GetShardCount returns the cluster's fixed number of shards.
 func (c *Client) GetShardCount() int { return len(c.router.GetTopology().Layouts) }
 
-// GetMaxTimeout returns the longest timeout of a request: nine tenths of the cluster's max_write_stall.
+// GetMaxTimeout returns the longest timeout of a request: nine tenths of the cluster's max_write_stall, and at most 3 minutes.
 func (c *Client) GetMaxTimeout() time.Duration { return c.router.GetMaxTimeout() }
 
 // ComputeShard returns the shard of key. Keys with the same {tag} have the same shard.

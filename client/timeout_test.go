@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,4 +50,17 @@ func TestLongContextDoesNotExtendConnect(t *testing.T) {
 	_, err := client.Connect(ctx, client.Options{Endpoints: []string{node.Addresses.GRPC}})
 	require.Equal(t, client.CodeUnavailable, client.GetCode(err))
 	require.NoError(t, ctx.Err())
+}
+
+func TestNoCallOutlivesItsRequestID(t *testing.T) {
+	cluster := servertest.Start(t)
+	cluster.MaxWriteStall.Store(int64(30 * time.Minute))
+	var timeout atomic.Int64
+	cluster.Nodes[0].Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
+		timeout.Store(int64(request.Timeout))
+		return execute()
+	})
+	_, err := cluster.Connect(client.Options{}).Put(t.Context(), []byte("key"), nil)
+	require.NoError(t, err)
+	require.InDelta(t, 3*time.Minute, timeout.Load(), float64(30*time.Second))
 }

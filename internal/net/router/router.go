@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/net/inputage"
 )
 
 // maxHopCount bounds the attempts that follow each other without a backoff.
@@ -87,10 +88,10 @@ func (r *Router) GetGeneration() base.Generation { return base.Generation(r.gene
 func (r *Router) GetHighestStateID() base.StateID { return base.StateID(r.highestStateID.Load()) }
 
 // GetMaxTimeout returns the longest timeout of a Call. It leaves time to notice the deadline within
-// MaxWriteStall, even while the retries of an outage keep the process busy.
+// MaxWriteStall, even while the retries of an outage keep the process busy. No retry outlives its request ID.
 func (r *Router) GetMaxTimeout() time.Duration {
 	maxWriteStall := time.Duration(r.maxWriteStall.Load())
-	return max(maxWriteStall-max(4*sweepInterval, maxWriteStall/10), maxWriteStall/2)
+	return min(max(maxWriteStall-max(4*sweepInterval, maxWriteStall/10), maxWriteStall/2), inputage.MaxAge)
 }
 
 // Submit starts call and never blocks. call.Handler may run before Submit returns.
