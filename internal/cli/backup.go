@@ -14,7 +14,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -249,13 +248,7 @@ func (g *globalFlags) recordAuditEvent(ctx context.Context, request *twinkvv1.Re
 func (g *globalFlags) fetchShardMap(ctx context.Context, endpoints rpc.Endpoints) (*twinkvv1.ShardMap, error) {
 	ctx, cancel := context.WithTimeout(ctx, g.dialTimeout)
 	defer cancel()
-	shardMap, err := rpc.TryEndpoints(ctx, endpoints, func(ctx context.Context, connection *grpc.ClientConn) (*twinkvv1.ShardMap, error) {
-		shardMap, err := twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{})
-		if shardMap.GetMayBeOutdated() {
-			return nil, errors.New("the node is fenced or not admitted")
-		}
-		return shardMap, err
-	})
+	shardMap, err := fetchNewestShardMap(ctx, endpoints)
 	if err != nil {
 		return nil, attachExitCode(exitUnreachable, err)
 	}

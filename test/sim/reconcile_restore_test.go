@@ -110,3 +110,45 @@ func TestLostEndOfRestoreIsConflict(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesAfterDroppedRevertAreReapplied(t *testing.T) {
+	for _, name := range []string{"entries", "merged", "merged without reverted key"} {
+		t.Run(name, func(t *testing.T) {
+			runReconcileTest(t, Options{}, func(s *reconciledShard) {
+				rewind := command.Rewind{Prefix: s.makeKey("balance0"), First: s.CreateSnapshot(time.Minute).Epoch}
+				s.commitTransaction(s.makeAddition("unrelated0", 1))
+				s.cutLinkUntilAsync()
+				s.waitForThirdVoter()
+				var reverted *Operation
+				if name != "merged without reverted key" {
+					reverted = s.commitTransaction(s.makeAddition("balance0", 100))
+				}
+				if rewind.End = s.CreateSnapshot(time.Minute).Epoch; reverted != nil {
+					s.commitRestoration(command.RequestRecord{Rewind: &rewind})
+					revert := &command.Command{RequestID: command.MakeRewindRequestID("1"), Writes: []command.Write{{Key: rewind.Prefix, Delete: true}}}
+					s.retryTransaction(&Operation{Command: revert, request: command.Request{Command: command.AppendCommand(nil, revert)}})
+				}
+				rewind.IsFinished = true
+				s.commitRestoration(command.RequestRecord{Rewind: &rewind})
+				payment := s.commitTransaction(s.makeAddition("balance0", 1))
+				if name != "entries" {
+					for slot := range 2 {
+						s.rebuildNode(s.GetLayout(0)[slot])
+						s.RunFor(10 * time.Second)
+					}
+					s.waitForThirdVoter().WipeDisk()
+				}
+				s.promoteAfterLoss(east, heldPromotion)
+				file, summary := s.exportDisks(s.GetSiteNodes(east)...)
+				require.Equal(t, name != "entries", len(summary.MergedShards) > 0)
+				require.Empty(t, s.applyExport(file))
+				s.ResumeWrites()
+				require.True(t, s.retryTransaction(payment).Replayed)
+				if reverted != nil {
+					require.Equal(t, command.StatusPartlyReverted, s.retryTransaction(reverted).Status)
+				}
+				require.Equal(t, s.getLastState(), s.readContents())
+			})
+		})
+	}
+}

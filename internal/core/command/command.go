@@ -126,6 +126,8 @@ const (
 	// StatusWritesHeld means that the shard has only the first parts of a reapplied transaction, and so executes no
 	// client's Command. No Response has this status.
 	StatusWritesHeld
+	// StatusSuperseded means that a result of MakeSupersededRange covers a write of a Reapplication, and nothing was written.
+	StatusSuperseded
 )
 
 // Result is what applying a Command returns.

@@ -38,6 +38,7 @@ const presenceOfImport = 5
 const (
 	inexactBit = 1 << iota
 	invertedBit
+	endVersionBit
 )
 
 // RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
@@ -88,6 +89,10 @@ func (r *RequestRecord) EncodeAnnotation() []byte {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBytes(buffer, rewind.Prefix), rewind.First), rewind.End)
 		if buffer = codec.AppendBool(codec.AppendBool(buffer, rewind.IsFinished), rewind.IsInexact); rewind.IsInverted {
 			buffer[len(buffer)-1] |= invertedBit
+		}
+		if rewind.EndVersion != 0 {
+			buffer[len(buffer)-1] |= endVersionBit
+			buffer = codec.AppendUvarint(buffer, rewind.EndVersion)
 		}
 		buffer = appendBounds(appendHashes(buffer, rewind.KeptHashes), rewind.Bounds)
 	}
@@ -152,7 +157,10 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 			Prefix: reader.ReadBytes(), First: base.ReadEpoch(&reader), End: base.ReadEpoch(&reader),
 			IsFinished: reader.ReadBool(),
 		}
-		flags := reader.ReadBounded(inexactBit | invertedBit)
+		flags := reader.ReadBounded(inexactBit | invertedBit | endVersionBit)
+		if flags&endVersionBit != 0 {
+			r.Rewind.EndVersion = base.Version(reader.ReadUvarint())
+		}
 		r.Rewind.IsInexact, r.Rewind.IsInverted, r.Rewind.KeptHashes = flags&inexactBit != 0, flags&invertedBit != 0, readHashes(&reader)
 		for reader.GetRemaining() > 0 {
 			r.Rewind.Bounds = append(r.Rewind.Bounds, reader.ReadBytes())

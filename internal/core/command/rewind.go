@@ -28,12 +28,6 @@ func IsRewindRequestID(requestID []byte) bool {
 	return bytes.HasPrefix(requestID, []byte(rewindRequestIDPrefix))
 }
 
-// MakeRewindEnd returns the record that stands for a finished Rewind, whose entry has version, in an export. It makes its
-// transaction a conflict, which tells the operator to repeat the restore or the revert.
-func MakeRewindEnd(version base.Version) RequestRecord {
-	return RequestRecord{RequestID: MakeRewindRequestID("end"), Result: Result{Status: StatusApplied, Version: version}}
-}
-
 // IsRewindEnd reports whether r holds a finished Rewind of a restore or a revert, and not the loss of a salvage.
 func (r *RequestRecord) IsRewindEnd() bool {
 	return r.Rewind != nil && r.Rewind.IsFinished && len(r.Rewind.Bounds) == 0 && !r.Rewind.IsKeyList()
@@ -67,6 +61,8 @@ type Rewind struct {
 	Bounds [][]byte
 	// IsInexact is set if the exempt keys are too many for KeptHashes, and by a salvage.
 	IsInexact bool
+	// EndVersion, unless it is zero, exempts the writes from that version on. It needs version.V4.
+	EndVersion base.Version
 	// Epoch is that of the entry that stored the Rewind. It is not encoded.
 	Epoch base.Epoch
 	// listID is the hash of KeptHashes and Bounds, which CollectRewinds sets if hasKeyList. It is not encoded.
@@ -164,7 +160,14 @@ func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
 		return PresenceRemoved
 	}
 	isExempt := func(rewind *Rewind) bool { return rewind.keepsKey(key) }
-	return max(r.evaluateRule(record.Scope.findRule(key), key), r.evaluateEpoch(record.Epoch, key, isExempt))
+	return max(r.evaluateRule(record.Scope.findRule(key), key), r.selectForRecord(record).evaluateEpoch(record.Epoch, key, isExempt))
+}
+
+// selectForRecord omits each Rewind whose EndVersion exempts record.
+func (r Rewinds) selectForRecord(record *RequestRecord) Rewinds {
+	return slices.DeleteFunc(slices.Clone(r), func(rewind *Rewind) bool {
+		return rewind.EndVersion != 0 && record.Result.Version >= rewind.EndVersion
+	})
 }
 
 // evaluateRule counts a list that r lacks as PresenceUnknown.
@@ -274,7 +277,7 @@ func (r Rewinds) ComputeScope(record *RequestRecord, prefix []byte) (scope Scope
 
 // computeRule combines r and record.Scope for the keys that start with prefix and match no longer prefix of either.
 func (r Rewinds) computeRule(record *RequestRecord, prefix []byte) ScopeRule {
-	earlier, later := record.Scope.findRule(prefix), r.computeEpochRule(record.Epoch, prefix)
+	earlier, later := record.Scope.findRule(prefix), r.selectForRecord(record).computeEpochRule(record.Epoch, prefix)
 	rule := ScopeRule{Prefix: prefix, Presence: max(earlier.Presence, later.Presence)}
 	isUnconditional := func(part ScopeRule) bool { return part.Presence != PresenceKept && !part.hasKeyLists() }
 	if !isUnconditional(earlier) && !isUnconditional(later) {

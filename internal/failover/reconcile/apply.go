@@ -68,6 +68,9 @@ func ApplyTransactions(
 	if err == nil && w.clusterVersion >= version.V3 && !options.IgnoreMissingConditions {
 		err = w.checkMissingConditions(transactions)
 	}
+	if err == nil && w.clusterVersion >= version.V4 {
+		w.rewindEnds, err = indexRewindEnds(transactions)
+	}
 	if err == nil {
 		err = visitWholeTransactions(transactions, w.addTransaction)
 	}
@@ -102,6 +105,8 @@ type applyWindow struct {
 	removalPath    string
 	firstVersions  []base.Version
 	resumptions    []failover.Resumption
+	// rewindEnds is empty below version.V4, whose shards cannot reapply a revert.
+	rewindEnds map[base.ShardID]rewindEnds
 
 	groups []*shardGroup
 	size   int
@@ -198,7 +203,9 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 		return w.applyParts(group, transaction, outcome)
 	}
 	// IsPart makes any client's write a conflict, which replaces the check of the conditions.
-	transaction.IsRefused, transaction.IsPart = isRewind, needsHeldWrites
+	// The commands of a revert are whole only together.
+	transaction.IsPart = needsHeldWrites || isRewind && !transaction.IsMerged && w.clusterVersion >= version.V4
+	transaction.IsRefused = w.rewindEnds[transaction.Shard].hasIncompleteRewind(&transaction.Reapplication)
 	return w.addCommand(group, transaction.Reapplication, func(sent *command.Reapplication, result *command.Result) {
 		outcome.addResult(sent, result, group.conflictingKeys)
 		if outcome.blocksKeys() {

@@ -133,7 +133,7 @@ func (s *partSender) sendParts(outcome *transactionOutcome, isDryRun bool) error
 			part.RemainingPartCount = s.divisionID + remainingCount
 		}
 		part.IsDryRun = isDryRun
-		part.IsRefused = part.IsRefused || hasRewindRequest(&part) || !isDryRun && outcome.blocksKeys()
+		part.IsRefused = part.IsRefused || s.rewindEnds[s.transaction.Shard].hasIncompleteRewind(&part) || !isDryRun && outcome.blocksKeys()
 		if part.IsPart = !s.isStarted || s.clusterVersion < version.V3; s.isStarted {
 			part.ComparedAt = 0
 		}

@@ -19,6 +19,9 @@ const (
 	ReasonKeyChanged Reason = "key_changed"
 	// ReasonKeyInCondition means that a transaction since the promotion had a condition on the key.
 	ReasonKeyInCondition Reason = "key_in_condition"
+	// ReasonKeyRestored means that a restore since the promotion already includes the write, or that a revert since the
+	// promotion has returned its key to an earlier time.
+	ReasonKeyRestored Reason = "key_restored"
 	// ReasonPossiblyDeleted means that the key is absent, and that its shard no longer knows which keys have been
 	// deleted since the promotion.
 	ReasonPossiblyDeleted Reason = "possibly_deleted"
@@ -33,8 +36,8 @@ const (
 	ReasonKeyDiverged Reason = "key_diverged"
 	// ReasonWritesNotHeld means that the transaction is atomic and free of conflicts only while writes are held.
 	ReasonWritesNotHeld Reason = "writes_not_held"
-	// ReasonRestoreDropped means that a restore or a revert made the write, or ended with the transaction. The export lacks
-	// the changes that it made to the request IDs, so it must run again. It also stands for Write.FollowsRestore.
+	// ReasonRestoreDropped means that a restore or a revert made the write, or ended with the transaction, and cannot be
+	// reapplied whole. It also stands for Write.FollowsRestore.
 	ReasonRestoreDropped Reason = "restore_dropped"
 	// ReasonPartlyApplied means that writes were resumed between two parts of the transaction, and that a later part then
 	// had a conflict. Unlike with every other reason, the shard has the earlier parts.
@@ -54,6 +57,7 @@ var reasonsByStatus = map[command.Status]Reason{
 	command.StatusConditionFailed:   ReasonKeyChanged,
 	command.StatusDeletesUnknown:    ReasonPossiblyDeleted,
 	command.StatusKeyInCondition:    ReasonKeyInCondition,
+	command.StatusSuperseded:        ReasonKeyRestored,
 	command.StatusDiverged:          ReasonKeyDiverged,
 	command.StatusRequestIDReused:   ReasonRequestRepeated,
 	command.StatusRejectionsUnknown: ReasonPossiblyRejected,
@@ -81,9 +85,10 @@ func (s keySet) addKeys(writes []command.ExportedWrite) {
 	}
 }
 
+// hasRewindRequest ignores the end of a revert, unless exported is refused.
 func hasRewindRequest(exported *command.Reapplication) bool {
 	return slices.ContainsFunc(exported.Requests, func(request command.RequestRecord) bool {
-		return command.IsRewindRequestID(request.RequestID)
+		return command.IsRewindRequestID(request.RequestID) && (exported.IsRefused || !request.IsRevertEnd())
 	})
 }
 
@@ -124,7 +129,7 @@ func (o *transactionOutcome) addResult(sent *command.Reapplication, result *comm
 		return
 	}
 	o.Reason = reasonsByStatus[result.Status]
-	hasKey := slices.Contains([]Reason{ReasonKeyChanged, ReasonKeyInCondition, ReasonPossiblyDeleted, ReasonKeyDiverged}, o.Reason)
+	hasKey := slices.Contains([]Reason{ReasonKeyChanged, ReasonKeyRestored, ReasonKeyInCondition, ReasonPossiblyDeleted, ReasonKeyDiverged}, o.Reason)
 	if hasKey && result.FailedCondition < len(sent.Writes) { // A stored conflict may be of a longer export of the transaction.
 		o.Key = sent.Writes[result.FailedCondition].Key
 	}

@@ -183,12 +183,12 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 		Transaction: computeVersion(entry.GetID()), Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
 	}
 	var writes []Write
-	endsRewind := func(record command.RequestRecord) bool { return record.IsRewindEnd() }
+	endIndex := slices.IndexFunc(decoded.Imports, func(record command.RequestRecord) bool { return record.IsRewindEnd() })
 	switch {
 	case decoded.Reapplication != nil:
 		return t.addPart(entry.GetID(), decoded.Reapplication, template)
-	case slices.ContainsFunc(decoded.Imports, endsRewind):
-		writes = []Write{makeRequestWrite(new(command.MakeRewindEnd(template.Transaction)), template)}
+	case endIndex >= 0:
+		writes = []Write{makeRequestWrite(new(command.MakeRewindEnd(decoded.Imports[endIndex].Rewind, template.Transaction)), template)}
 	default:
 		template.RequestID, template.Fingerprint, template.Counters = decoded.RequestID, command.ComputeFingerprint(entry.Data), effect.Sums
 		for index := range decoded.Writes {

@@ -184,7 +184,7 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 	}
 	for request, err := range d.image.IterateRequestsAndRewinds(d.start.Epoch, base.MaxEpoch) {
 		if request.IsRewindEnd() {
-			request.RequestRecord = command.MakeRewindEnd(request.Result.Version)
+			request.RequestRecord = command.MakeRewindEnd(request.Rewind, request.Result.Version)
 		}
 		if err == nil && request.Rewind == nil && d.includesRequest(&request) {
 			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))
@@ -203,7 +203,7 @@ func (d *keyDifference) includesRequest(request *kv.StoredRequest) bool {
 		return false
 	}
 	// A restore imports records with old versions too. Below version.V4 it does not mark them, but a Reapplication writes
-	// only the first slot. The request ID of a rewind makes the transaction a conflict, and is never reapplied.
+	// only the first slot. The request ID of a retained rewind would make the transaction a conflict.
 	if request.IsImported || request.IsInLaterSlot || command.IsRewindRequestID(request.RequestID) {
 		return version > computeVersion(d.start.EntryID)
 	}

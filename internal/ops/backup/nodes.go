@@ -274,7 +274,9 @@ func (f *nodeCaller) refreshTopology(ctx context.Context) error {
 	if f.topology != nil && (next.ClusterID != f.topology.ClusterID || next.Generation != f.topology.Generation) {
 		return errGenerationChanged
 	}
-	f.topology = next
+	if f.topology == nil || next.Version >= f.topology.Version {
+		f.topology = next
+	}
 	return nil
 }
 

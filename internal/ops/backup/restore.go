@@ -156,6 +156,9 @@ func (r *restorer) runPhases(ctx context.Context) error {
 	if _, err := r.runGroups(ctx, "restored", r.restoreGroup); err != nil {
 		return err
 	}
+	if err := r.supersedeDroppedWrites(ctx); err != nil {
+		return err
+	}
 	// Request IDs follow the keys, because writing those can take longer than the deduplication window.
 	if shardCount := r.report.ShardCount; r.report.RequestCount > 0 {
 		_, err := r.runShards(ctx, "restored the request IDs of", shardCount, restrictToPrefix(r.Prefix, shardCount, r.restoreRequests))

@@ -226,6 +226,9 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 	if err := batch.commit(ctx); err != nil || r.report.IsDryRun || hasConflict {
 		return totals, err
 	}
+	if err := r.supersedeDroppedWrites(ctx, shard); err != nil {
+		return totals, err
+	}
 	_, err = importRewind(true)
 	return totals, err
 }

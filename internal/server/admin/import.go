@@ -170,6 +170,10 @@ func (s *backupService) ImportRequests(
 			done(status.Error(codes.Unavailable, version.MakeFeatureError("a restore or a revert", current, required).Error()))
 			return
 		}
+		if s.node.GetSettings().WritesHeld { // No key could follow, so a stored rewind would stay unfinished.
+			done(convertImportCode(command.CodeWritesHeld))
+			return
+		}
 		startEpoch := base.Epoch(request.StartEpoch)
 		if current < version.V4 {
 			startEpoch = 0

@@ -25,6 +25,7 @@ import (
 //     first applied part, and the record's epoch that of the latest. These records need version.V4 too.
 //   - nothing, and then the byte 1, for the last transaction that clients were let to see in part. The fingerprint is the
 //     epoch of their first command, or zero. It needs version.V4.
+//   - nothing, and then the byte 1 and an index, for a result of command.MakeSupersededRange. It needs version.V4.
 //   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
 //
 // The period also holds the tombstones.
@@ -83,7 +84,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	}
 	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
 	if result.Status == command.StatusApplicable {
-		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites()
+		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites(last.result.Version == r.Version)
 	}
 	for index := range r.Writes {
 		if conflicts[index].result.Version == 0 && !r.Writes[index].IsCondition {
@@ -96,7 +97,11 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	return result, nil
 }
 
-func (r reapplier) performWrites() error {
+func (r reapplier) performWrites(isLaterPart bool) error {
+	rewinds, freeSlot, err := r.listRevertRewinds(isLaterPart)
+	if err != nil {
+		return err
+	}
 	for index := range r.Writes {
 		if err := r.performWrite(&r.Writes[index]); err != nil {
 			return err
@@ -112,6 +117,7 @@ func (r reapplier) performWrites() error {
 			r.batch.recordCondition(r.handle, r.Writes[index].Key)
 		}
 	}
+	r.storeRewinds(rewinds, freeSlot)
 	for _, request := range r.Requests {
 		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: r.batch.epoch}
 		r.batch.recordRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID), record)

@@ -42,6 +42,9 @@ func (r reapplier) findConflict(conflicts []requestRecord, position base.Version
 		retainedAttempt = version
 	}
 	result, err := r.checkWrites(retainedAttempt)
+	if result.Status == command.StatusApplicable && err == nil && r.HasVersion4 {
+		result, err = r.checkSupersededWrites()
+	}
 	if result.Status == command.StatusApplicable && err == nil && !r.isLegacy() {
 		result.Status, err = r.checkShard(position)
 	}

@@ -104,7 +104,7 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		item := removalItem{request: request, unit: request.Result.Version}
 		switch writer, found := slices.BinarySearch(u.versions, item.unit); {
 		case request.IsRewindEnd():
-			*request = command.MakeRewindEnd(item.unit)
+			*request = command.MakeRewindEnd(request.Rewind, item.unit)
 		case request.Rewind != nil || request.IsImported || request.IsRestricted() || !found && !u.isInexact:
 			continue // A restore has imported the record. Its write may be absent, so only another restore may bring it back.
 		case !u.isInexact:

@@ -96,6 +96,9 @@ func (s *Image) FindOldestRequestEpoch() (base.Epoch, error) {
 // that the shard has, which makes the command idempotent. It stops with StatusConditionFailed at a request that a client
 // has sent again since the start of the restore, because that write is now present twice, or was rejected although present.
 func (b *Batch) importRequests(handle *shardHandle, version base.Version) (command.Result, error) {
+	if b.command.IsSupersededRange() {
+		return command.Result{Status: command.StatusApplied, Version: version}, b.storeSupersededRange(handle, &b.command.Imports[0])
+	}
 	rewindRecords, _, err := b.listSlots(handle, nil)
 	if err != nil {
 		return command.Result{}, err

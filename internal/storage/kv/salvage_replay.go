@@ -190,7 +190,7 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 			})
 		}
 	}
-	if decoded.Reapplication != nil {
+	if decoded.Reapplication != nil || decoded.IsSupersededRange() {
 		outputs = append(outputs, makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)))
 	}
 	m.state.markWritten(outputs, false)

@@ -1,0 +1,50 @@
+package command
+
+import (
+	"bytes"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// The request IDs of the records that describe a restore or a revert to `dr reconcile apply`.
+const (
+	restoreEndID      = rewindRequestIDPrefix + "end"
+	revertEndID       = rewindRequestIDPrefix + "revert-end"
+	supersededRangeID = rewindRequestIDPrefix + "superseded"
+)
+
+// MakeRewindEnd returns the record that stands for the finished rewind, whose entry has version, in an export. The first
+// Rewind in such an entry of a restore starts at epoch zero. The Fingerprint for a revert is its End.
+func MakeRewindEnd(rewind *Rewind, version base.Version) RequestRecord {
+	record := RequestRecord{RequestID: []byte(restoreEndID), Result: Result{Status: StatusApplied, Version: version}}
+	if rewind.First != 0 {
+		record.RequestID, record.Fingerprint = []byte(revertEndID), uint64(rewind.End)
+	}
+	return record
+}
+
+// IsRestoreEnd reports whether MakeRewindEnd made r for a restore.
+func (r *RequestRecord) IsRestoreEnd() bool { return string(r.RequestID) == restoreEndID }
+
+// IsRevertEnd reports whether MakeRewindEnd made r for a revert, unless a record of the same version has IsRestoreEnd.
+func (r *RequestRecord) IsRevertEnd() bool { return string(r.RequestID) == revertEndID }
+
+// MakeSupersededRange returns the record which says that a restore or a revert has decided the outcome of the writes of
+// generation to the keys with prefix, through the version last. As the only import of a Command with a RestoreEpoch, it
+// makes each later Reapplication of such a write a conflict.
+func MakeSupersededRange(generation base.Generation, prefix []byte, last base.Version) RequestRecord {
+	return RequestRecord{
+		RequestID: []byte(supersededRangeID), Fingerprint: uint64(generation), Scope: Scope{{Prefix: prefix}},
+		Result: Result{Status: StatusApplied, Version: last},
+	}
+}
+
+// IsSupersededRange reports whether c imports a result of MakeSupersededRange.
+func (c *Command) IsSupersededRange() bool {
+	return c.RestoreEpoch != 0 && len(c.Imports) == 1 && string(c.Imports[0].RequestID) == supersededRangeID && len(c.Imports[0].Scope) == 1
+}
+
+// SupersedesWrite reports whether r, a result of MakeSupersededRange, covers the write of key with version.
+func (r *RequestRecord) SupersedesWrite(key []byte, version base.Version) bool {
+	return version <= r.Result.Version && bytes.HasPrefix(key, r.Scope[0].Prefix)
+}
