@@ -155,6 +155,7 @@ func (s *scenario) checkAccounts(operation string, startedAt time.Duration, expe
 		s.checkExpiringKeys(operation, actual, next)
 		if isChanged {
 			s.changedAt, actual.deadlines, actual.hasLostKey, actual.partlyReverted = s.GetTime(), next.deadlines, next.hasLostKey, next.partlyReverted
+			actual.isPartlyRewound = next.isPartlyRewound
 			s.addRevision(a, revision{state: actual, startedAt: startedAt, endedAt: s.GetTime()})
 		} else if !maps.Equal(actual.versions, next.versions) {
 			s.Failf("wrong versions after %s: %v, expected %v", operation, actual.versions, next.versions)

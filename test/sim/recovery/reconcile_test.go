@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 )
 
 // exitConflicts is the exit code of `dr reconcile apply` if it lists conflicts.
@@ -38,7 +39,8 @@ type unitID struct {
 type unit struct {
 	executions []*lostExecution
 	// keys are those of the lines. A unit of several executions may omit a key that they leave absent as it was before.
-	keys []string
+	keys  []string
+	lines []exportLine
 	// isMerged is set if the old site lacked the log entries, and needsHeldWrites if it also lacked the history.
 	isMerged, needsHeldWrites bool
 }
@@ -49,6 +51,7 @@ func (u *unit) String() string { return fmt.Sprint(u.executions) }
 type exportLine struct {
 	unitID
 	Key, Value string
+	RequestID  string `json:"request_id"`
 	Version    base.Version
 	Merged     bool
 	ComparedAt base.Version `json:"compared_at"`
@@ -73,6 +76,8 @@ type reconciliation struct {
 	// conflictKeys are those of the units with a conflict.
 	conflictKeys   map[string]bool
 	salvagedShards map[base.ShardID]bool
+	// rewoundPrefixes are those of the restores and reverts since the promotion.
+	rewoundPrefixes []string
 	// hasConflict has the outcome of each unit that a run has processed.
 	hasConflict           map[unitID]bool
 	isExported, isApplied bool
@@ -84,6 +89,12 @@ func makeReconciliation() reconciliation {
 		unacknowledgedKeys: map[string]bool{}, salvagedShards: map[base.ShardID]bool{}, hasConflict: map[unitID]bool{},
 		rejectedKeys: map[string]bool{}, conditionKeys: map[string]bool{},
 	}
+}
+
+func (r *reconciliation) recordRewind(arguments []string) {
+	_, rest, _ := strings.Cut(strings.ReplaceAll(strings.Join(arguments, " "), "=", " "), "--prefix ")
+	prefix, _, _ := strings.Cut(rest, " ")
+	r.rewoundPrefixes = append(r.rewoundPrefixes, prefix)
 }
 
 func (r *reconciliation) recordChanges(previous state, next revision) {
@@ -156,6 +167,7 @@ func (s *scenario) readExports(paths []string) map[unitID]*unit {
 		if units[line.unitID] = u; line.Key != "" {
 			u.keys = append(u.keys, line.Key)
 		}
+		u.lines = append(u.lines, line)
 	}
 	for _, e := range s.promotion.lost {
 		// A unit has only the last value of a key, so a later execution may have replaced the receipt.
@@ -258,6 +270,26 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 		p.reapplyExecution(e, getExpectedState(expected, e.account))
 		s.counts["reconciled transaction"]++
 	}
+	if slices.ContainsFunc(u.lines, func(line exportLine) bool { return command.IsRewindRequestID([]byte(line.RequestID)) }) {
+		s.reapplyRevert(u, expected)
+	}
+}
+
+// reapplyRevert applies the lines of u, which has writes of a finished revert, to expected.
+func (s *scenario) reapplyRevert(u *unit, expected map[*account]state) {
+	for _, a := range s.accounts {
+		for _, line := range u.lines {
+			if !strings.HasPrefix(line.Key, a.prefix) {
+				continue
+			}
+			next := getExpectedState(expected, a)
+			if next.isPartlyRewound = true; !strings.HasSuffix(line.Key, expiringSuffix) {
+				next.setKey(line.Key, line.Value, line.Version)
+			}
+			expected[a] = next
+			s.counts["reapplied write of a revert"]++
+		}
+	}
 }
 
 func (p *promotion) isRemovedReapplication(e *lostExecution) bool {
@@ -297,6 +329,7 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 	for _, key := range u.keys {
 		addReason("key_changed", key, p.addressedKeys[key], p.changedKeys[key])
 		addReason("key_diverged", key, p.unacknowledgedKeys[key], false)
+		addReason("key_restored", key, slices.ContainsFunc(p.rewoundPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }), false)
 		addReason("possibly_rejected", key, u.isMerged && p.rejectedKeys[key], false)
 		addReason("earlier_conflict", key, false, p.conflictKeys[key])
 		addReason("key_in_condition", key, p.conditionKeys[key], p.conditionKeys[key] && len(p.salvagedShards) == 0)

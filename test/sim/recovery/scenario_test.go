@@ -178,6 +178,9 @@ func (s *scenario) recordEvent(format string, arguments ...any) {
 func (s *scenario) runCommand(arguments ...string) commandResult {
 	s.recordEvent("COMMAND twinkv %s", strings.Join(arguments, " "))
 	s.commandStartedAt = s.GetTime()
+	if s.promotion != nil && (arguments[0] == "restore" || arguments[0] == "revert") {
+		s.promotion.recordRewind(arguments)
+	}
 	result := s.bridge.runCommand(arguments...)
 	s.recordEvent("EXIT %d", result.exitCode)
 	s.Logf("OUTPUT %s", result)

@@ -15,6 +15,8 @@ import (
 var scripts = map[string]func(*scenario){
 	"base-on-restarted-node":    func(s *scenario) { s.continueBackupAfterCrash(true) },
 	"base-on-stopped-node":      func(s *scenario) { s.continueBackupAfterCrash(false) },
+	"apply-after-restore":       func(s *scenario) { s.applyAfterRewind(true) },
+	"apply-after-revert":        func(s *scenario) { s.applyAfterRewind(false) },
 	"revert-after-removal":      (*scenario).revertAfterRemoval,
 	"revert-with-lagging-shard": (*scenario).revertWithLaggingShard,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.

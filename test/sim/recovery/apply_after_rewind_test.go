@@ -1,0 +1,64 @@
+package recovery
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/puvela/twinkv/test/sim"
+)
+
+func TestApplyRespectsRewindSincePromotion(t *testing.T) {
+	for _, name := range []string{"restore", "revert"} {
+		t.Run(name, func(t *testing.T) {
+			assert.Equal(t, 1, runChild(t, 1, "-script=apply-after-"+name).Counts["conflict key_restored"])
+		})
+	}
+}
+
+// applyAfterRewind drops the put and the delete of one key. It restores a later backup, or reverts to an earlier time, and applies.
+func (s *scenario) applyAfterRewind(isRestore bool) {
+	requireCommand := func(arguments ...string) { s.requireSuccess(s.runCommand(arguments...), nil) }
+	s.RunFor(5 * time.Second)
+	rewind := []string{"revert", "--confirm", sim.ClusterName, "--prefix=pending", "--as-of=" + formatTime(s.GetTime())}
+	if isRestore {
+		rewind = []string{"restore", "outage", overwriteFlag, deleteExtraKeysFlag}
+	}
+	s.RunFor(10 * time.Second)
+	requireCommand("put", "pending/retained", "100")
+	o := &outage{scenario: s, primarySite: s.getPrimarySite()}
+	o.blockNodes(s.GetSite(0), s.GetSite(1))
+	s.RunFor(30 * time.Second)
+	requireCommand("put", "pending/dropped", "100")
+	requireCommand("delete", "pending/dropped")
+	requireCommand("backup", "outage")
+	requireCommand("put", "later", "100")
+	s.DestroySite(o.primarySite)
+	s.RunFor(6 * time.Second)
+	requireCommand("dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, "--no-evidence")
+	requireCommand("dr", "promote", "--operator=simulation", "--hold-writes")
+	if result := s.runCommand(rewind...); result.exitCode == 0 || !containsAny(result.stderr, "held") {
+		s.Failf("expected a refusal because writes are held: %s", result)
+	}
+	requireCommand("dr", "resume-writes")
+	requireCommand("backup", "promoted")
+	requireCommand("backup", "verify", "promoted") // It fails for an unfinished rewind.
+	requireCommand(rewind...)
+	export := []string{"dr", "reconcile"}
+	for _, node := range s.GetSiteNodes(o.primarySite) {
+		export = append(export, node.String())
+	}
+	result := s.runCommand(export...)
+	s.requireSuccess(result, nil)
+	if err := os.WriteFile("dropped.jsonl", []byte(result.stdout), 0o600); err != nil {
+		s.Failf("write the export: %v", err)
+	}
+	for _, reason := range s.runApply([]string{"dropped.jsonl"}) {
+		s.counts["conflict "+reason]++
+	}
+	requireCommand("get", "later")
+	requireCommand("delete", "later")
+	requireCommand("delete", "pending/retained")
+}
