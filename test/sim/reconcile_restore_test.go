@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
@@ -151,4 +153,18 @@ func TestWritesAfterDroppedRevertAreReapplied(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueDroppedRestoreBlocksLaterWrites(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		s.cutLinkUntilAsync()
+		_, finishRestore := s.startRestore()
+		finishRestore()
+		s.commitTransaction(s.makePut("restored0", 0), s.makePut("payment0", 0))
+		s.promoteAfterLoss(east, heldPromotion)
+		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
+		s.applyExport(file)
+		contents := s.readContents()
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, s.getLastState(), contents) })
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -16,6 +17,11 @@ func TestApplyRespectsRewindSincePromotion(t *testing.T) {
 			assert.Equal(t, 1, runChild(t, 1, "-script=apply-after-"+name).Counts["conflict key_restored"])
 		})
 	}
+}
+
+func TestKnownIssueVersion3ApplyIgnoresRestore(t *testing.T) {
+	counts := runChild(t, 1, "-script=apply-after-version-3-restore").Counts
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 1, counts["conflict key_restored"]) })
 }
 
 // applyAfterRewind drops the put and the delete of one key. It restores a later backup, or reverts to an earlier time, and applies.

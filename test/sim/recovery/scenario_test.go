@@ -13,6 +13,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -82,6 +83,9 @@ func runScenario(seed uint64) seedResult {
 		}
 		if *scriptName == "revert-with-lagging-shard" {
 			options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 4, 4, time.Hour
+		}
+		if *scriptName == "apply-after-version-3-restore" {
+			options.Versions = version.Range{Min: version.V3, Max: version.V3}
 		}
 		if *printsLog {
 			options.Log = os.Stderr
