@@ -16,20 +16,25 @@ import (
 // newerShardMapTimeout is how long fetchNewestShardMap waits for the other endpoints after the first answer.
 const newerShardMapTimeout = 500 * time.Millisecond
 
-// fetchNewestShardMap asks all endpoints, because a node behind a cut link cannot know that its map is outdated.
+// fetchNewestShardMap asks all endpoints, because a node behind a cut link cannot know that its map is outdated. It
+// returns that of a fenced or unadmitted node only if no other answers, as after a restart without the primary site.
 func fetchNewestShardMap(ctx context.Context, endpoints rpc.Endpoints) (*twinkvv1.ShardMap, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
-	var newest *twinkvv1.ShardMap
+	var newest, unconfirmed *twinkvv1.ShardMap
 	endpoints.HedgeDelay = newerShardMapTimeout / 25
 	_, err := rpc.TryEndpoints(ctx, endpoints, func(ctx context.Context, connection *grpc.ClientConn) (any, error) {
 		next, err := twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{})
-		if err != nil || next.MayBeOutdated {
-			return nil, cmp.Or(err, errors.New("the node is fenced or not admitted"))
+		if err != nil {
+			return nil, err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		if next.MayBeOutdated {
+			unconfirmed = cmp.Or(unconfirmed, next)
+			return nil, errors.New("the node is fenced or not admitted")
+		}
 		if newest == nil {
 			newest = next
 			time.AfterFunc(newerShardMapTimeout, cancel)
@@ -42,8 +47,8 @@ func fetchNewestShardMap(ctx context.Context, endpoints rpc.Endpoints) (*twinkvv
 	})
 	mutex.Lock()
 	defer mutex.Unlock()
-	if newest == nil {
+	if newest == nil && unconfirmed == nil {
 		return nil, err
 	}
-	return newest, nil
+	return cmp.Or(newest, unconfirmed), nil
 }
