@@ -47,6 +47,8 @@ func newFenceCommand(globals *globalFlags) *cobra.Command {
 	highestAcked := command.Flags().Uint64("highest-acked-state-id", 0, "highest state ID in any acknowledgment that any client received")
 	command.Flags().Bool("no-evidence", false, "state that neither is known")
 	addDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards")
+	noPromotionConfirmation := command.Flags().String("confirm-no-promotion", "",
+		"the cluster's name, to confirm that a site that was lost during a switchover has not been promoted")
 	_ = command.MarkFlagRequired("confirm-primary-fenced") // It fails only for an unknown flag.
 	command.MarkFlagsOneRequired("primary-stopped-at", "highest-acked-state-id", "no-evidence")
 	command.MarkFlagsMutuallyExclusive("primary-stopped-at", "no-evidence")
@@ -64,6 +66,7 @@ func newFenceCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		coordinator.ConfirmNoPromotion = *noPromotionConfirmation
 		fence, err := coordinator.FencePrimary(options)
 		if err != nil {
 			return explainRecoveryError(err)

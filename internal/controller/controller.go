@@ -107,6 +107,9 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 	if err := proto.Unmarshal(payload, &envelope); err != nil {
 		return err
 	}
+	if c.handleConflictingPromotion(header, &envelope) {
+		return nil
+	}
 	if envelope.Peer != nil {
 		return c.replica.ReceivePeerMessage(header, envelope.Peer)
 	}

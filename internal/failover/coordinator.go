@@ -46,6 +46,8 @@ type Coordinator struct {
 	// Operator is the name for the report and the audit log.
 	Operator    string
 	GetWallTime func() time.Time
+	// ConfirmNoPromotion is the cluster's name, to state that the site to be fenced has not been promoted.
+	ConfirmNoPromotion string
 	// ProbeTimeout is the silence after which a node counts as absent.
 	ProbeTimeout time.Duration
 }

@@ -111,6 +111,9 @@ func (v *clusterView) parseConfirmation(confirmation string) (bool, error) {
 // can be promoted. The nominal secondary is then the lost site if it lacks a majority, or if its nodes have
 // returned with fewer shards than the nominal primary has.
 func (c *Coordinator) resolveFencedSite(view *clusterView) error {
+	if err := view.checkGenerationCurrent(); err != nil {
+		return err
+	}
 	primary, secondary := view.PrimarySite, view.getSecondarySite()
 	if fence := findLatestFence(view.listIntact(primary, secondary)); fence != nil {
 		if fence.FencedSite != view.SiteNames[primary] {

@@ -244,7 +244,7 @@ func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []nodeRes
 		e.addObservations(node.State)
 		e.fencedSiteStateID = max(e.fencedSiteStateID,
 			base.StateID(max(node.State.RemoteStateId, node.State.PrimaryObservation.GetStateId(), fence.PrimaryStateId)))
-		if node.State.ControlledLocally || node.State.Membership.GetTopology().GetPrimarySite() == uint32(node.Site) {
+		if node.isInControllingSite() {
 			e.survivorsControlMode = true
 		}
 		if v.isDiskCurrent(node) {

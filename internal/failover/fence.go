@@ -51,6 +51,9 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 	if err := view.checkMajority(secondaries, nil); err != nil {
 		return nil, err
 	}
+	if err := view.checkNoPromotion(secondaries, c.ConfirmNoPromotion); err != nil {
+		return nil, err
+	}
 	coverage, err := c.readCoverage(view, view.getSecondarySite())
 	if err := cmp.Or(err, view.checkCoverage(coverage, options.ConfirmDataLoss)); err != nil {
 		return nil, err

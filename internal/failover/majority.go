@@ -85,6 +85,9 @@ func (c *Coordinator) surveyShards(
 		return nil, nil, nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q",
 			options.ClusterName, view.name)
 	}
+	if err := view.checkGenerationCurrent(); err != nil {
+		return nil, nil, nil, err
+	}
 	if err := c.detectUnrecordedRejoin(view); err != nil {
 		return nil, nil, nil, err
 	}

@@ -199,6 +199,7 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 	state := p.host.DescribeNode()
 	state.AdmissionStateId, state.PromisedBallot = p.record.GetAdmissionStateId(), p.record.PromisedBallot
 	state.Promoted = state.Generation != 0 && p.proposal.Generation == state.Generation
+	state.ObservedGeneration, state.AcceptedGeneration = p.record.ObservedGeneration, p.proposal.Generation
 	state.Rejoined = state.Generation != 0 && p.record.RejoinedGeneration == state.Generation
 	// A fenced node acknowledges nothing more, so a disk that was current at the fence stays so after a restart.
 	if state.Generation != 0 && p.record.CurrentDiskGeneration == state.Generation {

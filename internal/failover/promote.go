@@ -278,6 +278,10 @@ func (c *Coordinator) buildPlan(
 	}
 	report := facts.computeVerdict(logsByShard, view.getNodeName)
 	nameMissingSuccessors(report, view.findMissingSuccessors(facts.site, survivors, logsByShard))
+	if view.mayFencedSiteBePromoted(survivors) {
+		report.Summary += fmt.Sprintf(" A switchover was running, so this holds only if site %s was not promoted: "+
+			"every write that it acknowledged after a promotion of its own is lost, whatever its state ID.", fence.FencedSite)
+	}
 	report.ClusterName, report.PromotedSite, report.Generation = view.name, view.SiteNames[facts.site], uint32(next.Generation)
 	// highestUsed bounds every state ID of the old generation, so none of them is reused (I5).
 	report.StateId = uint64((bounds.highestUsed + 1).GetNextAsync())

@@ -40,3 +40,8 @@ func (f *siteFacts) explainConfinement() string {
 	return fmt.Sprintf(" A switchover was running, and only the surviving site activated the states above %d, "+
 		"so it holds all of their writes.", f.fencedSiteLimit.id)
 }
+
+// isInControllingSite reports whether the node's site is the primary, or has the controller leader, as far as the node knows.
+func (r nodeResponse) isInControllingSite() bool {
+	return r.State.ControlledLocally || r.State.Membership.GetTopology().GetPrimarySite() == uint32(r.Site)
+}

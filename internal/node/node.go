@@ -118,13 +118,17 @@ func (n *Node) dispatchFrame(header *wire.Header, payload, frame []byte) error {
 		n.routeQueuedMessages() // This frame may change the state under which they were accepted.
 	}
 	if header.ClusterID == n.identity.ClusterID && header.Generation > n.savedIdentity.Generation && header.ClusterID != 0 {
+		n.recovery.NoteLaterGeneration(header.Generation)
 		n.fence(nil)
 	}
 	if header.Kind == wire.KindControl {
 		n.agent.ReceiveFrame(*header, payload)
+		if n.agent.IsPromotionSuperseded() {
+			n.fence(nil)
+		}
 		return nil
 	}
-	if n.identity.ClusterID == 0 || n.savedIdentity.Fenced ||
+	if n.identity.ClusterID == 0 || n.savedIdentity.Fenced || n.agent.IsRetiredByPromotion(header) ||
 		header.ClusterID != n.identity.ClusterID || header.Generation != n.identity.Generation {
 		return nil
 	}

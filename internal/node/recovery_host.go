@@ -77,7 +77,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		if drift.IsRelocated(&n.options.Self, cluster) {
 			state.Relocation = controlpb.EncodeSpec(&n.options.Self)
 		}
-		state.SiteSet = n.agent.GetSiteSet()
+		state.SiteSet, state.OtherSitePromotable = n.agent.GetSiteSet(), n.agent.IsOtherSitePromotable()
 	}
 	state.Witnesses = append(state.Witnesses, h.peers.listWitnesses(func(*peer) bool { return true })...)
 	return state

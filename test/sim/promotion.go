@@ -104,7 +104,7 @@ func (c *Cluster) GetWallTime() time.Time { return StartTime.Add(c.now) }
 // be nil; see recoveryCaller.
 func (c *Cluster) NewCoordinator(beforeStep func(*failoverpb.Request) bool) *failover.Coordinator {
 	coordinator := &failover.Coordinator{Caller: &recoveryCaller{cluster: c, beforeStep: beforeStep}, Operator: "simulation", GetWallTime: c.GetWallTime}
-	coordinator.CallArbiter = c.Arbiter.awaitReply
+	coordinator.CallArbiter, coordinator.ConfirmNoPromotion = c.Arbiter.awaitReply, ClusterName
 	for _, p := range c.GetNodes() {
 		coordinator.Seeds = append(coordinator.Seeds, p.Spec)
 	}

@@ -88,6 +88,7 @@ func (r *Replica) ReceivePromotion(header *wire.Header, promotion *controlpb.Pro
 		return nil
 	}
 	r.bootstrap.promoted = r.options.Spec.MakePromotedState(promoted, promotion)
+	r.bootstrap.promoted.PromotionUnixNs = promotion.Event.Time.AsTime().UnixNano()
 	r.registerNodes(promoted.Nodes)
 	return nil
 }

@@ -171,6 +171,10 @@ func (r *Replica) SendEnvelope(to base.NodeID, envelope *controlpb.Envelope) {
 	if r.state != nil {
 		header.ClusterID, header.Generation = r.state.Topology.ClusterID, r.state.Topology.Generation
 		header.From, header.StateID = r.group.GetID().GetStore(), r.state.Mode.ActiveID
+		// A probe must stay empty.
+		if unixNs := r.state.Stored.PromotionUnixNs; unixNs > envelope.PromotionUnixNs && proto.Size(envelope) > 0 {
+			envelope.PromotionUnixNs = unixNs
+		}
 	}
 	r.environment.SendFrame(to, env.LaneControl, wire.EncodeFrame(&header, controlpb.Marshal(envelope)))
 }

@@ -142,6 +142,7 @@ func (r *Replica) restoreReplica(replayed *replayedLog) error {
 		r.startGroup(base.ReplicaID(checkpoint.ReplicaId), state, replayed.raftState)
 		s.durableTerm = r.group.GetTerm()
 		r.applyEntries()
+		r.isSuperseded = checkpoint.Superseded
 	}
 	for _, witness := range replayed.witnesses {
 		if found := r.findPeer(base.StoreID(witness.Store).GetNode()); found != nil {
@@ -160,7 +161,7 @@ func (r *Replica) takeBatch() []byte {
 	s := &r.storage
 	batch := &controlpb.LogBatch{FormatVersion: uint32(r.getClusterVersion())}
 	if s.needsCheckpoint {
-		batch.Checkpoint = &controlpb.Checkpoint{Node: uint32(r.options.Self.ID), DiskId: s.diskID}
+		batch.Checkpoint = &controlpb.Checkpoint{Node: uint32(r.options.Self.ID), DiskId: s.diskID, Superseded: r.isSuperseded}
 		for _, run := range s.history {
 			batch.Checkpoint.History = append(batch.Checkpoint.History,
 				&controlpb.DiskRun{Incarnation: uint64(run.Incarnation), StartSequence: uint64(run.StartSequence)})

@@ -83,8 +83,11 @@ type Envelope struct {
 	Peer          *PeerMessage           `protobuf:"bytes,5,opt,name=peer,proto3" json:"peer,omitempty"`
 	Promotion     *Promotion             `protobuf:"bytes,6,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	Evidence      *ControllerEvidence    `protobuf:"bytes,9,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The planning time of the promotion that started the frame's generation, or zero if the sender does not know it.
+	// The values differ if each site was promoted from the same generation. The promotion with the higher one continues.
+	PromotionUnixNs int64 `protobuf:"fixed64,15,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -164,6 +167,13 @@ func (x *Envelope) GetEvidence() *ControllerEvidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *Envelope) GetPromotionUnixNs() int64 {
+	if x != nil {
+		return x.PromotionUnixNs
+	}
+	return 0
 }
 
 // Report is a storage node's heartbeat, registration and lease request. It reports only durable state.
@@ -1047,8 +1057,10 @@ type Directive struct {
 	ProposedFloor string `protobuf:"bytes,112,opt,name=proposed_floor,json=proposedFloor,proto3" json:"proposed_floor,omitempty"`
 	// The epoch of a floor that a majority of the secondary nodes has persisted, or zero.
 	ConfirmedFloorEpoch uint64 `protobuf:"varint,113,opt,name=confirmed_floor_epoch,json=confirmedFloorEpoch,proto3" json:"confirmed_floor_epoch,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node set of the other site, if both sites have had one in this generation and the recipient's site still has.
+	OtherSiteSet  *NodeSet `protobuf:"bytes,180,opt,name=other_site_set,json=otherSiteSet,proto3" json:"other_site_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -1268,6 +1280,13 @@ func (x *Directive) GetConfirmedFloorEpoch() uint64 {
 		return x.ConfirmedFloorEpoch
 	}
 	return 0
+}
+
+func (x *Directive) GetOtherSiteSet() *NodeSet {
+	if x != nil {
+		return x.OtherSiteSet
+	}
+	return nil
 }
 
 // ControllerEvidence answers a Report at a controller that does not lead. Only a forced recovery uses it. The
@@ -1962,8 +1981,10 @@ type AgentRecord struct {
 	// The highest proposed_sync_id and complete_barrier_id of any Directive.
 	ConsentedSyncId   uint64 `protobuf:"varint,130,opt,name=consented_sync_id,json=consentedSyncId,proto3" json:"consented_sync_id,omitempty"`
 	CompleteBarrierId uint64 `protobuf:"varint,131,opt,name=complete_barrier_id,json=completeBarrierId,proto3" json:"complete_barrier_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The Directive.other_site_set with the highest version.
+	OtherSiteSet  *NodeSet `protobuf:"bytes,180,opt,name=other_site_set,json=otherSiteSet,proto3" json:"other_site_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentRecord) Reset() {
@@ -2071,6 +2092,13 @@ func (x *AgentRecord) GetCompleteBarrierId() uint64 {
 		return x.CompleteBarrierId
 	}
 	return 0
+}
+
+func (x *AgentRecord) GetOtherSiteSet() *NodeSet {
+	if x != nil {
+		return x.OtherSiteSet
+	}
+	return nil
 }
 
 // MembershipRecord is what a storage node persists of the topology: everything but the layouts.
@@ -2216,7 +2244,7 @@ var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a)internal/controller/controlpb/state.proto\"\xa6\x03\n" +
+	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a)internal/controller/controlpb/state.proto\"\xd2\x03\n" +
 	"\bEnvelope\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.twinkv.control.ReportR\x06report\x127\n" +
 	"\tdirective\x18\x02 \x01(\v2\x19.twinkv.control.DirectiveR\tdirective\x12A\n" +
@@ -2224,7 +2252,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
-	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xe6\a\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\x12*\n" +
+	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\"\xe6\a\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -2314,7 +2343,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x9e\t\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xde\t\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -2344,7 +2373,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\rbarrier_phase\x18\x83\x01 \x01(\x0e2\x1c.twinkv.control.BarrierPhaseR\fbarrierPhase\x12/\n" +
 	"\x13complete_barrier_id\x18\x84\x01 \x01(\x04R\x11completeBarrierId\x12%\n" +
 	"\x0eproposed_floor\x18p \x01(\tR\rproposedFloor\x122\n" +
-	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\"a\n" +
+	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12>\n" +
+	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\"a\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
@@ -2410,7 +2440,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12J\n" +
 	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12(\n" +
 	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSiteB\x0f\n" +
-	"\r_grant_age_ns\"\xeb\x03\n" +
+	"\r_grant_age_ns\"\xab\x04\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -2426,7 +2456,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x16lease_settings_version\x18\x14 \x01(\x04R\x14leaseSettingsVersion\x12-\n" +
 	"\x12controlled_locally\x18\x15 \x01(\bR\x11controlledLocally\x12+\n" +
 	"\x11consented_sync_id\x18\x82\x01 \x01(\x04R\x0fconsentedSyncId\x12/\n" +
-	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\"\xe9\x01\n" +
+	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\x12>\n" +
+	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\"\xe9\x01\n" +
 	"\x10MembershipRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2526,28 +2557,30 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	28, // 24: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
 	29, // 25: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
 	0,  // 26: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
-	25, // 27: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	30, // 28: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	31, // 29: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	12, // 30: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	26, // 31: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	32, // 32: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	33, // 33: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	33, // 34: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	25, // 35: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	34, // 36: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	32, // 37: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	19, // 38: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	21, // 39: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	3,  // 40: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	27, // 41: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	12, // 42: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	26, // 43: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	27, // 27: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
+	25, // 28: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	30, // 29: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	31, // 30: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	12, // 31: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	26, // 32: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	32, // 33: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	33, // 34: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	33, // 35: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	25, // 36: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	34, // 37: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	32, // 38: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	19, // 39: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	21, // 40: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	3,  // 41: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	27, // 42: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	27, // 43: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	12, // 44: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	26, // 45: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }

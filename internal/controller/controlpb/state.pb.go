@@ -48,8 +48,10 @@ type ClusterState struct {
 	Promotion      *PromotionState `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	// That of the Promotion that started this generation.
 	FormerLayouts []byte `protobuf:"bytes,31,opt,name=former_layouts,json=formerLayouts,proto3" json:"former_layouts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// See Envelope.promotion_unix_ns.
+	PromotionUnixNs int64 `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -199,6 +201,13 @@ func (x *ClusterState) GetFormerLayouts() []byte {
 		return x.FormerLayouts
 	}
 	return nil
+}
+
+func (x *ClusterState) GetPromotionUnixNs() int64 {
+	if x != nil {
+		return x.PromotionUnixNs
+	}
+	return 0
 }
 
 // Change is one entry of the controllers' log. It replaces the parts that are set.
@@ -1182,12 +1191,14 @@ func (x *LogBatch) GetWitnesses() []*Witness {
 }
 
 type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	DiskId        uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	History       []*DiskRun             `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Image         *Image                 `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Node      uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	DiskId    uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	History   []*DiskRun             `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Image     *Image                 `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
+	// Whether a frame of a generation after that of image has arrived.
+	Superseded    bool `protobuf:"varint,180,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,6 +1268,13 @@ func (x *Checkpoint) GetImage() *Image {
 	return nil
 }
 
+func (x *Checkpoint) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
 type DiskRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1313,7 +1331,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a-internal/controller/controlpb/promotion.proto\"\xc7\x05\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a-internal/controller/controlpb/promotion.proto\"\xf4\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1336,7 +1354,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x05audit\x18\x0e \x03(\v2\x15.twinkv.v1.AuditEventR\x05audit\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12<\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
-	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\"\xd1\x03\n" +
+	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\x12+\n" +
+	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\"\xd1\x03\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1422,7 +1441,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
 	"hard_state\x18\x03 \x01(\fR\thardState\x12\x18\n" +
 	"\aappends\x18\x04 \x03(\fR\aappends\x125\n" +
-	"\twitnesses\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\"\xb8\x01\n" +
+	"\twitnesses\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\"\xd9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
@@ -1430,7 +1449,10 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x03(\v2\x17.twinkv.control.DiskRunR\ahistory\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12+\n" +
-	"\x05image\x18\x05 \x01(\v2\x15.twinkv.control.ImageR\x05image\"R\n" +
+	"\x05image\x18\x05 \x01(\v2\x15.twinkv.control.ImageR\x05image\x12\x1f\n" +
+	"\n" +
+	"superseded\x18\xb4\x01 \x01(\bR\n" +
+	"superseded\"R\n" +
 	"\aDiskRun\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequenceB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"

@@ -78,7 +78,7 @@ func (s *State) Encode() *controlpb.ClusterState {
 		TopologyVersion: stored.TopologyVersion, Nodes: stored.Nodes,
 		Layouts: s.GetTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
-		Audit: stored.Audit, Promotion: stored.Promotion, FormerLayouts: stored.FormerLayouts,
+		Audit: stored.Audit, Promotion: stored.Promotion, FormerLayouts: stored.FormerLayouts, PromotionUnixNs: stored.PromotionUnixNs,
 	}
 }
 

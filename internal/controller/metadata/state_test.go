@@ -30,7 +30,7 @@ func TestEncodeKeepsEveryField(t *testing.T) {
 	fields := stored.Descriptor().Fields()
 	scalars := map[protoreflect.Kind]any{
 		protoreflect.BoolKind: true, protoreflect.StringKind: "x", protoreflect.BytesKind: []byte{1},
-		protoreflect.Uint32Kind: uint32(1), protoreflect.Uint64Kind: uint64(1), protoreflect.Fixed64Kind: uint64(1),
+		protoreflect.Uint32Kind: uint32(1), protoreflect.Uint64Kind: uint64(1), protoreflect.Sfixed64Kind: int64(1), protoreflect.Fixed64Kind: uint64(1),
 		protoreflect.Int64Kind: int64(1),
 	}
 	for index := range fields.Len() {

@@ -1603,9 +1603,15 @@ type NodeState struct {
 	// Whether a layout of generation has named a node of the site that its promotion fenced.
 	Rejoined bool `protobuf:"varint,170,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	// The highest epoch of the node and its replicas.
-	Epoch         uint64 `protobuf:"varint,171,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,171,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The highest generation that a frame has carried while the node had an earlier one, or zero.
+	ObservedGeneration uint32 `protobuf:"varint,180,opt,name=observed_generation,json=observedGeneration,proto3" json:"observed_generation,omitempty"`
+	// The generation that the node's last accepted plan starts, or zero.
+	AcceptedGeneration uint32 `protobuf:"varint,181,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
+	// Whether the other site has a node set too, as in a switchover, so that it can be promoted.
+	OtherSitePromotable bool `protobuf:"varint,182,opt,name=other_site_promotable,json=otherSitePromotable,proto3" json:"other_site_promotable,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -1839,6 +1845,27 @@ func (x *NodeState) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *NodeState) GetObservedGeneration() uint32 {
+	if x != nil {
+		return x.ObservedGeneration
+	}
+	return 0
+}
+
+func (x *NodeState) GetAcceptedGeneration() uint32 {
+	if x != nil {
+		return x.AcceptedGeneration
+	}
+	return 0
+}
+
+func (x *NodeState) GetOtherSitePromotable() bool {
+	if x != nil {
+		return x.OtherSitePromotable
+	}
+	return false
 }
 
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
@@ -2229,6 +2256,8 @@ type ParticipantRecord struct {
 	FenceCertificate string `protobuf:"bytes,171,opt,name=fence_certificate,json=fenceCertificate,proto3" json:"fence_certificate,omitempty"`
 	// The last generation for which NodeState.rejoined holds.
 	RejoinedGeneration uint32 `protobuf:"varint,70,opt,name=rejoined_generation,json=rejoinedGeneration,proto3" json:"rejoined_generation,omitempty"`
+	// See NodeState.observed_generation.
+	ObservedGeneration uint32 `protobuf:"varint,180,opt,name=observed_generation,json=observedGeneration,proto3" json:"observed_generation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2315,6 +2344,13 @@ func (x *ParticipantRecord) GetFenceCertificate() string {
 func (x *ParticipantRecord) GetRejoinedGeneration() uint32 {
 	if x != nil {
 		return x.RejoinedGeneration
+	}
+	return 0
+}
+
+func (x *ParticipantRecord) GetObservedGeneration() uint32 {
+	if x != nil {
+		return x.ObservedGeneration
 	}
 	return 0
 }
@@ -2499,7 +2535,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12(\n" +
 	"\x10held_undo_target\x18\x1f \x01(\x04R\x0eheldUndoTarget\x12\x18\n" +
-	"\adamaged\x18F \x01(\bR\adamaged\"\xc3\t\n" +
+	"\adamaged\x18F \x01(\bR\adamaged\"\xdc\n" +
+	"\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -2537,7 +2574,10 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x11consented_sync_id\x18\x82\x01 \x01(\x04R\x0fconsentedSyncId\x12/\n" +
 	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\x12\x1b\n" +
 	"\brejoined\x18\xaa\x01 \x01(\bR\brejoined\x12\x15\n" +
-	"\x05epoch\x18\xab\x01 \x01(\x04R\x05epoch\"\xe8\x01\n" +
+	"\x05epoch\x18\xab\x01 \x01(\x04R\x05epoch\x120\n" +
+	"\x13observed_generation\x18\xb4\x01 \x01(\rR\x12observedGeneration\x120\n" +
+	"\x13accepted_generation\x18\xb5\x01 \x01(\rR\x12acceptedGeneration\x123\n" +
+	"\x15other_site_promotable\x18\xb6\x01 \x01(\bR\x13otherSitePromotable\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +
@@ -2569,7 +2609,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
 	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\x120\n" +
 	"\x14min_recovery_numbers\x18\x04 \x03(\rR\x12minRecoveryNumbers\x12\x1b\n" +
-	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\"\xde\x03\n" +
+	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\"\x90\x04\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +
@@ -2578,7 +2618,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\rclient_states\x18\x05 \x03(\v2\x1c.twinkv.recovery.ClientStateR\fclientStates\x12T\n" +
 	"\x13primary_observation\x18\x06 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservation\x12,\n" +
 	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\x12/\n" +
-	"\x13rejoined_generation\x18F \x01(\rR\x12rejoinedGenerationB\x15\n" +
+	"\x13rejoined_generation\x18F \x01(\rR\x12rejoinedGeneration\x120\n" +
+	"\x13observed_generation\x18\xb4\x01 \x01(\rR\x12observedGenerationB\x15\n" +
 	"\x13_admission_state_id\"H\n" +
 	"\vClientState\x12\x1e\n" +
 	"\n" +

@@ -70,6 +70,10 @@ type Agent struct {
 	// unsyncedMembershipCount is the number of saved memberships that are not durable yet.
 	unsyncedMembershipCount int
 
+	// appliedPromotion is the last promotion that the node took part in, or nil.
+	appliedPromotion *Promotion
+	// isPromotionSuperseded is set once the other site is known to have been promoted to the same generation later.
+	isPromotionSuperseded bool
 	// promotion is offered, from nextOfferAt on, until a leader of its generation answers.
 	promotion   *controlpb.Promotion
 	nextOfferAt env.Instant
@@ -134,6 +138,8 @@ func (a *Agent) ReceiveFrame(header wire.Header, payload []byte) {
 	case err != nil:
 	case len(payload) == 0:
 		a.answerProbe(header.From.GetNode())
+	case envelope.HasConflictingPromotion(a.getPromotionUnixNs(header.Generation)):
+		a.noteConflictingPromotion(envelope.PromotionUnixNs)
 	case envelope.Directive != nil:
 		err = a.receiveDirective(&header, &identity, envelope.Directive)
 	case envelope.Evidence != nil:
@@ -186,6 +192,7 @@ func (a *Agent) hasMissedAnswer(now env.Instant) bool {
 // sendEnvelope sends to the controller leader, or to every controller if no leader has answered lately.
 func (a *Agent) sendEnvelope(now env.Instant, envelope *controlpb.Envelope) {
 	header := a.host.MakeHeader(wire.KindControl)
+	envelope.PromotionUnixNs = a.getPromotionUnixNs(header.Generation)
 	frame := wire.EncodeFrame(&header, controlpb.Marshal(envelope))
 	if a.hasLeader(now) {
 		a.environment.SendFrame(a.leader.node, env.LaneControl, frame)

@@ -34,6 +34,7 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 	if a.topology != nil && a.topology.Generation > generation {
 		return
 	}
+	a.appliedPromotion, a.isPromotionSuperseded = promotion, false
 	if a.record.Generation < uint32(generation) {
 		a.saveRecord(&controlpb.AgentRecord{Generation: uint32(generation)})
 	}

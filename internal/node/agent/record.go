@@ -146,6 +146,9 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 			a.shortenLease(next, 0)
 		}
 	}
+	if directive.OtherSiteSet.GetVersion() > next.OtherSiteSet.GetVersion() {
+		next.OtherSiteSet = directive.OtherSiteSet
+	}
 	if a.settingsVersion > next.LeaseSettingsVersion {
 		next.LeaseSettingsVersion = a.settingsVersion
 		a.shortenLease(next, a.settings.AsyncAfter)

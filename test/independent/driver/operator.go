@@ -91,6 +91,9 @@ func (o Operator) fencePrimary(ctx context.Context, request PromotionRequest) er
 		return fmt.Errorf("cluster=%s was promoted without a fence", request.ClusterName)
 	}
 	arguments := []string{"dr", "fence", "--confirm-primary-fenced", request.ClusterName}
+	if request.IsInSwitchover {
+		arguments = append(arguments, "--confirm-no-promotion", request.ClusterName)
+	}
 	switch request.Evidence {
 	case EvidenceStopTime:
 		arguments = append(arguments, "--primary-stopped-at", request.StoppedAt.UTC().Format(time.RFC3339Nano))

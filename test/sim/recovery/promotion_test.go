@@ -109,6 +109,9 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	mayKeepHold := s.mayKeepHold(o.primarySite.GetOther())
 	evidence := sim.DrawItem(s.Cluster, []string{"--no-evidence", "--primary-stopped-at=" + formatTime(stoppedAt+time.Nanosecond)})
 	fence := []string{"dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, evidence}
+	if o.isDuringSwitchover {
+		fence = append(fence, "--confirm-no-promotion", sim.ClusterName)
+	}
 	result := s.runCommand(fence...)
 	if p.missingNode != nil && s.isMovingReplica() && strings.Contains(result.stderr, failover.ErrShardsUncovered.Error()) {
 		s.counts["refusal: fence without the node of a moved replica"]++
