@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // runRecoveryTest runs script on one settled shard that has a write.
@@ -275,8 +276,17 @@ func TestRemovedLeaderLearnsOfItsRemoval(t *testing.T) {
 			p.Start()
 		}
 		c.RunFor(2 * maxRetransmissionTime)
+		// A pending configuration keeps the leader from adding a node of the new layout, whose replica would depose it.
+		group := layout[0].GetGroup(0)
+		require.NoError(t, group.ProposeConfig(&raft.Config{Members: slices.Clone(group.GetConfig().Members), NextSerial: group.GetConfig().NextSerial + 1}))
 		heal()
-		c.PollUntil("the removal of the earlier leader", 30*time.Second, func() bool { return layout[0].GetGroup(0) == nil })
+		c.WaitUntil("the removal of the earlier leader", 30*time.Second, func() bool {
+			if layout[0].GetGroup(0) == nil {
+				return true
+			}
+			require.Equal(t, raft.RoleLeader, group.GetRole(), "only the inquiry may end the leadership")
+			return false
+		})
 		c.Converge()
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/version"
 )
 
@@ -41,6 +42,8 @@ func makeThirdVoterRollbackScript(t *testing.T) func(c *Cluster, a, b, s, l *Pro
 		c.RunFor(2 * maxRetransmissionTime) // A delayed frame would be a witness.
 		heal()
 		a.Start()
+		c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: ClusterName}) // The site had no shard majority.
+		c.WaitUntil("the admission of A", 5*time.Second, func() bool { return a.GetNode().IsServing() })
 		hasLeader := c.RunUntil(5*time.Second, func() bool { return c.FindLeader(0) != nil })
 		require.False(t, hasLeader, "a log without the committed entry won an election")
 		require.Empty(t, a.Quarantined, "no witness must expose the rollback")
