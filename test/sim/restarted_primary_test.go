@@ -155,3 +155,51 @@ func TestResumedLeaderReadmitsNoOldPrimary(t *testing.T) {
 		require.False(t, slices.ContainsFunc(others, func(p *Process) bool { return p.GetNode().IsServing() }))
 	})
 }
+
+// One node of three has no majority, so the site is still stopped when that node fails again.
+func TestConfirmationCoversNoLaterStop(t *testing.T) {
+	for _, stopsAgain := range []bool{false, true} {
+		runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+			c.WaitUntilSettled()
+			c.Network.CutLink()
+			nodes := c.GetSiteNodes(east)
+			for _, p := range nodes {
+				p.Kill()
+			}
+			nodes[0].Start()
+			c.confirmRestart()
+			c.RunFor(5 * time.Second)
+			require.True(t, nodes[0].GetNode().IsServing())
+			if stopsAgain {
+				nodes[0].Kill()
+			}
+			c.startAllExcept(nodes[0])
+			c.RunFor(5 * time.Second)
+			for _, p := range nodes[1:] {
+				require.Equal(t, !stopsAgain, p.GetNode().IsServing())
+			}
+		})
+	}
+}
+
+// The reports from before the restart are still fresh, and show a running site.
+func TestConfirmationRightAfterRestartAdmitsNodes(t *testing.T) {
+	for delay := 20 * time.Millisecond; delay < timing.ReportTimeout; delay *= 3 {
+		runScenario(t, Options{Seed: 1, ShardCount: 6}, func(c *Cluster) {
+			c.WaitUntilSettled()
+			c.cutLinkUntilAsync()
+			c.RunFor(5 * time.Second)
+			nodes := c.GetSiteNodes(east)[:2]
+			for _, p := range nodes {
+				p.Kill()
+				p.Start()
+			}
+			c.RunFor(delay)
+			c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: ClusterName})
+			c.RunFor(5 * time.Second)
+			for _, p := range nodes {
+				require.True(t, p.GetNode().IsServing(), "delay=%s", delay)
+			}
+		})
+	}
+}

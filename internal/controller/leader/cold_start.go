@@ -29,7 +29,7 @@ func (l *Leader) needsLaterReport(node *topology.Node, s *session) bool {
 // isPromotionRuledOutAt ignores the reports from before since.
 func (l *Leader) isPromotionRuledOutAt(since env.Instant) bool {
 	return l.group.IsGenerationConfirmed() &&
-		(l.isOtherSiteUnfenced(since) || !l.mayArbiterBeFenced(since) && (l.hasOperatorConfirmation || !l.haveNodesStopped(since)))
+		(l.isOtherSiteUnfenced(since) || !l.mayArbiterBeFenced(since) && (l.hasOperatorConfirmation(since) || !l.haveNodesStopped(since)))
 }
 
 // mayArbiterBeFenced is false for an arbiter that is down, so that its failure delays no restart by more than one call.
@@ -82,5 +82,47 @@ func (l *Leader) tryConfirmGeneration() {
 	if !l.group.IsGenerationConfirmed() && !l.state.IsFenced() && l.isOtherSiteUnfenced(0) {
 		l.group.ConfirmGeneration()
 	}
-	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveNodesStopped(0)
+	if !l.hasOperatorConfirmation(0) || !l.haveNodesStopped(l.findLatestUnadmittedStart()) {
+		l.confirmation = nil
+		return
+	}
+	for node, s := range l.iterateStorageNodes {
+		if node.Site == l.options.Self.Site && l.hasReportedSince(s, l.confirmation.confirmedAt) && l.hasAdmission(node, s) {
+			l.confirmation.startsByNodeID[node.ID] = s.startedAt
+		}
+	}
+}
+
+// operatorConfirmation covers one start of the site.
+type operatorConfirmation struct {
+	confirmedAt env.Instant
+	// startsByNodeID has session.startedAt of each admitted process of this site that has run since confirmedAt.
+	startsByNodeID map[base.NodeID]env.Instant
+}
+
+func (l *Leader) startOperatorConfirmation() {
+	l.confirmation = &operatorConfirmation{confirmedAt: l.now, startsByNodeID: map[base.NodeID]env.Instant{}}
+}
+
+// hasOperatorConfirmation is false once a process that ran after the confirmation has stopped. It ignores the reports from before since.
+func (l *Leader) hasOperatorConfirmation(since env.Instant) bool {
+	if l.confirmation == nil {
+		return false
+	}
+	for id, startedAt := range l.confirmation.startsByNodeID {
+		if s := l.getSession(id); s.startedAt != startedAt || !l.hasReportedSince(s, since) {
+			return false
+		}
+	}
+	return true
+}
+
+// findLatestUnadmittedStart returns the highest session.startedAt of this site's processes that await admission, or zero.
+func (l *Leader) findLatestUnadmittedStart() (latest env.Instant) {
+	for node, s := range l.iterateStorageNodes {
+		if node.Site == l.options.Self.Site && l.isFresh(s) && !l.hasAdmission(node, s) {
+			latest = max(latest, s.startedAt)
+		}
+	}
+	return latest
 }

@@ -91,7 +91,7 @@ func (l *Leader) confirmNoPromotion(clusterName string) (*controlpb.Change, stri
 		return nil, "", status.Error(codes.FailedPrecondition,
 			"the arbiter has fenced this generation; if no promotion followed, restart it with an empty data directory")
 	}
-	if l.isPromotionRuledOut() {
+	if l.isPromotionRuledOutAt(l.findLatestUnadmittedStart()) {
 		return nil, "the controllers already admit nodes", nil
 	}
 	roles := proto.CloneOf(l.state.Stored.Roles)

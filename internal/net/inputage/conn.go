@@ -19,7 +19,7 @@ const (
 	MaxAge = 3 * time.Minute
 	// idleMargin is how long before its expiry an idle connection is closed.
 	idleMargin = 17 * time.Second
-	// backlogInterval is how long after a silence the input may still be what was sent during it.
+	// backlogInterval is how long Read must block after a silence before the input counts as sent after it.
 	backlogInterval = 100 * time.Millisecond
 )
 
@@ -33,11 +33,10 @@ type Conn struct {
 	maxAge        time.Duration
 	// readAt is the time of the latest input, measured from establishedAt. It does not change after the expiry.
 	readAt atomic.Int64
-	// sentAfter is a lower bound of the time at which the latest input was sent, on the same scale. It was last raised at raisedAt.
+	// sentAfter is a lower bound of the time at which the latest input was sent, on the same scale.
 	sentAfter atomic.Int64
-	// raisedAt and hasBacklog belong to the caller of Read. hasBacklog is set if the last Read filled its buffer.
-	raisedAt   time.Duration
-	hasBacklog bool
+	// blockedDuration is the time spent in Read since the last silence or change of sentAfter. It belongs to the caller of Read.
+	blockedDuration time.Duration
 }
 
 // WrapConnection takes a connection from which no request has been read.
@@ -46,18 +45,21 @@ func WrapConnection(connection net.Conn, establishedAt time.Time, maxAge time.Du
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {
+	startedAt := time.Now()
 	size, err := c.Conn.Read(buffer)
+	now := time.Now()
+	c.blockedDuration += now.Sub(startedAt)
 	if size > 0 {
-		now := time.Now()
 		if now.After(c.GetExpiry()) {
 			return 0, ErrExpired
 		}
 		elapsed := now.Sub(c.establishedAt)
-		if previous := c.readAt.Swap(int64(elapsed)); !c.hasBacklog && elapsed-c.raisedAt >= backlogInterval {
+		if previous := c.readAt.Swap(int64(elapsed)); c.blockedDuration >= backlogInterval {
 			c.sentAfter.Store(previous)
-			c.raisedAt = elapsed
+			c.blockedDuration = 0
+		} else if elapsed-time.Duration(previous) >= backlogInterval {
+			c.blockedDuration = 0 // The process may have been paused between two calls of Read.
 		}
-		c.hasBacklog = size == len(buffer)
 	}
 	return size, err
 }

@@ -1,0 +1,60 @@
+package inputage
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// delayedConn fills each buffer after delay.
+type delayedConn struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c *delayedConn) Read(buffer []byte) (int, error) {
+	time.Sleep(c.delay)
+	return len(buffer), nil
+}
+
+func (*delayedConn) LocalAddr() net.Addr { return nil }
+
+// readAge returns the age of a request for which Read blocks for delay.
+func readAge(t *testing.T, c *Conn, delay time.Duration) time.Duration {
+	c.Conn = &delayedConn{delay: delay}
+	_, err := c.Read(make([]byte, 4096))
+	require.NoError(t, err)
+	ctx, cancel := LimitContext(t.Context(), c.LocalAddr())
+	defer cancel()
+	return GetAge(ctx)
+}
+
+func TestAgeIsBoundedWhenEveryReadFillsItsBuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, delay := range []time.Duration{time.Millisecond, time.Second} {
+			c := WrapConnection(nil, time.Now(), MaxAge)
+			for range 1000 {
+				require.LessOrEqual(t, readAge(t, c, delay), delay+backlogInterval)
+			}
+		}
+	})
+}
+
+func TestBacklogKeepsAgeOfPause(t *testing.T) {
+	const pause = time.Minute
+	synctest.Test(t, func(t *testing.T) {
+		for _, pauseInRead := range []time.Duration{0, pause} {
+			c := WrapConnection(nil, time.Now(), MaxAge)
+			readAge(t, c, backlogInterval-time.Millisecond)
+			time.Sleep(pause - pauseInRead)
+			require.GreaterOrEqual(t, readAge(t, c, pauseInRead), pause)
+			for _, handlerDuration := range []time.Duration{0, 0, time.Second, time.Second} {
+				time.Sleep(handlerDuration)
+				require.GreaterOrEqual(t, readAge(t, c, time.Millisecond), pause)
+			}
+		}
+	})
+}
