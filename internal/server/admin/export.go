@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -404,6 +405,10 @@ func (e *shardExport) findPartialTransactions() error {
 	if rewinds, err = e.view.ListRewinds(e.last.Epoch); err != nil {
 		return err
 	}
+	rewinds = slices.DeleteFunc(rewinds, func(rewind *command.Rewind) bool {
+		isRepeatedOrUndone := bytes.Equal(rewind.Prefix, e.request.Prefix) && (rewind.First == e.first.Epoch || rewind.End == e.first.Epoch)
+		return !rewind.IsFinished && !isRepeatedOrUndone
+	})
 	e.summary.IsPartlyRewound = rewinds.FindUnfinished(e.request.Prefix) != nil
 	e.summary.SplitKey, err = e.view.FindSplitKey(e.first.Epoch, e.last.Epoch, e.request.Prefix)
 	return err

@@ -53,6 +53,11 @@ func (s *scenario) revertWithLaggingShard() {
 		promoted.isPartlyRewound = true
 		a.history = append(a.history, revision{state: promoted, startedAt: s.GetTime(), endedAt: s.GetTime()})
 	}
+	otherTime := append(slices.Clone(revert[:4]), "--as-of="+formatTime(s.pastTimes[1]))
+	otherPrefix := slices.Concat(revert[:3], []string{"--prefix={"}, revert[4:])
+	for _, other := range [][]string{otherTime, otherPrefix} {
+		s.checkRefusal("revert with a lagging shard", s.runCommand(other...), skipLaggingShardsFlag)
+	}
 	startedAt, repeated := s.GetTime(), s.runCommand(revert...)
 	if repeated.exitCode != 1 || !containsAny(repeated.stderr, "the revert covers only the others") {
 		s.Failf("expected exit code 1 and the skipped shards: %s", repeated)
