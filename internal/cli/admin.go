@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,9 @@ import (
 
 // adminTimeout bounds one call of the Admin service, which a running node answers within MaxAdminOperationTime.
 const adminTimeout = timing.MaxAdminOperationTime + 5*time.Second
+
+// unknownOutcomeText is in the error of an action whose response is lost. A node that loses it uses the same words.
+const unknownOutcomeText = "may still take effect"
 
 // fetchStatus returns the best status that any endpoint has, and that endpoint.
 func (g *globalFlags) fetchStatus(ctx context.Context) (*twinkvv1.Status, rpc.Endpoints, error) {
@@ -59,6 +63,10 @@ func callAdminWithContext[T any](ctx context.Context, globals *globalFlags, call
 	code, cause := status.Code(err), errors.New(status.Convert(err).Message())
 	if code == codes.InvalidArgument || code == codes.NotFound {
 		return result, attachExitCode(exitUsage, cause)
+	}
+	_, isAction := any(result).(*twinkvv1.OperationResponse)
+	if isAction && (code == codes.Unavailable || code == codes.DeadlineExceeded) && !strings.Contains(cause.Error(), unknownOutcomeText) {
+		cause = fmt.Errorf("%w; the action %s", cause, unknownOutcomeText)
 	}
 	if code == codes.Unavailable {
 		return result, attachExitCode(exitUnreachable, cause)

@@ -102,7 +102,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 				"which can restore a transaction whose condition on another key no longer holds", err)
 		}
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
-			err = errors.Join(err, fmt.Errorf("record the end in the audit log: %w", auditError))
+			command.PrintErrln("Warning: the audit log may lack the end of this run:", escapeControls(auditError.Error()))
 		}
 		if err == nil && (plan.Report.Fence != nil || plan.Report.HoldWrites || options.DryRun) { // An outline follows the rejoin.
 			defer printNextSteps(command, chooseStepAfterApply(command, plan.Report, options.DryRun, len(summary.Conflicts)))

@@ -75,13 +75,15 @@ func releaseHeldShards(stderr io.Writer, reapplier *failover.Reapplier, plan *fa
 func checkWholeTransactions(reapplier *failover.Reapplier, plan *failoverpb.Plan) (err error) {
 	const override = "pass --confirm-data-loss CLUSTER_NAME"
 	var shards []base.ShardID
+	outcome := "writes stay held"
 	if reapplier.AreWritesHeld() {
 		shards, err = reconcile.ListPartlyAppliedShards(reapplier, plan)
 	} else {
 		shards, err = reconcile.RunHoldAction(reapplier, plan, command.HoldQuery)
+		outcome = "writes are already resumed, except in a shard that has only part of a transaction"
 	}
 	if err != nil {
-		return fmt.Errorf("check for an interrupted 'dr reconcile apply': %w; writes stay held\nStart the nodes of those shards, or %s", err, override)
+		return fmt.Errorf("check for an interrupted 'dr reconcile apply': %w; %s\nStart the nodes of those shards, or %s", err, outcome, override)
 	}
 	if len(shards) > 0 {
 		return fmt.Errorf("'dr reconcile apply' has processed only part of a transaction in these shards, so writes stay held: %s\n"+

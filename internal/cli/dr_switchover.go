@@ -34,10 +34,14 @@ func newSwitchoverCommand(globals *globalFlags) *cobra.Command {
 		}
 		condition := unlessNoWait(makeSwitchoverCondition(*site))
 		response, err := startSwitchover(globals, command, *site, condition != nil)
-		if err != nil {
-			return err
+		mayHaveStarted := err == nil || strings.Contains(err.Error(), unknownOutcomeText)
+		if err == nil {
+			err = finishOperation(globals, command, response, condition)
 		}
-		return finishOperation(globals, command, response, condition)
+		if err != nil && mayHaveStarted && !command.Flags().Changed("to") {
+			return fmt.Errorf("%w\nRepeat it only with --to=%s, because it may otherwise switch back", err, *site)
+		}
+		return err
 	}
 	command.PostRun = printStatusStep
 	return command

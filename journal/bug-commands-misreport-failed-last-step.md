@@ -1,0 +1,12 @@
+# Operator commands misreported a failure of their last step
+
+**Found by** a model-run independent test that killed or paused nodes and controllers while commands ran.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `dr reconcile apply` applied 10,000 transactions, listed a conflict, and exited with 3 instead of 5 | The error of its last audit event became its result | It warns, as a revert does | `TestApplySucceedsWithoutFinalAuditEvent` |
+| `dr switchover` took effect and said that it was "safe to repeat". The repetition switched back | That text is the node's, and the request always names a site | The error names the `--to` that a repetition needs | `TestLostResponseNamesSafeRepetition` |
+| Commands such as `node remove` took effect, and printed only `error reading from server: EOF` | The called node had died, and the transport's error was passed on | The error says that the action may still take effect | The same |
+| A repeated `dr resume-writes` said "writes stay held" of a cluster that had resumed them | One text covered both checks for a shard without a leader | It says that they are resumed | `TestRepeatedResumptionReportsNoHeldWrites` |
+
+**Elsewhere.** The messages of an interrupted `dr recover`, `dr import` and `dr rejoin` matched the cluster's state.
