@@ -81,6 +81,7 @@ func TestBulkCommandsIgnoreFencedNodes(t *testing.T) {
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced", "dev", "--no-evidence")
 	f.RunCommand("dr", "promote")
 	f.RunCommand("backup", t.TempDir())
+	f.RunCommand("export", "--endpoints", f.FindServer("east-1").GRPCAddress)
 	fenced, err := client.Connect(f.Context, client.Options{Endpoints: []string{f.FindServer("east-1").GRPCAddress}})
 	require.NoError(t, err)
 	defer fenced.Close()

@@ -78,3 +78,10 @@ func TestKnownIssueEarlierNodeServesLostSnapshot(t *testing.T) {
 	result := c.TryCommand("scan", "lost", "--snapshot", token)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, result.ExitCode) })
 }
+
+func TestKnownIssueVersion3IncrementalBackupIsFull(t *testing.T) {
+	c, fullPath := startMixedCluster(t, version.V3, 4), t.TempDir()
+	c.RunCommand("backup", fullPath)
+	summary := e2e.RunJSON[backup.Summary](c.Fixture, "backup", t.TempDir(), "--incremental-from", fullPath)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, summary.ScannedShardCount) })
+}
