@@ -1,5 +1,7 @@
 package timing
 
+import "time"
+
 // The controllers' Raft group.
 const (
 	// ControllerHeartbeatInterval is the period of heartbeats between controllers that do not lead.
@@ -72,3 +74,9 @@ const (
 	// Every periodic report can carry one.
 	PromotionRecordInterval = ReportInterval - TickInterval
 )
+
+// ComputeMaxDrainTime bounds the restarts of DrainTimeout. They end before the deadline of a storage node's gRPC and HTTP
+// calls, at 81% of maxWriteStall, so that async can still complete those calls.
+func ComputeMaxDrainTime(asyncAfter, maxWriteStall time.Duration) time.Duration {
+	return max(min(DrainTimeout, (maxWriteStall-asyncAfter)/2), maxWriteStall*4/5-ReportInterval-asyncAfter)
+}

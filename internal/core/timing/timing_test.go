@@ -107,7 +107,7 @@ func TestDefaultStallBound(t *testing.T) {
 		{"a leader fails while its voters are starved", MaxDetectionTime + 2*CampaignStagger + ClientMaxBackoff, deadline},
 		{"a secondary voter is replaced before a lease expires", MaxDetectionTime + ImpairmentGap, settings.AsyncAfter},
 		{"the link returns, but its shards stay blocked", switchTime + DrainTimeout, deadline},
-		{"the link returns, and its shards drain slowly", switchTime + (settings.MaxWriteStall-settings.AsyncAfter)*2/3, deadline},
+		{"the link returns, and its shards drain slowly", switchTime + ComputeMaxDrainTime(settings.AsyncAfter, settings.MaxWriteStall), deadline},
 		{"the link is congested", CongestedAfter + switchTime, deadline},
 		{"the link, a shard's leader and the controller leader fail in turn",
 			shardElectionTime + ReportTimeout + controllerElectionTime + ReportCollectionTime + switchTime +

@@ -67,5 +67,5 @@ func (m *Machine) isDraining(input *Input) bool {
 	settings := &input.Settings
 	expiry := m.grantor.GetExpiry(input.State.ComputeLongestLease(settings.AsyncAfter))
 	return input.Now.Sub(max(expiry, m.unblockedAt)) < timing.DrainTimeout &&
-		input.Now.Sub(expiry) < (settings.MaxWriteStall-settings.AsyncAfter)*2/3
+		input.Now.Sub(expiry) < timing.ComputeMaxDrainTime(settings.AsyncAfter, settings.MaxWriteStall)
 }

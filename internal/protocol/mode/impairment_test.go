@@ -38,6 +38,21 @@ func TestDrainLastsWhileBlockedShardsDecrease(t *testing.T) {
 	}
 }
 
+func TestDrainEndsBeforeDeadlineOfForwardedWrites(t *testing.T) {
+	const cutDuration, step = 3500 * time.Millisecond, 50 * time.Millisecond
+	for _, maxWriteStall := range []time.Duration{7 * time.Second, 8 * time.Second, 9 * time.Second, 10 * time.Second} {
+		l := newTestLeader(1)
+		l.Settings.MaxWriteStall = maxWriteStall
+		l.runFor(time.Second)
+		l.cutLinkFor(cutDuration)
+		for blockedCount := int((maxWriteStall*4/5 - cutDuration) / step); blockedCount > 0; blockedCount-- {
+			l.reports[5] = Report{BlockedCount: blockedCount, LiveRemotePeerCount: 1}
+			l.runFor(step)
+		}
+		require.Equal(t, base.StateID(2), l.State.ActiveID, "maxWriteStall=%s", maxWriteStall)
+	}
+}
+
 func TestDrainEnds(t *testing.T) {
 	for name, script := range map[string]func(*testLeader) base.StateID{
 		"at its timeout": func(l *testLeader) base.StateID { return l.blockFor(2200 * time.Millisecond) },
