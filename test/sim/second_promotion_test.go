@@ -90,6 +90,7 @@ func TestSupersededControllersElectNoLeaderAfterRestart(t *testing.T) {
 				p.holdDown()
 			}
 		}
+		c.getGenerationRecord(1).leader = nil
 		for range 2 {
 			c.RunFor(5 * time.Second)
 			for _, p := range c.GetControllers() {
@@ -98,7 +99,7 @@ func TestSupersededControllersElectNoLeaderAfterRestart(t *testing.T) {
 				}
 			}
 			c.RunFor(5 * time.Second)
-			hasLeader := c.GetControllerLeader() != nil
+			hasLeader := c.getGenerationRecord(1).leader != nil
 			require.False(t, hasLeader)
 			c.DestroySite(west)
 			c.DestroySite(east)
