@@ -32,7 +32,7 @@ var (
 		"nothing proves that it preceded the switch to async", ErrInconsistent)
 	// ErrMissingSyncWrite means that the coverage is not proven.
 	ErrMissingSyncWrite = fmt.Errorf("%w: a write after the newest complete snapshot may have been acknowledged in sync, and "+
-		"a missing or restarted node may hold the only copy of an earlier one", ErrInconsistent)
+		"a missing or restarted node may hold the only copy of an earlier one, as may a recently replaced disk", ErrInconsistent)
 	// ErrBelowFloor means that the point would take back what a request that required both sites has returned (I15).
 	ErrBelowFloor = fmt.Errorf("%w: the newest complete snapshot may lack writes that were returned as in both sites", ErrInconsistent)
 	// errUnknownFloor is the ErrBelowFloor of survivors whose current disks do not intersect every majority. A majority

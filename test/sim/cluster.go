@@ -62,6 +62,8 @@ type Cluster struct {
 	Operations []*Operation
 	// confirmedLosses are those of the salvages since the clients' history began.
 	confirmedLosses []confirmedLoss
+	// earlierLosses precede confirmedLosses.
+	earlierLosses []confirmedLoss
 	// removalExports is the argument of the last makePartOptions.
 	removalExports removalRecorder
 	// AllowsRebuilds lets a process discard an intact disk, as it must after a promotion or a retirement.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -44,4 +45,16 @@ func (c *Cluster) isInConfirmedLoss(operation *Operation, affected *twinkvv1.Aff
 		return loss.containsRequestID(operation.Command.RequestID) || slices.ContainsFunc(operation.Command.Writes, isKeyLost) ||
 			loss.SkipsUndo() && containsVersion(operation.Response, affected.GetRemovedVersions())
 	})
+}
+
+// makeRequestID returns the ID of the next operation. A shard refuses even a new ID in a range that a salvage has lost,
+// so such an ID gets a prefix that sorts after every number.
+func (c *Cluster) makeRequestID(shard base.ShardID) []byte {
+	id := fmt.Append(nil, len(c.Operations))
+	for _, loss := range slices.Concat(c.earlierLosses, c.confirmedLosses) {
+		if loss.shard == shard && loss.containsRequestID(id) {
+			return append([]byte("salvaged-"), id...)
+		}
+	}
+	return id
 }

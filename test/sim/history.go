@@ -72,7 +72,7 @@ func getKeyIndex(key []byte) int { return int(key[len(key)-1] - '0') }
 
 // NewWrite starts an operation that has no attempt yet. It sets the request ID of update.
 func (c *Cluster) NewWrite(shard base.ShardID, update command.Command) *Operation {
-	update.RequestID = fmt.Append(nil, len(c.Operations))
+	update.RequestID = c.makeRequestID(shard)
 	return c.addOperation(&Operation{Shard: shard, Command: &update, request: command.Request{Shard: shard, Command: command.AppendCommand(nil, &update)}})
 }
 

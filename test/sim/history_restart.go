@@ -20,7 +20,7 @@ func (c *Cluster) restartHistory() {
 	for _, operation := range c.Operations {
 		operation.Response, operation.Attempts = nil, nil
 	}
-	c.confirmedLosses = nil
+	c.earlierLosses, c.confirmedLosses = append(c.earlierLosses, c.confirmedLosses...), nil
 	c.StartClients(2, 100*time.Millisecond)
 	c.RunFor(2 * time.Second)
 }

@@ -19,6 +19,11 @@ import (
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
+// ErrUnreplicatedTime explains the refusal of a RevertOptions.AsOf from before the last promotion. Without a later snapshot,
+// the promoted site cannot tell which snapshot was the last one before that time.
+var ErrUnreplicatedTime = errors.New("a revert to before a promotion needs a time whose writes and next snapshot " +
+	"had reached the promoted site; if this one is later, choose a time a few seconds before that site lost contact")
+
 // RevertOptions configures Revert.
 type RevertOptions struct {
 	Options
@@ -129,6 +134,9 @@ func (r *reverter) findSnapshot(ctx context.Context) (base.Snapshot, error) {
 	})
 	found, parseError := base.ParseSnapshot(token)
 	if client.GetCode(err) == client.CodeSnapshotExpired {
+		if r.nodes.getTopology().Generation > 1 {
+			err = fmt.Errorf("%w since the last promotion: %w", err, ErrUnreplicatedTime)
+		}
 		found, r.expiryError = r.findRetainedSnapshot(ctx), err
 	}
 	if found.IsZero() || r.AsOf.Sub(found.GetTime()) > client.MaxSnapshotGap {

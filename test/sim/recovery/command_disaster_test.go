@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -67,9 +68,12 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 		s.resumeWrites()
 	}
 	result := s.runCommand(arguments...)
-	if hasChangedKey {
+	switch {
+	case hasChangedKey:
 		s.requireSuccess(result, nil)
-	} else if result.exitCode != 0 { // The promoted site had all writes up to the command's time, so the promotion is no cause.
+	case s.lacksLaterSnapshot(arguments):
+		s.checkRefusal("revert to a time after the last replicated snapshot", result, backup.ErrUnreplicatedTime.Error())
+	case result.exitCode != 0: // The promoted site had all writes up to the command's time, so the promotion is no cause.
 		s.historyStartedAt = historyStartedAt
 	}
 	return result

@@ -168,6 +168,22 @@ func (s *scenario) isMovingReplica() bool {
 	return false
 }
 
+// hasMemberWithoutReplica reports whether a log in site lists a member on a running node of site that has no log of that shard.
+func (s *scenario) hasMemberWithoutReplica(site base.SiteID) bool {
+	for shard := range base.ShardID(s.Options.ShardCount) {
+		lacksReplica := func(member raft.Member) bool {
+			p := s.GetProcess(member.ID.GetNode())
+			return member.Site == site && p.IsRunning() && (p.GetGroup(shard) == nil || p.GetGroup(shard).GetAppliedMeta().Config == nil)
+		}
+		for _, p := range s.GetSiteNodes(site) {
+			if group := p.GetGroup(shard); group != nil && slices.ContainsFunc(group.GetConfig().Members, lacksReplica) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (s *scenario) startMissingNode(p *promotion) {
 	p.missingNode.Start()
 	p.missingNode = nil
@@ -204,6 +220,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 		s.counts["promotion with held writes"]++
 	}
 	for isConsistent := s.DrawChance(0.6); isConsistent; {
+		s.recordLastReplicatedSnapshot()
 		result := s.runWithFaults(append(promote, "--consistent")...)
 		refusal := findRefusal(result)
 		if refusal != nil {
@@ -219,6 +236,9 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 			s.counts["refusal: consistent promotion without a node"]++
 			s.startMissingNode(p)
 			s.requireSuccess(s.runCommand(fence...), nil)
+		case errors.Is(refusal, failover.ErrMissingSyncWrite) && s.hasMemberWithoutReplica(p.fencedSite.GetOther()):
+			s.counts["refusal: consistent promotion during a rebuild"]++ // CheckRefusal requires the replaced disk.
+			isConsistent = false
 		case o.mayLackLease && errors.Is(refusal, failover.ErrUnprovenOrder):
 			s.counts["refusal: consistent promotion without a lease or a barrier"]++
 			isConsistent = false
@@ -233,6 +253,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 			return
 		}
 	}
+	s.recordLastReplicatedSnapshot()
 	s.requireSuccess(s.runWithFaults(promote...), &p.report)
 	s.counts["plain promotion"]++
 }

@@ -39,6 +39,8 @@ type scenario struct {
 	snapshotTimes map[time.Duration]time.Duration
 	// historyStartedAt is the time of the last command that expires all earlier snapshots of a shard.
 	historyStartedAt time.Duration
+	// lastReplicatedSnapshotAt is the time of the newest snapshot that a node of the last promotion knew.
+	lastReplicatedSnapshotAt time.Duration
 	// changedAt is the time of the last command that changed keys.
 	changedAt time.Duration
 	// commandStartedAt is the start of the last command.

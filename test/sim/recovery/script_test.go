@@ -19,6 +19,7 @@ var scripts = map[string]func(*scenario){
 	"apply-after-version-3-restore": func(s *scenario) { s.applyAfterRewind(true) },
 	"apply-after-revert":            func(s *scenario) { s.applyAfterRewind(false) },
 	"revert-after-removal":          (*scenario).revertAfterRemoval,
+	"revert-to-late-time":           (*scenario).revertToUnreplicatedTime,
 	"revert-with-lagging-shard":     (*scenario).revertWithLaggingShard,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
