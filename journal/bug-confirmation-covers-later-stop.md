@@ -7,10 +7,10 @@ All three restarted, and both sites paid out one balance.
 
 **Cause.** The confirmation lasted until the site had a majority of some shard, whatever stopped before that.
 
-**Fix.** It also ends when a process that ran after it stops.
+**Fix.** The rule that made it last so long is undone. A confirmation ends with the first admission.
 
 **The same mistake elsewhere.** The controllers' own confirmation already ends with their restart. A confirmation still covers the first start of the nodes that are down, however late.
 
 **Test.** sim: `TestConfirmationCoversNoLaterStop`.
 
-**Cost.** If a node fails again before any shard serves, the command must be repeated.
+**Cost.** None.

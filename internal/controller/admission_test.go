@@ -153,24 +153,16 @@ func TestColdStartIgnoresEmptySecondaryNodes(t *testing.T) {
 }
 
 func TestRunningSiteKeepsAdmissionOpen(t *testing.T) {
-	for name, nodeCount := range map[string]int{"one of two nodes": 2, "one of three nodes": 3, "all but the voters of one shard": 6} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, sim.Options{NodeCount: nodeCount}, func(t *testing.T, c *sim.Cluster) {
-				c.Network.CutLink()
-				for index, controller := range listControllers(c, east) {
-					nodes := []*sim.Process{c.GetSiteNodes(east)[index%nodeCount]}
-					if layout := c.GetLayout(base.ShardID(index)); nodeCount > 3 {
-						nodes = slices.DeleteFunc(c.GetSiteNodes(east), func(p *sim.Process) bool { return slices.Contains(layout[:], p) })
-					}
-					restartProcesses(append(nodes, controller), (*sim.Process).Kill)
-					c.RunFor(3 * time.Second)
-					for _, p := range c.GetSiteNodes(east) {
-						require.True(t, isServing(p), p)
-					}
-				}
-			})
-		})
-	}
+	runScenario(t, sim.Options{}, func(t *testing.T, c *sim.Cluster) {
+		c.Network.CutLink()
+		for index, controller := range listControllers(c, east) {
+			restartProcesses(append(slices.Delete(c.GetSiteNodes(east), index, index+1), controller), (*sim.Process).Kill)
+			c.RunFor(3 * time.Second)
+			for _, p := range c.GetSiteNodes(east) {
+				require.True(t, isServing(p), p)
+			}
+		}
+	})
 }
 
 func TestEmptyPrimarySiteCreatesNoCluster(t *testing.T) {

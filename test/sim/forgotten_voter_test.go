@@ -111,8 +111,6 @@ func TestErasedReplicaSkipsForgottenTerm(t *testing.T) {
 		a.Call(func() { require.NoError(t, a.GetGroup(0).TransferLeadership(b.GetGroup(0).GetID())) })
 		c.WaitUntil("the transfer", time.Second, func() bool { return c.FindLeader(0) == b })
 		defer c.commitWithoutPartner(a, b)()
-		a.CutPower()
-		c.confirmRestart()
 		rollBack()
 		requireDeposedLeader(t, c, b)
 		require.Empty(t, host.Quarantined, "no witness must expose the rollback")

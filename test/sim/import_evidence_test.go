@@ -59,7 +59,6 @@ func TestImportRetiresNoDiskThatThirdVoterNeeds(t *testing.T) {
 		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
 
 		layout[1].Start()
-		c.confirmRestart()
 		c.RunOperations(30*time.Second, c.NewScan(0))
 		heal()
 		c.RestoreSite(east)

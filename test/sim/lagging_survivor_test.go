@@ -133,7 +133,6 @@ func TestExportOfNoCommandNeedsNoKeys(t *testing.T) {
 		retained := thirdVoter.GetGroup(0).GetLastID()
 		layout[0].Kill()
 		layout[0].Start()
-		s.confirmRestart()
 		s.PollUntil("an election", time.Minute, func() bool { return retained.IsBehind(thirdVoter.GetGroup(0).GetLastID()) })
 		s.RunFor(time.Second)
 		s.promoteAfterLoss(east, heldPromotion)

@@ -23,7 +23,6 @@ func TestSnapshotRequestEndsAtFence(t *testing.T) {
 		heal := c.dropCrossSiteFrames()
 		c.RunFor(time.Second)
 		c.startAllExcept()
-		c.confirmRestart()
 		c.RunOperations(time.Minute, c.NewPut(0, 1))
 		evidence := c.DestroySite(east)
 		c.RunFor(time.Second)

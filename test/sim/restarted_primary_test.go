@@ -15,7 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 )
 
-// confirmRestart permits the restart of a primary site that has served no shard behind a cut link.
+// confirmRestart permits the restart of a primary site that has stopped behind a cut link.
 func (c *Cluster) confirmRestart() {
 	c.RunFor(timing.ReportTimeout)
 	c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: ClusterName})
@@ -24,11 +24,10 @@ func (c *Cluster) confirmRestart() {
 // runWithStoppedPrimary cuts the link, stops enough of the primary site that it acknowledges nothing, and runs script.
 func runWithStoppedPrimary(t *testing.T, script func(t *testing.T, c *Cluster, restart func() (isAnyServing bool))) {
 	for name, stopped := range map[string]struct{ controllerCount, nodeCount int }{
-		"one controller survives":              {2, 3},
-		"one controller and one node survive":  {2, 2},
-		"all controllers and one node survive": {0, 2},
-		"two controllers survive":              {1, 3},
-		"all controllers survive":              {0, 3},
+		"one controller survives":             {2, 3},
+		"one controller and one node survive": {2, 2},
+		"two controllers survive":             {1, 3},
+		"all controllers survive":             {0, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -122,41 +121,15 @@ func restartAfterFence(t *testing.T, options Options, selectKilled func(layout [
 
 func selectLeader(layout []*Process) []*Process { return layout[:1] }
 
-func TestNodesWithoutShardMajorityReadmitNoOldPrimary(t *testing.T) {
-	for _, nodeCount := range []int{3, 5} {
-		require.False(t, restartAfterFence(t, Options{NodeCount: nodeCount}, func(layout []*Process) []*Process { return layout[:2] }))
-	}
-}
-
 func TestFencedArbiterReadmitsNoOldPrimary(t *testing.T) {
 	require.False(t, restartAfterFence(t, Options{NodeCount: 2, Settings: topology.Settings{ArbiterAddress: ArbiterAddress}}, selectLeader))
 }
 
-func TestKnownIssueSingleRestartReadmitsOldPrimary(t *testing.T) {
-	isServing := restartAfterFence(t, Options{NodeCount: 2}, selectLeader)
+func TestKnownIssueOneRunningNodeReadmitsOldPrimary(t *testing.T) {
+	isServing := restartAfterFence(t, Options{NodeCount: 3}, func(layout []*Process) []*Process { return layout[:2] })
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServing) })
 }
 
-// The other nodes have restarted long before the leader resumes with its earlier view of the shard.
-func TestResumedLeaderReadmitsNoOldPrimary(t *testing.T) {
-	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
-		c.WaitUntilSettled()
-		c.cutLinkUntilAsync()
-		leader := c.FindLeader(0)
-		others := slices.DeleteFunc(c.GetSiteNodes(east), func(p *Process) bool { return p == leader })
-		leader.Pause()
-		for _, p := range others {
-			p.Kill()
-			p.Start()
-		}
-		c.RunFor(5 * time.Second)
-		leader.Resume()
-		c.RunFor(5 * time.Second)
-		require.False(t, slices.ContainsFunc(others, func(p *Process) bool { return p.GetNode().IsServing() }))
-	})
-}
-
-// One node of three has no majority, so the site is still stopped when that node fails again.
 func TestConfirmationCoversNoLaterStop(t *testing.T) {
 	for _, stopsAgain := range []bool{false, true} {
 		runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
@@ -189,7 +162,7 @@ func TestConfirmationRightAfterRestartAdmitsNodes(t *testing.T) {
 			c.WaitUntilSettled()
 			c.cutLinkUntilAsync()
 			c.RunFor(5 * time.Second)
-			nodes := c.GetSiteNodes(east)[:2]
+			nodes := c.GetSiteNodes(east)
 			for _, p := range nodes {
 				p.Kill()
 				p.Start()

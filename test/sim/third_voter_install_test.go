@@ -38,7 +38,6 @@ func TestThirdVoterAcknowledgesDuringInstall(t *testing.T) {
 				if losesPower {
 					third.CutPower()
 					third.Start()
-					c.confirmRestart()
 				}
 				require.GreaterOrEqual(t, third.GetGroup(0).GetLastID().Index, commitIndex)
 				c.PollUntil("the install to finish", time.Minute, func() bool { return !third.GetGroup(0).IsLogOnly() })

@@ -133,7 +133,6 @@ func TestThirdVoterPassesOnItsEntries(t *testing.T) {
 					p.Kill()
 					p.Start()
 				}
-				c.confirmRestart()
 				c.runPuts(putCount)
 				layout[topology.SlotLeader].WipeDisk()
 				defer layout[topology.SlotLeader].Start()

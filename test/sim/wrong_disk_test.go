@@ -141,6 +141,15 @@ func TestOrdinaryDoubleFaultsNeedNoOperator(t *testing.T) {
 			defer a.Start()
 			return c.Network.CutLink()
 		},
+		"reboots during a link outage": func(c *Cluster, a, b, _ *Process) func() {
+			heal := c.Network.CutLink()
+			for range 2 {
+				c.RunFor(2 * time.Second)
+				cutPowerOfAll([]*Process{a, b})
+				c.startAllExcept()
+			}
+			return heal
+		},
 		"link outage while the node is off": func(c *Cluster, a, _, _ *Process) func() {
 			a.CutPower()
 			c.RunFor(2 * time.Second)
@@ -165,32 +174,6 @@ func TestOrdinaryDoubleFaultsNeedNoOperator(t *testing.T) {
 				heal()
 			})
 		})
-	}
-}
-
-// No disk needs `node trust-disk`. Only a site that served no shard meanwhile needs the confirmation of a cold start.
-func TestBothVotersRebootDuringLinkOutage(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(3) {
-		for _, options := range []Options{{Seed: seed, ShardCount: 1}, {Seed: seed, NodeCount: 5, ShardCount: 20}} {
-			runScenario(t, options, func(c *Cluster) {
-				c.WaitUntilSettled()
-				c.RunOperations(time.Second, c.NewPut(0, 0))
-				c.RunFor(time.Second)
-				layout, heal := c.GetLayout(0), c.Network.CutLink()
-				for range 2 {
-					c.RunFor(2 * time.Second)
-					cutPowerOfAll(layout[:2])
-					c.startAllExcept()
-					if options.ShardCount == 1 {
-						c.confirmRestart()
-					}
-				}
-				c.RunOperations(availabilityTimeout, c.NewPut(0, 0))
-				heal()
-				c.Converge()
-			})
-		}
 	}
 }
 

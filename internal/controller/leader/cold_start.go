@@ -1,16 +1,13 @@
 package leader
 
 import (
-	"slices"
-
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// A site has stopped if most of its controllers were down together, or so many storage nodes that it served no shard. An operator
+// A site has stopped if most of its controllers, or all of its storage nodes, were down together. An operator
 // can then have promoted the other site behind a cut link. So the site admits no storage node until that is ruled out. A fence
 // at the arbiter has the same effect.
 
@@ -29,7 +26,7 @@ func (l *Leader) needsLaterReport(node *topology.Node, s *session) bool {
 // isPromotionRuledOutAt ignores the reports from before since.
 func (l *Leader) isPromotionRuledOutAt(since env.Instant) bool {
 	return l.group.IsGenerationConfirmed() &&
-		(l.isOtherSiteUnfenced(since) || !l.mayArbiterBeFenced(since) && (l.hasOperatorConfirmation(since) || !l.haveNodesStopped(since)))
+		(l.isOtherSiteUnfenced(since) || !l.mayArbiterBeFenced(since) && (l.hasOperatorConfirmation || !l.haveAllNodesStopped(since)))
 }
 
 // mayArbiterBeFenced is false for an arbiter that is down, so that its failure delays no restart by more than one call.
@@ -42,28 +39,19 @@ func (l *Leader) hasReportedSince(s *session, since env.Instant) bool {
 	return l.isFresh(s) && s.contact.GetInstant() >= since
 }
 
-// haveNodesStopped reports whether so many admitted storage processes of this site have ended that it serves no shard. A single
-// one does not count while another runs: that is an ordinary restart, although a site of two nodes serves nothing meanwhile.
-func (l *Leader) haveNodesStopped(since env.Instant) bool {
-	isRunning, stoppedCount, isAnyServing := map[base.NodeID]bool{}, 0, false
+// haveAllNodesStopped reports whether this site has had admitted storage processes, and none of them still runs.
+func (l *Leader) haveAllNodesStopped(since env.Instant) bool {
+	wasAdmitted := false
 	for node, s := range l.iterateStorageNodes {
-		switch {
-		case node.Site != l.options.Self.Site:
-		case l.hasReportedSince(s, since) && l.hasAdmission(node, s):
-			isRunning[node.ID] = true
-			// An earlier report can count shards whose other voters have just stopped.
-			isAnyServing = isAnyServing || s.report.Load.GetServingCount() > 0 && l.hasReportedSince(s, since.Add(timing.FailoverInterval))
-		case l.state.FindRecord(node.ID).AdmissionCount > 0:
-			stoppedCount++
+		if node.Site != l.options.Self.Site {
+			continue
 		}
+		if l.hasReportedSince(s, since) && l.hasAdmission(node, s) {
+			return false
+		}
+		wasAdmitted = wasAdmitted || l.state.FindRecord(node.ID).AdmissionCount > 0
 	}
-	if stoppedCount < 2 {
-		return stoppedCount > len(isRunning)
-	}
-	// The layouts omit third voters and forced recoveries, and the reports omit shards that are in an election.
-	return !isAnyServing && !slices.ContainsFunc(l.state.Topology.Layouts, func(layout topology.Layout) bool {
-		return isRunning[layout[topology.SlotLeader]] && isRunning[layout[topology.SlotPrimaryVoter]]
-	})
+	return wasAdmitted
 }
 
 // isOtherSiteUnfenced reports whether a majority of the other site's node set, on intact disks, reports no fence. A
@@ -82,39 +70,7 @@ func (l *Leader) tryConfirmGeneration() {
 	if !l.group.IsGenerationConfirmed() && !l.state.IsFenced() && l.isOtherSiteUnfenced(0) {
 		l.group.ConfirmGeneration()
 	}
-	if !l.hasOperatorConfirmation(0) || !l.haveNodesStopped(l.findLatestUnadmittedStart()) {
-		l.confirmation = nil
-		return
-	}
-	for node, s := range l.iterateStorageNodes {
-		if node.Site == l.options.Self.Site && l.hasReportedSince(s, l.confirmation.confirmedAt) && l.hasAdmission(node, s) {
-			l.confirmation.startsByNodeID[node.ID] = s.startedAt
-		}
-	}
-}
-
-// operatorConfirmation covers one start of the site.
-type operatorConfirmation struct {
-	confirmedAt env.Instant
-	// startsByNodeID has session.startedAt of each admitted process of this site that has run since confirmedAt.
-	startsByNodeID map[base.NodeID]env.Instant
-}
-
-func (l *Leader) startOperatorConfirmation() {
-	l.confirmation = &operatorConfirmation{confirmedAt: l.now, startsByNodeID: map[base.NodeID]env.Instant{}}
-}
-
-// hasOperatorConfirmation is false once a process that ran after the confirmation has stopped. It ignores the reports from before since.
-func (l *Leader) hasOperatorConfirmation(since env.Instant) bool {
-	if l.confirmation == nil {
-		return false
-	}
-	for id, startedAt := range l.confirmation.startsByNodeID {
-		if s := l.getSession(id); s.startedAt != startedAt || !l.hasReportedSince(s, since) {
-			return false
-		}
-	}
-	return true
+	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveAllNodesStopped(l.findLatestUnadmittedStart())
 }
 
 // findLatestUnadmittedStart returns the highest session.startedAt of this site's processes that await admission, or zero.

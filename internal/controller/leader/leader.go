@@ -33,8 +33,8 @@ type Leader struct {
 	appliedIndex base.LogIndex
 	// isDecisionDue asks for a decision before the next tick.
 	isDecisionDue bool
-	// confirmation is nil unless a `dr confirm-no-promotion` is in effect.
-	confirmation *operatorConfirmation
+	// hasOperatorConfirmation is set from `dr confirm-no-promotion` until a storage node of this site is admitted.
+	hasOperatorConfirmation bool
 
 	sessions    map[base.NodeID]*session
 	published   publication

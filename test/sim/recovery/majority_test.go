@@ -61,11 +61,11 @@ func (s *scenario) runMajorityLoss() {
 	s.RunFor(attemptTimeout) // No frame of a dead node is retransmitted after this.
 	o.healLink()
 	s.RunFor(s.DrawDuration(time.Second, 3*time.Second)) // The controller admits a node that has restarted during the outage.
-	// Once the primary site has stopped, only a majority of the secondary site or the operator can rule out a promotion.
+	// Once all primary nodes have been down, only a majority of the secondary site or the operator can rule out a promotion.
 	run, primaryCount := s.runWithFaults, len(s.listRunningNodes(s.getPrimarySite()))
-	if s.isPrimarySiteStopped(nil) && !l.isInOneSite() {
+	if primaryCount == 0 && !l.isInOneSite() {
 		s.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
-	} else if slices.ContainsFunc(s.GetNodes(), s.isPrimarySiteStopped) && !l.isInOneSite() {
+	} else if primaryCount == 1 && !l.isInOneSite() {
 		run = s.runCommand
 	}
 	if primaryCount > 0 && s.DrawChance(0.4) {
@@ -156,17 +156,6 @@ func (l *majorityLoss) listCommands() (commands [][]string) {
 
 func (s *scenario) listRunningNodes(site base.SiteID) []*sim.Process {
 	return slices.DeleteFunc(s.GetSiteNodes(site), func(p *sim.Process) bool { return !p.IsRunning() })
-}
-
-// isPrimarySiteStopped predicts a cold start if restarted, which may be nil, is down too.
-func (s *scenario) isPrimarySiteStopped(restarted *sim.Process) bool {
-	isUp := func(p *sim.Process) bool { return p != nil && p.IsRunning() && p != restarted }
-	for shard := range base.ShardID(s.Options.ShardCount) {
-		if layout := s.GetLayout(shard); isUp(layout[0]) && isUp(layout[1]) {
-			return false
-		}
-	}
-	return len(slices.DeleteFunc(s.GetSiteNodes(s.getPrimarySite()), isUp)) >= 2
 }
 
 // checkSilentSite verifies that no shard is forced while the secondary site, which may have its best log, is briefly down.
