@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -37,13 +38,9 @@ func indexRewindEnds(transactions TransactionSequence) (map[base.ShardID]rewindE
 
 // isInFinishedRevert reports whether the first end from version on is that of a revert.
 func (e rewindEnds) isInFinishedRevert(version base.Version) bool {
-	var first base.Version
-	for end := range e {
-		if end >= version && (first == 0 || end < first) {
-			first = end
-		}
-	}
-	return first != 0 && !e[first]
+	ends := slices.Sorted(maps.Keys(e))
+	index, _ := slices.BinarySearch(ends, version)
+	return index < len(ends) && !e[ends[index]]
 }
 
 // hasIncompleteRewind reports whether exported has a part of an unfinished revert, or of a restore, whose imported request
