@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -69,8 +70,20 @@ func runSeeds(t *testing.T, test func(*harness)) {
 	}
 }
 
+// lockedSource lets a test and the engine's background work draw from one generator concurrently.
+type lockedSource struct {
+	mutex  sync.Mutex
+	source rand.Source
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.source.Uint64()
+}
+
 func newHarness(t *testing.T, seed uint64) *harness {
-	random := rand.New(rand.NewPCG(seed, 0))
+	random := rand.New(&lockedSource{source: rand.NewPCG(seed, 0)})
 	h := &harness{
 		T: t, random: random, directory: disk.NewMemory(random), logDirectory: disk.NewMemory(random),
 		options:    Options{Kinds: testKinds, BufferSize: 2048 << random.IntN(5), MaxInlineSize: []int{8, 300}[random.IntN(2)]},
