@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 )
@@ -206,10 +207,29 @@ func (h epochHost) ListReachableNodes() (nodes []base.NodeID) {
 	return nodes
 }
 
+// ListRelayTargets implements epoch.Host.
+func (h epochHost) ListRelayTargets() (nodes []base.NodeID) {
+	if h.topology.ClusterVersion < version.V4 {
+		return nil
+	}
+	h.collectCoordinatorNeighbors(func(id base.NodeID) {
+		if id != h.options.Self.ID && !h.IsNodeReachable(id) {
+			nodes = append(nodes, id)
+		}
+	})
+	return nodes
+}
+
+// IsNodeReachable implements epoch.Host.
+func (h epochHost) IsNodeReachable(id base.NodeID) bool {
+	remote := h.findPeer(id)
+	return remote != nil && h.isReachable(remote.Store)
+}
+
 // SendMessage implements epoch.Host.
 func (h epochHost) SendMessage(to base.NodeID, data []byte) {
-	if remote := h.findPeer(to); remote != nil && h.isReachable(remote.Store) {
-		h.beginItem(to, itemEpoch, command.CoordinatorShard, urgencyNow)
+	if h.IsNodeReachable(to) {
+		remote := h.beginItem(to, itemEpoch, command.CoordinatorShard, urgencyNow)
 		remote.outbox = codec.AppendBytes(remote.outbox, data)
 	}
 }

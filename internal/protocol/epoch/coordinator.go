@@ -70,6 +70,7 @@ func (m *Machine) advanceCoordinator(shardCount int) env.Instant {
 		// The instant distinguishes the answers of this poll from those of earlier ones.
 		poll := message{kind: kindPoll, id: uint64(c.startedAt)}
 		m.startPhase(phasePoll, addressMessage(poll, append(m.host.ListReachableNodes(), m.self)), timing.SnapshotRetryInterval)
+		m.pollThroughRelays(poll)
 	}
 	return c.deadline
 }

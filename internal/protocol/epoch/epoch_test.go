@@ -47,6 +47,8 @@ func (h *raftHost) SendMessageAfterSync(m *raft.Message) { h.messages = append(h
 func (*testNode) GetWallTime() time.Time                { return time.Unix(0, 0) }
 func (*testNode) GetStateID() base.StateID              { return base.InitialStateID }
 func (*testNode) ListReachableNodes() []base.NodeID     { return nil }
+func (*testNode) ListRelayTargets() []base.NodeID       { return nil }
+func (*testNode) IsNodeReachable(base.NodeID) bool      { return true }
 func (*testNode) ReleaseResponses()                     {}
 func (*testNode) PublishSnapshot(base.Snapshot, uint64) {}
 func (n *testNode) GetReplicaVersion() uint64           { return 1 + n.changeCount }

@@ -28,7 +28,10 @@ type Host interface {
 	GetStateID() base.StateID
 	// ListReachableNodes returns the other storage nodes that may answer a message, in a deterministic order.
 	ListReachableNodes() []base.NodeID
-	// SendMessage passes a copy of data to ReceiveMessage on another node.
+	// ListRelayTargets returns the unreachable nodes that may lead, in a deterministic order. It is empty below version.V4.
+	ListRelayTargets() []base.NodeID
+	IsNodeReachable(node base.NodeID) bool
+	// SendMessage passes a copy of data to ReceiveMessage on another node, if that is reachable.
 	SendMessage(to base.NodeID, data []byte)
 	// IterateLeaders yields the replicas that lead, in shard order.
 	IterateLeaders(yield func(*Replica) bool)
@@ -64,6 +67,8 @@ type Machine struct {
 	progress    progressState
 	// fetchAt is the earliest time for the next kindFetch, unless an answer arrives first.
 	fetchAt env.Instant
+	// relays has, for each origin, the node that last relayed a message from it.
+	relays map[base.NodeID]base.NodeID
 
 	// loopback holds the messages from this node to itself.
 	loopback []message
@@ -72,7 +77,7 @@ type Machine struct {
 
 // Open restores a Machine from records. SetIdentity must precede every other call.
 func Open(host Host, records Records, self base.NodeID) (*Machine, error) {
-	m := &Machine{host: host, records: records, self: self}
+	m := &Machine{host: host, records: records, self: self, relays: map[base.NodeID]base.NodeID{}}
 	m.leader.knownLists, m.member.lists = map[base.NodeID]uint64{}, map[base.NodeID]*receivedClaims{}
 	reader := codec.MakeReader(records.LoadRecord(epochKey))
 	if reader.GetRemaining() > 0 {
@@ -128,6 +133,9 @@ func (m *Machine) ReceiveMessage(now env.Instant, from base.NodeID, data []byte)
 		return err
 	}
 	m.now = now
+	if received.kind == kindRelayed {
+		return m.receiveRelayed(from, &received)
+	}
 	m.handleMessage(from, &received)
 	m.fetchRecords(from, received.catalogEpoch)
 	return nil
@@ -153,6 +161,8 @@ func (m *Machine) handleMessage(from base.NodeID, received *message) {
 		m.sendRecords(from, received.epoch)
 	case kindRecords:
 		m.handleRecords(received)
+	case kindRelay:
+		m.sendMessage(base.NodeID(received.id), message{kind: kindRelayed, id: uint64(from), data: received.data})
 	}
 }
 
@@ -175,6 +185,10 @@ func (m *Machine) sendMessage(to base.NodeID, sent message) {
 	sent.catalogEpoch = m.catalog.GetNewest().Epoch
 	if to == m.self {
 		m.loopback = append(m.loopback, sent)
+		return
+	}
+	if relay, hasRelay := m.relays[to]; hasRelay && sent.kind.isRelayable() && !m.host.IsNodeReachable(to) {
+		m.sendThroughRelay(relay, to, sent)
 		return
 	}
 	m.buffer = appendMessage(m.buffer[:0], &sent)

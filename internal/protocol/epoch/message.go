@@ -39,6 +39,10 @@ const (
 	// kindFetch asks for the records of the Catalog after epoch. kindRecords has them in data.
 	kindFetch
 	kindRecords
+	// kindRelay asks the receiver to pass the message in data to the node id. kindRelayed does so, with the origin in id.
+	// Both need version.V4.
+	kindRelay
+	kindRelayed
 )
 
 type message struct {
@@ -67,7 +71,7 @@ func decodeMessage(data []byte) (message, error) {
 		count:        reader.ReadUvarint(),
 		data:         reader.ReadBytes(),
 	}
-	if m.kind < kindPoll || m.kind > kindRecords {
+	if m.kind < kindPoll || m.kind > kindRelayed {
 		reader.Fail()
 	}
 	return m, reader.Finish()
