@@ -76,6 +76,8 @@ const (
 	// CongestedAfter applies instead while the voter there acknowledges other entries. That queue is for load
 	// shedding to shorten: overload is no reason to give up the second site.
 	CongestedAfter = 6 * BlockedAfter
+	// FirstCommitTimeout applies instead to the first entry of a new shard, while no client waits for that shard.
+	FirstCommitTimeout = 60 * FailoverInterval
 	// InquiryInterval is how often a replica that the layout omits asks whether it has been removed. The shard
 	// can elect a leader between two inquiries.
 	InquiryInterval = 2 * FailoverInterval

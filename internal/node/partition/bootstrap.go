@@ -9,6 +9,9 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
+// bootstrapIndex is the commit index of a new shard.
+const bootstrapIndex base.LogIndex = 1
+
 // BootstrapReplicas creates the initial replicas: first their applied state, then their log records.
 func (p *Partition) BootstrapReplicas(layouts []topology.Layout, done func()) {
 	type initialReplica struct {
@@ -25,7 +28,7 @@ func (p *Partition) BootstrapReplicas(layouts []topology.Layout, done func()) {
 		if configs[layout] == nil {
 			configs[layout] = makeInitialConfig(p.topology, layout)
 		}
-		meta := raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: configs[layout]}
+		meta := raft.ImageMeta{EntryID: raft.EntryID{Index: bootstrapIndex, Term: 1}, Config: configs[layout]}
 		initial = append(initial, initialReplica{base.ShardID(shard), meta.Config.FindNode(p.options.Self.ID).ID, meta})
 	}
 	p.submitStorageTask(env.QueueFlush, func() error {

@@ -114,6 +114,9 @@ func (remote *peer) computeSilenceTimeout(now env.Instant) time.Duration {
 
 func (r *replica) isBlocked(wait time.Duration) bool {
 	p := r.partition
+	if wait < timing.FirstCommitTimeout && r.isIdleBeforeFirstCommit() {
+		return false
+	}
 	if wait >= timing.CongestedAfter {
 		return true
 	}
@@ -122,6 +125,14 @@ func (r *replica) isBlocked(wait time.Duration) bool {
 		return member.Voter && !member.LogOnly && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
 			remote != nil && p.now.Sub(remote.acknowledgedAt) < remote.computeSilenceTimeout(p.now)
 	})
+}
+
+// isIdleBeforeFirstCommit reports whether no client waits for a new shard, and it reaches a voter in the other site. The
+// first elections of all shards share the link, so the wait for its first entry is no sign of a fault.
+func (r *replica) isIdleBeforeFirstCommit() bool {
+	l := r.leadership
+	requestCount := len(l.writes) + len(l.unconfirmedReads) + len(l.unstartedReads)
+	return r.group.GetCommitIndex() == bootstrapIndex && requestCount == 0 && r.sendsToRemoteVoter()
 }
 
 // explainLag returns why the shard is not current in both sites, or an empty string.
