@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/net/router"
@@ -37,7 +38,8 @@ func (c *Client) RunBatch(ctx context.Context, operations []Operation) ([]Operat
 	}
 	results := make([]OperationResult, len(operations))
 	unfinished := newCountdown(len(operations))
-	calls := make([]*router.Call, 0, len(operations))
+	var writes, gets []*router.Call
+	finishedGets := make(chan struct{}, len(operations))
 	var resultSize atomic.Int64
 	valueHook := router.GetValueHook(ctx)
 	for index, operation := range operations {
@@ -49,8 +51,7 @@ func (c *Client) RunBatch(ctx context.Context, operations []Operation) ([]Operat
 			})
 		} else {
 			call = c.newGetCall(operation.GetKey, func(item Item, err error) {
-				size := int(resultSize.Add(int64(len(item.Value))))
-				if limitError := command.CheckLimit("batch result size", size, MaxBatchResultSize); err == nil && limitError != nil {
+				if limitError := checkResultSize(resultSize.Add(int64(len(item.Value)))); err == nil && limitError != nil {
 					item, err = Item{}, wrapError(limitError)
 				}
 				if err == nil && valueHook != nil {
@@ -59,16 +60,37 @@ func (c *Client) RunBatch(ctx context.Context, operations []Operation) ([]Operat
 					}
 				}
 				results[index] = OperationResult{Item: item, Err: err}
+				finishedGets <- struct{}{}
 				unfinished.decrement()
 			})
 		}
-		if call != nil {
-			call.Request.RequireBothSites = call.Request.RequireBothSites || operation.RequireBothSites
-			calls = append(calls, call)
+		if call == nil {
+			continue
+		}
+		call.Request.RequireBothSites = call.Request.RequireBothSites || operation.RequireBothSites
+		if operation.Transaction != nil {
+			writes = append(writes, call)
+		} else {
+			gets = append(gets, call)
 		}
 	}
-	c.runCalls(ctx, unfinished.done, calls...)
+	startedAt := time.Now()
+	for _, call := range writes {
+		c.startCall(ctx, call, 0)
+	}
+	startGets(ctx, gets, finishedGets, func(call *router.Call) {
+		if err := checkResultSize(resultSize.Load()); err != nil {
+			call.Cancel(err)
+			return
+		}
+		c.startCall(ctx, call, time.Since(startedAt))
+	})
+	awaitCalls(ctx, unfinished.done, append(writes, gets...))
 	return results, nil
+}
+
+func checkResultSize(size int64) error {
+	return command.CheckLimit("batch result size", int(size), MaxBatchResultSize)
 }
 
 func checkBatchLimits(operations []Operation) error {

@@ -22,19 +22,31 @@ func (c *Client) submitCall(call *router.Call, timeout time.Duration) {
 // runCalls submits calls and returns once done is signaled, which their Handlers must do after the last
 // of them has finished.
 func (c *Client) runCalls(ctx context.Context, done <-chan struct{}, calls ...*router.Call) {
-	if ctx.Err() == nil {
-		deadline, hasDeadline := ctx.Deadline()
-		for _, call := range calls {
-			var timeout time.Duration
-			if hasDeadline { // The process can be paused between two calls.
-				timeout = cmp.Or(time.Until(deadline), -1)
-			}
-			if call.Request.Generation != 0 {
-				call.InputAge = inputage.GetAge(ctx)
-			}
-			c.submitCall(call, timeout)
-		}
+	for _, call := range calls {
+		c.startCall(ctx, call, 0)
 	}
+	awaitCalls(ctx, done, calls)
+}
+
+// startCall submits call unless ctx has ended. elapsed is the part of the client's timeout that its operation has used.
+func (c *Client) startCall(ctx context.Context, call *router.Call, elapsed time.Duration) {
+	if ctx.Err() != nil {
+		return
+	}
+	timeout := c.router.GetMaxTimeout() - elapsed
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline { // The process can be paused between two calls.
+		timeout = min(timeout, time.Until(deadline))
+	} else if c.timeout > 0 {
+		timeout = min(timeout, c.timeout-elapsed)
+	}
+	if call.Request.Generation != 0 {
+		call.InputAge = inputage.GetAge(ctx)
+	}
+	c.submitCall(call, cmp.Or(timeout, -1))
+}
+
+// awaitCalls cancels calls if ctx ends before done is signaled.
+func awaitCalls(ctx context.Context, done <-chan struct{}, calls []*router.Call) {
 	select {
 	case <-done:
 	case <-ctx.Done():
