@@ -90,6 +90,18 @@ func TestUnavailableShardContinuesAfterReadmission(t *testing.T) {
 	}, 1)
 }
 
+// The voter runs, but has not read its earlier store yet.
+func TestReadmissionWaitsForOfferOfRunningNode(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+		voter.release()
+		c.RunFor(3 * time.Second)
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}}), voter.Spec.Name+" is running")
+		c.RunResumers(10*time.Second, nil)
+	}, 0)
+}
+
 func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
 		voter.DamageValue(0, 0)

@@ -1,14 +1,18 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // runRejectedWrite returns the response to a write of shard 0 whose condition fails.
@@ -74,5 +78,34 @@ func TestPromotedSiteRefusesCallOfEarlierGeneration(t *testing.T) {
 		require.Less(t, refusal.GenerationAge, c.now-disasterAt)
 		write.request.Generation = 2
 		c.RunOperations(time.Minute, write)
+	})
+}
+
+// The drained nodes do not learn of their removal, so a promotion would use their logs.
+func TestRejectionStaysRevivableWithoutSecondaryMembers(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout, heal := c.GetLayout(0), c.cutLinkUntilAsync()
+		replaceLeader := func() {
+			leader := c.FindLeader(0)
+			leader.Kill()
+			c.RunFor(time.Second)
+			leader.Start()
+			c.RunFor(10 * time.Second)
+		}
+		replaceLeader()
+		require.True(t, runRejectedWrite(t, c).MayBeRevived)
+		for _, p := range layout[topology.SlotSecondaryVoter:] {
+			c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}})
+		}
+		c.PollUntil("the removals", time.Minute, func() bool {
+			return !slices.ContainsFunc(c.FindLeader(0).GetGroup(0).GetConfig().Members, func(member raft.Member) bool { return member.Site == west })
+		})
+		require.True(t, runRejectedWrite(t, c).MayBeRevived)
+		replaceLeader()
+		require.True(t, runRejectedWrite(t, c).MayBeRevived)
+		c.AllowsRebuilds = true
+		heal()
 	})
 }

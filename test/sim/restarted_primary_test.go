@@ -176,3 +176,70 @@ func TestConfirmationRightAfterRestartAdmitsNodes(t *testing.T) {
 		})
 	}
 }
+
+func isAnyNodeServing(nodes []*Process) bool {
+	return slices.ContainsFunc(nodes, func(p *Process) bool { return p.GetNode().IsServing() })
+}
+
+func TestConfirmationCoversNoMuchLaterStart(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		nodes := c.GetSiteNodes(east)
+		for _, p := range nodes {
+			p.Kill()
+		}
+		c.confirmRestart()
+		c.Network.CutLink()
+		c.RunFor(15 * time.Second)
+		_, err := c.NewCoordinator(nil).FencePrimary(noEvidence)
+		require.NoError(t, err)
+		makeGroupStart(nodes)()
+		c.RunFor(5 * time.Second)
+		require.False(t, isAnyNodeServing(nodes))
+		require.Contains(t, c.GetSummary().String(), "dr confirm-no-promotion")
+	})
+}
+
+// The link delivers the reports from before a fence after the restart of the primary nodes, and none of the later ones.
+func TestDelayedReportsReadmitNoOldPrimary(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.Network.GetExtraDelay = func(frame *Frame) time.Duration {
+			if frame.From.Spec.Site == frame.To.Spec.Site {
+				return 0
+			}
+			return 8 * time.Second
+		}
+		c.RunFor(2 * time.Second)
+		c.dropCrossSiteFrames()
+		nodes := c.GetSiteNodes(east)
+		for _, p := range nodes {
+			p.Kill()
+		}
+		_, err := c.NewCoordinator(nil).FencePrimary(noEvidence)
+		require.NoError(t, err)
+		makeGroupStart(nodes)()
+		require.False(t, c.RunUntil(15*time.Second, func() bool { return isAnyNodeServing(nodes) }))
+	})
+}
+
+// A promotion of two nodes needs both, so the one with its disk rules it out. The other must answer too.
+func TestColdStartWithOneOfTwoSecondaryDisks(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		nodes, wiped := c.GetSiteNodes(east), c.GetLayout(0)[topology.SlotLearner]
+		for _, p := range nodes {
+			p.Kill()
+		}
+		wiped.WipeDisk()
+		c.RunFor(time.Second)
+		makeGroupStart(nodes)()
+		c.RunFor(5 * time.Second)
+		require.False(t, isAnyNodeServing(nodes))
+		wiped.Start()
+		c.WaitUntilSettled()
+	})
+}

@@ -62,6 +62,31 @@ func TestFenceInSwitchoverRequiresNoPromotionConfirmation(t *testing.T) {
 	}
 }
 
+// Either site is promotable, so the fence must find the one that survives, whatever its disks.
+func TestRolledBackSiteIsPromotedInSwitchover(t *testing.T) {
+	for _, survivor := range []base.SiteID{east, west} {
+		runStalledSwitchover(t, SiteNames[survivor], func(t *testing.T, c *Cluster) {
+			nodes := c.GetSiteNodes(survivor)
+			var backups []Backup
+			for _, p := range nodes {
+				backups = append(backups, p.CopyDisk())
+			}
+			c.RunOperations(time.Minute, c.NewPut(0, 1), c.NewPut(1, 1), c.NewPut(2, 1))
+			c.RunFor(5 * time.Second)
+			c.DestroySite(survivor.GetOther())
+			for index, p := range nodes[1:] {
+				p.RestoreDisk(backups[index+1])
+			}
+			cutPowerOfAll(c.GetControllers())
+			makeGroupStart(nodes[1:])()
+			c.RunFor(3 * time.Second)
+			report, _ := c.Promote(noEvidence)
+			require.Equal(t, SiteNames[survivor], report.PromotedSite)
+			require.Len(t, report.RolledBackNodes, 2)
+		})
+	}
+}
+
 func TestKnownIssueSecondPromotionReusesStateIDs(t *testing.T) {
 	runStalledSwitchover(t, "false confirmation", func(t *testing.T, c *Cluster) {
 		first, _ := c.Promote(c.DestroySite(east))
