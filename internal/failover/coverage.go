@@ -109,13 +109,13 @@ func (v *clusterView) parseConfirmation(confirmation string) (bool, error) {
 //
 // It differs from the nominal primary only in a switchover, during which both sites have a node set and either one
 // can be promoted. The nominal secondary is then the lost site if it lacks a majority, or if its nodes have
-// returned with fewer shards than the nominal primary has.
+// returned with fewer shards than the nominal primary has. A site whose quorum needs rolled-back disks is the last choice.
 func (c *Coordinator) resolveFencedSite(view *clusterView) error {
 	if err := view.checkGenerationCurrent(); err != nil {
 		return err
 	}
 	primary, secondary := view.PrimarySite, view.getSecondarySite()
-	if fence := findLatestFence(view.listIntact(primary, secondary)); fence != nil {
+	if fence := findLatestFence(append(view.listSiteSurvivors(primary), view.listSiteSurvivors(secondary)...)); fence != nil {
 		if fence.FencedSite != view.SiteNames[primary] {
 			view.PrimarySite = secondary
 		}
@@ -123,6 +123,10 @@ func (c *Coordinator) resolveFencedSite(view *clusterView) error {
 	}
 	hasMajority := func(site base.SiteID) bool { return view.checkMajority(view.listIntact(site), nil) == nil }
 	if !hasMajority(primary) {
+		isPromotable := func(site base.SiteID) bool { return view.checkMajority(view.listSiteSurvivors(site), nil) == nil }
+		if isPromotable(primary) && !isPromotable(secondary) {
+			view.PrimarySite = secondary
+		}
 		return nil
 	}
 	primaryCoverage, primaryError := c.readCoverage(view, primary)

@@ -35,6 +35,8 @@ type Host interface {
 	Fence(done func())
 	ListLogs() []ReplicaLog
 	ListRemovedShards() []base.ShardID
+	// DescribeUnerasedReplicas returns nil if this process has created the disk.
+	DescribeUnerasedReplicas() *failoverpb.UnerasedReplicas
 	FindHighestEpoch() base.Epoch
 	GetNewestSnapshot() base.Snapshot
 	// HasControllerContact reports whether a controller leader answers the node's reports.
@@ -285,6 +287,7 @@ func (p *Participant) fillResponse(read *failoverpb.Read, response *failoverpb.R
 	if read.GetLogs() {
 		response.Logs, response.Layouts = appendLogs(nil, p.host.ListLogs()), p.describeLayouts()
 		response.RemovedShards = controlpb.ConvertIDs[uint32](p.host.ListRemovedShards())
+		response.Unerased = p.host.DescribeUnerasedReplicas()
 	}
 	if read.GetProposal() {
 		response.Proposal = p.proposal

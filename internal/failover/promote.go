@@ -243,7 +243,7 @@ func (c *Coordinator) buildPlan(
 	if err != nil {
 		return nil, err
 	}
-	view.markErasedReplicas(survivors, logsByShard)
+	markErasedReplicas(survivors, logsByShard)
 	fence := findLatestFence(survivors)
 	bounds, err := view.collectEvidence(fence, survivors).computeBounds()
 	if err != nil {

@@ -69,29 +69,6 @@ func (v *clusterView) findNewestLayouts(nodes []nodeResponse) []topology.Layout 
 	return layouts
 }
 
-// markErasedReplicas clears DiskCurrent of each survivor that may have lost a replica to a rollback: the best log lists it as a
-// member, but it neither has nor has removed one. The node's own verification covers only the shards of its layouts.
-func (v *clusterView) markErasedReplicas(survivors []nodeResponse, logsByShard [][]ReplicaLog) {
-	layouts := v.findNewestLayouts(survivors)
-	for shard, logs := range logsByShard[:min(len(layouts), len(logsByShard))] {
-		if len(logs) == 0 {
-			continue
-		}
-		for _, member := range logs[0].listMembers() {
-			store := member.ID.GetStore()
-			if member.LogOnly || member.Suspended || slices.Contains(layouts[shard][:], store.GetNode()) ||
-				slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID.GetStore() == store }) {
-				continue
-			}
-			for _, node := range survivors {
-				if node.getStore() == store && !slices.Contains(node.RemovedShards, uint32(shard)) {
-					node.State.DiskCurrent = false
-				}
-			}
-		}
-	}
-}
-
 // findMissingSuccessors maps each shard whose logs are all on nodes that its newest known layout omits to the nodes of
 // that layout in site that are not among nodes, if there are any.
 func (v *clusterView) findMissingSuccessors(site base.SiteID, nodes []nodeResponse, logsByShard [][]ReplicaLog) map[uint32][]string {

@@ -62,10 +62,15 @@ func (v *clusterView) findState(id base.NodeID) *failoverpb.NodeState {
 
 // listSurvivors returns the nodes that take part in a fence or a promotion of the secondary site.
 func (v *clusterView) listSurvivors() []nodeResponse {
-	survivors := v.listIntact(v.getSecondarySite())
+	return v.listSiteSurvivors(v.getSecondarySite())
+}
+
+// listSiteSurvivors is listIntact with the rolled-back nodes.
+func (v *clusterView) listSiteSurvivors(site base.SiteID) []nodeResponse {
+	survivors := v.listIntact(site)
 	for _, node := range v.listNodes() {
 		found := nodeResponse{Node: node, State: v.rolledBack[node.ID]}
-		if node.Site == v.getSecondarySite() && v.hasNewestStore(found) {
+		if node.Site == site && v.hasNewestStore(found) {
 			survivors = append(survivors, found)
 		}
 	}
@@ -110,4 +115,26 @@ func (v *clusterView) hasQuorum(present []nodeResponse) (intactCount int, hasQuo
 	size := len(set.GetNodes())
 	intactCount = countMembers(set, slices.DeleteFunc(slices.Clone(present), v.isRolledBack))
 	return intactCount, 2*intactCount > size || size > 0 && countMembers(set, present) == size
+}
+
+// markErasedReplicas clears DiskCurrent of each survivor that may have lost a replica to a rollback: the best log lists it as a
+// member, and it cannot account for that replica. The node's own verification covers only the shards that were in its layouts
+// when it started.
+func markErasedReplicas(survivors []nodeResponse, logsByShard [][]ReplicaLog) {
+	for shard, logs := range logsByShard {
+		if len(logs) == 0 {
+			continue
+		}
+		for _, member := range logs[0].listMembers() {
+			store := member.ID.GetStore()
+			if member.LogOnly || member.Suspended || slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID.GetStore() == store }) {
+				continue
+			}
+			for _, node := range survivors {
+				if node.getStore() == store && node.Unerased != nil && node.Unerased.Serials[uint32(shard)] < member.ID.GetSerial() {
+					node.State.DiskCurrent = false
+				}
+			}
+		}
+	}
 }

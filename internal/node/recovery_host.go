@@ -104,6 +104,13 @@ func (h *recoveryHost) FindHighestEpoch() base.Epoch { return h.partition.FindHi
 
 func (h *recoveryHost) ListRemovedShards() []base.ShardID { return h.partition.ListRemovedShards() }
 
+func (h *recoveryHost) DescribeUnerasedReplicas() *failoverpb.UnerasedReplicas {
+	if h.node.verification.isNewDisk {
+		return nil
+	}
+	return h.partition.DescribeUnerasedReplicas()
+}
+
 func (h *recoveryHost) ListLogs() []failover.ReplicaLog { return h.partition.ListLogs() }
 
 func (h *recoveryHost) ReadLogStarts(done func([]*failoverpb.LogStart)) {

@@ -185,12 +185,13 @@ func TestConfirmationCoversNoMuchLaterStart(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
 		c.WaitUntilSettled()
-		nodes := c.GetSiteNodes(east)
-		for _, p := range nodes {
+		nodes, secondaryMajority := c.GetSiteNodes(east), c.GetSiteNodes(west)[1:]
+		for _, p := range slices.Concat(nodes, secondaryMajority) {
 			p.Kill()
 		}
 		c.confirmRestart()
 		c.Network.CutLink()
+		makeGroupStart(secondaryMajority)()
 		c.RunFor(15 * time.Second)
 		_, err := c.NewCoordinator(nil).FencePrimary(noEvidence)
 		require.NoError(t, err)

@@ -215,8 +215,10 @@ type Report struct {
 	StoredClusterVersion uint32 `protobuf:"varint,180,opt,name=stored_cluster_version,json=storedClusterVersion,proto3" json:"stored_cluster_version,omitempty"`
 	// Whether the node table of topology_version is durable.
 	MembershipStored bool `protobuf:"varint,187,opt,name=membership_stored,json=membershipStored,proto3" json:"membership_stored,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last directive that the process has received. It is empty before the first one, and absent from an earlier binary.
+	Receipt       *DirectiveReceipt `protobuf:"bytes,190,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -417,6 +419,66 @@ func (x *Report) GetMembershipStored() bool {
 	return false
 }
 
+func (x *Report) GetReceipt() *DirectiveReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// DirectiveReceipt shows that a report was made after a directive, however long the network has delayed it.
+type DirectiveReceipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	SentInstant   int64                  `protobuf:"varint,2,opt,name=sent_instant,json=sentInstant,proto3" json:"sent_instant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectiveReceipt) Reset() {
+	*x = DirectiveReceipt{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectiveReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectiveReceipt) ProtoMessage() {}
+
+func (x *DirectiveReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectiveReceipt.ProtoReflect.Descriptor instead.
+func (*DirectiveReceipt) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DirectiveReceipt) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DirectiveReceipt) GetSentInstant() int64 {
+	if x != nil {
+		return x.SentInstant
+	}
+	return 0
+}
+
 // ProcessConfiguration is what a process tells the controller leader about its binary and its cluster file.
 type ProcessConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -431,7 +493,7 @@ type ProcessConfiguration struct {
 
 func (x *ProcessConfiguration) Reset() {
 	*x = ProcessConfiguration{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +505,7 @@ func (x *ProcessConfiguration) String() string {
 func (*ProcessConfiguration) ProtoMessage() {}
 
 func (x *ProcessConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +518,7 @@ func (x *ProcessConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessConfiguration.ProtoReflect.Descriptor instead.
 func (*ProcessConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProcessConfiguration) GetMinClusterVersion() uint32 {
@@ -531,7 +593,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +605,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +618,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Load) GetReplicaCount() uint32 {
@@ -793,7 +855,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +867,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +880,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LatencyBucket) GetMicroseconds() int64 {
@@ -847,7 +909,7 @@ type ShardConditions struct {
 
 func (x *ShardConditions) Reset() {
 	*x = ShardConditions{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +921,7 @@ func (x *ShardConditions) String() string {
 func (*ShardConditions) ProtoMessage() {}
 
 func (x *ShardConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +934,7 @@ func (x *ShardConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardConditions.ProtoReflect.Descriptor instead.
 func (*ShardConditions) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardConditions) GetVersion() uint64 {
@@ -899,7 +961,7 @@ type ConditionGroup struct {
 
 func (x *ConditionGroup) Reset() {
 	*x = ConditionGroup{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +973,7 @@ func (x *ConditionGroup) String() string {
 func (*ConditionGroup) ProtoMessage() {}
 
 func (x *ConditionGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +986,7 @@ func (x *ConditionGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionGroup.ProtoReflect.Descriptor instead.
 func (*ConditionGroup) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConditionGroup) GetCondition() v1.ShardCondition {
@@ -954,7 +1016,7 @@ type PeerSummary struct {
 
 func (x *PeerSummary) Reset() {
 	*x = PeerSummary{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1028,7 @@ func (x *PeerSummary) String() string {
 func (*PeerSummary) ProtoMessage() {}
 
 func (x *PeerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1041,7 @@ func (x *PeerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSummary.ProtoReflect.Descriptor instead.
 func (*PeerSummary) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerSummary) GetCount() uint32 {
@@ -1058,14 +1120,16 @@ type Directive struct {
 	// The epoch of a floor that a majority of the secondary nodes has persisted, or zero.
 	ConfirmedFloorEpoch uint64 `protobuf:"varint,113,opt,name=confirmed_floor_epoch,json=confirmedFloorEpoch,proto3" json:"confirmed_floor_epoch,omitempty"`
 	// The node set of the other site, if both sites have had one in this generation and the recipient's site still has.
-	OtherSiteSet  *NodeSet `protobuf:"bytes,180,opt,name=other_site_set,json=otherSiteSet,proto3" json:"other_site_set,omitempty"`
+	OtherSiteSet *NodeSet `protobuf:"bytes,180,opt,name=other_site_set,json=otherSiteSet,proto3" json:"other_site_set,omitempty"`
+	// The leader's monotonic clock.
+	SentInstant   int64 `protobuf:"varint,190,opt,name=sent_instant,json=sentInstant,proto3" json:"sent_instant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1141,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1154,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Directive) GetTerm() uint64 {
@@ -1289,6 +1353,13 @@ func (x *Directive) GetOtherSiteSet() *NodeSet {
 	return nil
 }
 
+func (x *Directive) GetSentInstant() int64 {
+	if x != nil {
+		return x.SentInstant
+	}
+	return 0
+}
+
 // ControllerEvidence answers a Report at a controller that does not lead. Only a forced recovery uses it. The
 // frame header carries the last active state ID that the controller has applied.
 type ControllerEvidence struct {
@@ -1303,7 +1374,7 @@ type ControllerEvidence struct {
 
 func (x *ControllerEvidence) Reset() {
 	*x = ControllerEvidence{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1386,7 @@ func (x *ControllerEvidence) String() string {
 func (*ControllerEvidence) ProtoMessage() {}
 
 func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1399,7 @@ func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEvidence.ProtoReflect.Descriptor instead.
 func (*ControllerEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerEvidence) GetWitness() *Witness {
@@ -1356,7 +1427,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1439,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1452,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Admission) GetStoreSerial() uint32 {
@@ -1417,7 +1488,7 @@ type TopologyUpdate struct {
 
 func (x *TopologyUpdate) Reset() {
 	*x = TopologyUpdate{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1500,7 @@ func (x *TopologyUpdate) String() string {
 func (*TopologyUpdate) ProtoMessage() {}
 
 func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1513,7 @@ func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyUpdate.ProtoReflect.Descriptor instead.
 func (*TopologyUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TopologyUpdate) GetBaseVersion() uint64 {
@@ -1516,7 +1587,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1599,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1612,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Promotion) GetTopology() *TopologyUpdate {
@@ -1587,7 +1658,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1670,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1683,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminRequest) GetId() uint64 {
@@ -1667,7 +1738,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1750,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1763,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminResponse) GetId() uint64 {
@@ -1781,7 +1852,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1864,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1877,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerMessage) GetDiskId() uint64 {
@@ -1989,7 +2060,7 @@ type AgentRecord struct {
 
 func (x *AgentRecord) Reset() {
 	*x = AgentRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2072,7 @@ func (x *AgentRecord) String() string {
 func (*AgentRecord) ProtoMessage() {}
 
 func (x *AgentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2085,7 @@ func (x *AgentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRecord.ProtoReflect.Descriptor instead.
 func (*AgentRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AgentRecord) GetGeneration() uint32 {
@@ -2116,7 +2187,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2199,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2212,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MembershipRecord) GetClusterId() uint64 {
@@ -2191,7 +2262,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2274,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2287,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogEnd) GetGeneration() uint32 {
@@ -2253,7 +2324,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
 	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\x12*\n" +
-	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\"\xe6\a\n" +
+	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\"\xa3\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -2284,7 +2355,11 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x11consented_sync_id\x18\x83\x01 \x01(\x04R\x0fconsentedSyncId\x12;\n" +
 	"\x19followed_topology_version\x18\xaa\x01 \x01(\x04R\x17followedTopologyVersion\x125\n" +
 	"\x16stored_cluster_version\x18\xb4\x01 \x01(\rR\x14storedClusterVersion\x12,\n" +
-	"\x11membership_stored\x18\xbb\x01 \x01(\bR\x10membershipStored\"\xab\x01\n" +
+	"\x11membership_stored\x18\xbb\x01 \x01(\bR\x10membershipStored\x12;\n" +
+	"\areceipt\x18\xbe\x01 \x01(\v2 .twinkv.control.DirectiveReceiptR\areceipt\"I\n" +
+	"\x10DirectiveReceipt\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
+	"\fsent_instant\x18\x02 \x01(\x03R\vsentInstant\"\xab\x01\n" +
 	"\x14ProcessConfiguration\x12.\n" +
 	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
@@ -2343,7 +2418,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xde\t\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x82\n" +
+	"\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -2374,7 +2450,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13complete_barrier_id\x18\x84\x01 \x01(\x04R\x11completeBarrierId\x12%\n" +
 	"\x0eproposed_floor\x18p \x01(\tR\rproposedFloor\x122\n" +
 	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12>\n" +
-	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\"a\n" +
+	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\x12\"\n" +
+	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\"a\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
@@ -2491,96 +2568,98 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(BarrierPhase)(0),            // 0: twinkv.control.BarrierPhase
 	(*Envelope)(nil),             // 1: twinkv.control.Envelope
 	(*Report)(nil),               // 2: twinkv.control.Report
-	(*ProcessConfiguration)(nil), // 3: twinkv.control.ProcessConfiguration
-	(*Load)(nil),                 // 4: twinkv.control.Load
-	(*LatencyBucket)(nil),        // 5: twinkv.control.LatencyBucket
-	(*ShardConditions)(nil),      // 6: twinkv.control.ShardConditions
-	(*ConditionGroup)(nil),       // 7: twinkv.control.ConditionGroup
-	(*PeerSummary)(nil),          // 8: twinkv.control.PeerSummary
-	(*Directive)(nil),            // 9: twinkv.control.Directive
-	(*ControllerEvidence)(nil),   // 10: twinkv.control.ControllerEvidence
-	(*Admission)(nil),            // 11: twinkv.control.Admission
-	(*TopologyUpdate)(nil),       // 12: twinkv.control.TopologyUpdate
-	(*Promotion)(nil),            // 13: twinkv.control.Promotion
-	(*AdminRequest)(nil),         // 14: twinkv.control.AdminRequest
-	(*AdminResponse)(nil),        // 15: twinkv.control.AdminResponse
-	(*PeerMessage)(nil),          // 16: twinkv.control.PeerMessage
-	(*AgentRecord)(nil),          // 17: twinkv.control.AgentRecord
-	(*MembershipRecord)(nil),     // 18: twinkv.control.MembershipRecord
-	(*LogEnd)(nil),               // 19: twinkv.control.LogEnd
-	(*DiskReport)(nil),           // 20: twinkv.control.DiskReport
-	(*v1.Alarm)(nil),             // 21: twinkv.v1.Alarm
-	(*v1.NodeSpec)(nil),          // 22: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),      // 23: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),       // 24: twinkv.v1.ShardCondition
-	(*Witness)(nil),              // 25: twinkv.control.Witness
-	(*v1.Settings)(nil),          // 26: twinkv.v1.Settings
-	(*NodeSet)(nil),              // 27: twinkv.control.NodeSet
-	(*v1.Status)(nil),            // 28: twinkv.v1.Status
-	(*DiskDirective)(nil),        // 29: twinkv.control.DiskDirective
-	(*Node)(nil),                 // 30: twinkv.control.Node
-	(*LayoutChanges)(nil),        // 31: twinkv.control.LayoutChanges
-	(*v1.AuditEvent)(nil),        // 32: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 33: google.protobuf.Any
-	(*Image)(nil),                // 34: twinkv.control.Image
+	(*DirectiveReceipt)(nil),     // 3: twinkv.control.DirectiveReceipt
+	(*ProcessConfiguration)(nil), // 4: twinkv.control.ProcessConfiguration
+	(*Load)(nil),                 // 5: twinkv.control.Load
+	(*LatencyBucket)(nil),        // 6: twinkv.control.LatencyBucket
+	(*ShardConditions)(nil),      // 7: twinkv.control.ShardConditions
+	(*ConditionGroup)(nil),       // 8: twinkv.control.ConditionGroup
+	(*PeerSummary)(nil),          // 9: twinkv.control.PeerSummary
+	(*Directive)(nil),            // 10: twinkv.control.Directive
+	(*ControllerEvidence)(nil),   // 11: twinkv.control.ControllerEvidence
+	(*Admission)(nil),            // 12: twinkv.control.Admission
+	(*TopologyUpdate)(nil),       // 13: twinkv.control.TopologyUpdate
+	(*Promotion)(nil),            // 14: twinkv.control.Promotion
+	(*AdminRequest)(nil),         // 15: twinkv.control.AdminRequest
+	(*AdminResponse)(nil),        // 16: twinkv.control.AdminResponse
+	(*PeerMessage)(nil),          // 17: twinkv.control.PeerMessage
+	(*AgentRecord)(nil),          // 18: twinkv.control.AgentRecord
+	(*MembershipRecord)(nil),     // 19: twinkv.control.MembershipRecord
+	(*LogEnd)(nil),               // 20: twinkv.control.LogEnd
+	(*DiskReport)(nil),           // 21: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),             // 22: twinkv.v1.Alarm
+	(*v1.NodeSpec)(nil),          // 23: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),      // 24: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),       // 25: twinkv.v1.ShardCondition
+	(*Witness)(nil),              // 26: twinkv.control.Witness
+	(*v1.Settings)(nil),          // 27: twinkv.v1.Settings
+	(*NodeSet)(nil),              // 28: twinkv.control.NodeSet
+	(*v1.Status)(nil),            // 29: twinkv.v1.Status
+	(*DiskDirective)(nil),        // 30: twinkv.control.DiskDirective
+	(*Node)(nil),                 // 31: twinkv.control.Node
+	(*LayoutChanges)(nil),        // 32: twinkv.control.LayoutChanges
+	(*v1.AuditEvent)(nil),        // 33: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 34: google.protobuf.Any
+	(*Image)(nil),                // 35: twinkv.control.Image
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	2,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
-	9,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
-	14, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
-	15, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
-	16, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
-	13, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
-	10, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
-	4,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	20, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
-	21, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
-	3,  // 10: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
-	22, // 11: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	23, // 12: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	8,  // 13: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	8,  // 14: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
-	5,  // 15: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
-	6,  // 16: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
-	7,  // 17: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
-	24, // 18: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
-	25, // 19: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	11, // 20: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	12, // 21: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	26, // 22: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	27, // 23: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	28, // 24: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	29, // 25: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
-	0,  // 26: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
-	27, // 27: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
-	25, // 28: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	30, // 29: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	31, // 30: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	12, // 31: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	26, // 32: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	32, // 33: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	33, // 34: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	33, // 35: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	25, // 36: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	34, // 37: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	32, // 38: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	19, // 39: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	21, // 40: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	3,  // 41: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	27, // 42: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	27, // 43: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
-	12, // 44: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	26, // 45: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	10, // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
+	15, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
+	16, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
+	17, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
+	14, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
+	11, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
+	5,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
+	21, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	22, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 10: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
+	3,  // 11: twinkv.control.Report.receipt:type_name -> twinkv.control.DirectiveReceipt
+	23, // 12: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	24, // 13: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	9,  // 14: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	9,  // 15: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	6,  // 16: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
+	7,  // 17: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
+	8,  // 18: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
+	25, // 19: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
+	26, // 20: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	12, // 21: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	13, // 22: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	27, // 23: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	28, // 24: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	29, // 25: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	30, // 26: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	0,  // 27: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
+	28, // 28: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
+	26, // 29: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	31, // 30: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	32, // 31: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	13, // 32: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	27, // 33: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	33, // 34: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	34, // 35: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	34, // 36: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	26, // 37: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	35, // 38: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	33, // 39: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	20, // 40: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	22, // 41: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 42: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	28, // 43: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	28, // 44: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	13, // 45: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	27, // 46: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -2590,15 +2669,15 @@ func file_internal_controller_controlpb_control_proto_init() {
 	}
 	file_internal_controller_controlpb_disk_proto_init()
 	file_internal_controller_controlpb_state_proto_init()
-	file_internal_controller_controlpb_control_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_controller_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,7 +139,7 @@ func (l *Leader) finishOperation() {
 	queue.finishFirst(l.now)
 	if _, isConfirmation := done.request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
 		l.group.ConfirmGeneration()
-		l.hasOperatorConfirmation = true
+		l.hasOperatorConfirmation, l.confirmedAt = true, l.now
 	}
 	if placement, isPlacement := done.request.(*twinkvv1.PlaceShardsRequest); isPlacement &&
 		len(placement.LateNodes) == 0 {

@@ -1,9 +1,12 @@
 package leader
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -54,23 +57,40 @@ func (l *Leader) haveAllNodesStopped(since env.Instant) bool {
 	return wasAdmitted
 }
 
-// isOtherSiteUnfenced reports whether a majority of the other site's node set, on intact disks, reports no fence. A
-// promotion needs a fence on such a majority.
+// isOtherSiteUnfenced reports whether enough of the other site's node set, on intact disks, reports no fence. A promotion
+// needs a fence on a majority of that set or of an adjacent version. So half of the set suffices only if no node that the
+// site has ever had is silent.
 func (l *Leader) isOtherSiteUnfenced(since env.Instant) bool {
-	set := l.state.Mode.Sets[l.options.Self.Site.GetOther()]
-	return len(set.Nodes) == 0 || set.HasMajority(func(id base.NodeID) bool {
+	site := l.options.Self.Site.GetOther()
+	set := l.state.Mode.Sets[site]
+	isUnfenced := func(id base.NodeID) bool {
 		s, record := l.getSession(id), l.state.FindRecord(id)
 		isIntact := record.DiskId == s.report.DiskId && (s.isAdmitted || s.report.Challenge == l.getChallenge(record))
-		return l.hasReportedSince(s, since) && !s.report.Fenced && (isIntact || record.AdmissionCount == 0)
-	})
+		return l.wasUnfencedSince(s, since) && (isIntact || record.AdmissionCount == 0)
+	}
+	mayBePromoted := func(node topology.Node) bool {
+		return node.Role == topology.RoleStorage && node.Site == site && !l.wasUnfencedSince(l.getSession(node.ID), since)
+	}
+	return len(set.Nodes) == 0 || set.HasMajority(isUnfenced) ||
+		set.IntersectsEveryMajority(isUnfenced) && !slices.ContainsFunc(l.state.Topology.Nodes, mayBePromoted)
+}
+
+// wasUnfencedSince does not trust the arrival of a report, because the link can hold it for as long as a promotion takes.
+func (l *Leader) wasUnfencedSince(s *session, since env.Instant) bool {
+	receipt := s.report.Receipt
+	isMadeSince := since == 0 || receipt == nil || receipt.Term == uint64(l.proposer.GetTerm()) && env.Instant(receipt.SentInstant) >= since
+	return l.hasReportedSince(s, since) && isMadeSince && !s.report.Fenced
 }
 
 // tryConfirmGeneration also ends an operator's confirmation once it has started the site, because it covers no later stop.
+// Nor does it cover a start after timing.ConfirmationTimeout, which a promotion may have preceded.
 func (l *Leader) tryConfirmGeneration() {
 	if !l.group.IsGenerationConfirmed() && !l.state.IsFenced() && l.isOtherSiteUnfenced(0) {
 		l.group.ConfirmGeneration()
 	}
-	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveAllNodesStopped(l.findLatestUnadmittedStart())
+	startedAt := l.findLatestUnadmittedStart()
+	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveAllNodesStopped(startedAt) &&
+		startedAt.Sub(l.confirmedAt) < timing.ConfirmationTimeout
 }
 
 // findLatestUnadmittedStart returns the highest session.startedAt of this site's processes that await admission, or zero.

@@ -86,7 +86,7 @@ func (l *Leader) sendDirective(node *topology.Node, directive *controlpb.Directi
 		return
 	}
 	directive.Term, directive.Incarnation = uint64(l.proposer.GetTerm()), uint64(incarnation)
-	directive.ConditionsVersion = s.conditions.GetVersion()
+	directive.ConditionsVersion, directive.SentInstant = s.conditions.GetVersion(), int64(l.now)
 	l.addModeProgress(directive)
 	s.admissionPushed = l.state.FindRecord(node.ID).AdmissionCount
 	if s.summarySentAt == 0 || l.now.Sub(s.summarySentAt) >= timing.SummaryInterval {

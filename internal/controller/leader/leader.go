@@ -35,6 +35,7 @@ type Leader struct {
 	isDecisionDue bool
 	// hasOperatorConfirmation is set from `dr confirm-no-promotion` until a storage node of this site is admitted.
 	hasOperatorConfirmation bool
+	confirmedAt             env.Instant
 
 	sessions    map[base.NodeID]*session
 	published   publication

@@ -192,7 +192,7 @@ func (l *Leader) grantImports(
 	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves)
 }
 
-// readmitNodes grants the shards that the named late nodes hold, without waiting for their other replicas.
+// readmitNodes grants the shards that the named late nodes hold, without waiting for the nodes that are down.
 func (l *Leader) readmitNodes(names []string) (*controlpb.Change, string, error) {
 	var ids []base.NodeID
 	for _, name := range names {
@@ -208,6 +208,12 @@ func (l *Leader) readmitNodes(names []string) (*controlpb.Change, string, error)
 				"%s has not offered the store that it had before the promotion", name)
 		}
 		ids = append(ids, node.ID)
+	}
+	for node, s := range l.iterateStorageNodes {
+		if l.isLate(node) && l.isUp(s) && s.report.Disk.GetHasQuarantinedStore() && l.findOffer(node) == nil && l.hasUnplacedShards() {
+			return nil, "", status.Errorf(codes.Unavailable,
+				"%s is running, and has yet to offer an earlier store that may have later writes; repeat the command, or stop that node", node.Name)
+		}
 	}
 	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
 		return slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {

@@ -52,6 +52,8 @@ const (
 	WitnessCommitInterval = 8 * ReportInterval
 	// ColdStartGrace covers an ordinary cold start, during which nodes should not log advice for the operator.
 	ColdStartGrace = 2 * FailoverInterval
+	// ConfirmationTimeout is how long after `dr confirm-no-promotion` the first node may start.
+	ConfirmationTimeout = 10 * FailoverInterval
 	// SurveyTimeout bounds the wait for the shards' leaders. It covers the elections after a node has stopped.
 	SurveyTimeout = 3 * FailoverInterval
 	// RejoinTimeout is how long a rejoin waits for the last nodes of a site, once most have joined.

@@ -771,6 +771,8 @@ type Response struct {
 	Layouts *KnownLayouts `protobuf:"bytes,72,opt,name=layouts,proto3" json:"layouts,omitempty"`
 	// Set together with logs: the shards of which the store has ever removed a replica.
 	RemovedShards []uint32 `protobuf:"varint,73,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
+	// Set together with logs, unless the running process has created the disk.
+	Unerased      *UnerasedReplicas `protobuf:"bytes,74,opt,name=unerased,proto3" json:"unerased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,59 @@ func (x *Response) GetRemovedShards() []uint32 {
 	return nil
 }
 
+func (x *Response) GetUnerased() *UnerasedReplicas {
+	if x != nil {
+		return x.Unerased
+	}
+	return nil
+}
+
+// UnerasedReplicas are the replicas that have no log for another reason than a rollback.
+type UnerasedReplicas struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By shard, the highest serial number of a replica that the store has removed, or that awaits its first image.
+	Serials       map[uint32]uint32 `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnerasedReplicas) Reset() {
+	*x = UnerasedReplicas{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnerasedReplicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnerasedReplicas) ProtoMessage() {}
+
+func (x *UnerasedReplicas) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnerasedReplicas.ProtoReflect.Descriptor instead.
+func (*UnerasedReplicas) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UnerasedReplicas) GetSerials() map[uint32]uint32 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
 // KnownLayouts are the last layouts that a node has received or stored.
 type KnownLayouts struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -901,7 +956,7 @@ type KnownLayouts struct {
 
 func (x *KnownLayouts) Reset() {
 	*x = KnownLayouts{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +968,7 @@ func (x *KnownLayouts) String() string {
 func (*KnownLayouts) ProtoMessage() {}
 
 func (x *KnownLayouts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +981,7 @@ func (x *KnownLayouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownLayouts.ProtoReflect.Descriptor instead.
 func (*KnownLayouts) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KnownLayouts) GetGeneration() uint32 {
@@ -959,7 +1014,7 @@ type Reapply struct {
 
 func (x *Reapply) Reset() {
 	*x = Reapply{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1026,7 @@ func (x *Reapply) String() string {
 func (*Reapply) ProtoMessage() {}
 
 func (x *Reapply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1039,7 @@ func (x *Reapply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reapply.ProtoReflect.Descriptor instead.
 func (*Reapply) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reapply) GetCommands() []*ShardCommand {
@@ -1006,7 +1061,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1073,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1086,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardCommand) GetShard() uint32 {
@@ -1066,7 +1121,7 @@ type ReapplyResult struct {
 
 func (x *ReapplyResult) Reset() {
 	*x = ReapplyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1133,7 @@ func (x *ReapplyResult) String() string {
 func (*ReapplyResult) ProtoMessage() {}
 
 func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1146,7 @@ func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReapplyResult.ProtoReflect.Descriptor instead.
 func (*ReapplyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReapplyResult) GetResults() []*CommandResult {
@@ -1124,7 +1179,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1191,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1204,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1211,7 +1266,7 @@ type ListedKey struct {
 
 func (x *ListedKey) Reset() {
 	*x = ListedKey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1278,7 @@ func (x *ListedKey) String() string {
 func (*ListedKey) ProtoMessage() {}
 
 func (x *ListedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1291,7 @@ func (x *ListedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedKey.ProtoReflect.Descriptor instead.
 func (*ListedKey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListedKey) GetKey() []byte {
@@ -1265,7 +1320,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1332,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1345,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Survey) GetMaxSnapshotEpoch() uint64 {
@@ -1323,7 +1378,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1390,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1403,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SurveyResult) GetSnapshot() string {
@@ -1397,7 +1452,7 @@ type EmptyReplica struct {
 
 func (x *EmptyReplica) Reset() {
 	*x = EmptyReplica{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1464,7 @@ func (x *EmptyReplica) String() string {
 func (*EmptyReplica) ProtoMessage() {}
 
 func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1477,7 @@ func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyReplica.ProtoReflect.Descriptor instead.
 func (*EmptyReplica) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EmptyReplica) GetShard() uint32 {
@@ -1465,7 +1520,7 @@ type ReplicaEpochs struct {
 
 func (x *ReplicaEpochs) Reset() {
 	*x = ReplicaEpochs{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1532,7 @@ func (x *ReplicaEpochs) String() string {
 func (*ReplicaEpochs) ProtoMessage() {}
 
 func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1545,7 @@ func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
 func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaEpochs) GetShard() uint32 {
@@ -1616,7 +1671,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1683,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1696,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -1885,7 +1940,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1952,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1965,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -1965,7 +2020,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2032,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2045,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -2044,7 +2099,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2111,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2124,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -2119,7 +2174,7 @@ type RetainedSnapshots struct {
 
 func (x *RetainedSnapshots) Reset() {
 	*x = RetainedSnapshots{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2186,7 @@ func (x *RetainedSnapshots) String() string {
 func (*RetainedSnapshots) ProtoMessage() {}
 
 func (x *RetainedSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2199,7 @@ func (x *RetainedSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedSnapshots.ProtoReflect.Descriptor instead.
 func (*RetainedSnapshots) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetainedSnapshots) GetFirst() []uint64 {
@@ -2177,7 +2232,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2244,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2257,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -2264,7 +2319,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2331,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2344,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -2366,7 +2421,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2433,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2446,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{25}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -2467,7 +2522,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bLogStart\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xce\x04\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x8d\x05\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
@@ -2483,7 +2538,13 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
 	"log_starts\x18G \x03(\v2\x19.twinkv.recovery.LogStartR\tlogStarts\x127\n" +
 	"\alayouts\x18H \x01(\v2\x1d.twinkv.recovery.KnownLayoutsR\alayouts\x12%\n" +
-	"\x0eremoved_shards\x18I \x03(\rR\rremovedShards\"s\n" +
+	"\x0eremoved_shards\x18I \x03(\rR\rremovedShards\x12=\n" +
+	"\bunerased\x18J \x01(\v2!.twinkv.recovery.UnerasedReplicasR\bunerased\"\x98\x01\n" +
+	"\x10UnerasedReplicas\x12H\n" +
+	"\aserials\x18\x01 \x03(\v2..twinkv.recovery.UnerasedReplicas.SerialsEntryR\aserials\x1a:\n" +
+	"\fSerialsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"s\n" +
 	"\fKnownLayouts\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -2641,7 +2702,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*RequestPart)(nil),                // 1: twinkv.recovery.RequestPart
@@ -2651,94 +2712,98 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Read)(nil),                       // 5: twinkv.recovery.Read
 	(*LogStart)(nil),                   // 6: twinkv.recovery.LogStart
 	(*Response)(nil),                   // 7: twinkv.recovery.Response
-	(*KnownLayouts)(nil),               // 8: twinkv.recovery.KnownLayouts
-	(*Reapply)(nil),                    // 9: twinkv.recovery.Reapply
-	(*ShardCommand)(nil),               // 10: twinkv.recovery.ShardCommand
-	(*ReapplyResult)(nil),              // 11: twinkv.recovery.ReapplyResult
-	(*CommandResult)(nil),              // 12: twinkv.recovery.CommandResult
-	(*ListedKey)(nil),                  // 13: twinkv.recovery.ListedKey
-	(*Survey)(nil),                     // 14: twinkv.recovery.Survey
-	(*SurveyResult)(nil),               // 15: twinkv.recovery.SurveyResult
-	(*EmptyReplica)(nil),               // 16: twinkv.recovery.EmptyReplica
-	(*ReplicaEpochs)(nil),              // 17: twinkv.recovery.ReplicaEpochs
-	(*NodeState)(nil),                  // 18: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 19: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 20: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 21: twinkv.recovery.Plan
-	(*RetainedSnapshots)(nil),          // 22: twinkv.recovery.RetainedSnapshots
-	(*Choices)(nil),                    // 23: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 24: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 25: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 26: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 27: twinkv.control.PromotionRecord
-	(*ReadChanges)(nil),                // 28: twinkv.recovery.ReadChanges
-	(*AdvanceUndo)(nil),                // 29: twinkv.recovery.AdvanceUndo
-	(*controlpb.Witness)(nil),          // 30: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 31: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 32: twinkv.recovery.ChangePage
-	(UndoState)(0),                     // 33: twinkv.recovery.UndoState
-	(*v1.NodeSpec)(nil),                // 34: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 35: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 36: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 37: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 38: twinkv.recovery.Undo
+	(*UnerasedReplicas)(nil),           // 8: twinkv.recovery.UnerasedReplicas
+	(*KnownLayouts)(nil),               // 9: twinkv.recovery.KnownLayouts
+	(*Reapply)(nil),                    // 10: twinkv.recovery.Reapply
+	(*ShardCommand)(nil),               // 11: twinkv.recovery.ShardCommand
+	(*ReapplyResult)(nil),              // 12: twinkv.recovery.ReapplyResult
+	(*CommandResult)(nil),              // 13: twinkv.recovery.CommandResult
+	(*ListedKey)(nil),                  // 14: twinkv.recovery.ListedKey
+	(*Survey)(nil),                     // 15: twinkv.recovery.Survey
+	(*SurveyResult)(nil),               // 16: twinkv.recovery.SurveyResult
+	(*EmptyReplica)(nil),               // 17: twinkv.recovery.EmptyReplica
+	(*ReplicaEpochs)(nil),              // 18: twinkv.recovery.ReplicaEpochs
+	(*NodeState)(nil),                  // 19: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 20: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 21: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 22: twinkv.recovery.Plan
+	(*RetainedSnapshots)(nil),          // 23: twinkv.recovery.RetainedSnapshots
+	(*Choices)(nil),                    // 24: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 25: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 26: twinkv.recovery.ClientState
+	nil,                                // 27: twinkv.recovery.UnerasedReplicas.SerialsEntry
+	(*v1.Fence)(nil),                   // 28: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 29: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 30: twinkv.recovery.ReadChanges
+	(*AdvanceUndo)(nil),                // 31: twinkv.recovery.AdvanceUndo
+	(*controlpb.Witness)(nil),          // 32: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 33: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 34: twinkv.recovery.ChangePage
+	(UndoState)(0),                     // 35: twinkv.recovery.UndoState
+	(*v1.NodeSpec)(nil),                // 36: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 37: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 38: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 39: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 40: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	26, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	28, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	2,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	20, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	20, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	21, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	21, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	5,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	23, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	27, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	24, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	29, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	4,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	3,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
-	14, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	28, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	29, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
-	9,  // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
+	15, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
+	30, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	31, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
+	10, // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
-	30, // 14: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	26, // 15: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	31, // 16: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	18, // 17: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	20, // 18: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	15, // 19: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	32, // 20: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	33, // 21: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
-	11, // 22: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	32, // 14: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	28, // 15: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	33, // 16: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	19, // 17: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	21, // 18: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	16, // 19: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	34, // 20: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	35, // 21: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
+	12, // 22: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	6,  // 23: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
-	8,  // 24: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
-	10, // 25: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
-	12, // 26: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	13, // 27: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	17, // 28: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	16, // 29: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	34, // 30: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	19, // 31: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	26, // 32: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	35, // 33: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	36, // 34: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	30, // 35: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	3,  // 36: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	27, // 37: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	31, // 38: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	31, // 39: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	35, // 40: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	23, // 41: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	37, // 42: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	22, // 43: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
-	38, // 44: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	26, // 45: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	25, // 46: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	3,  // 47: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 48: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	7,  // 49: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	49, // [49:50] is the sub-list for method output_type
-	48, // [48:49] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	9,  // 24: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
+	8,  // 25: twinkv.recovery.Response.unerased:type_name -> twinkv.recovery.UnerasedReplicas
+	27, // 26: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
+	11, // 27: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
+	13, // 28: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	14, // 29: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	18, // 30: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	17, // 31: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
+	36, // 32: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	20, // 33: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	28, // 34: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	37, // 35: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	38, // 36: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	32, // 37: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	3,  // 38: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	29, // 39: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	33, // 40: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	33, // 41: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	37, // 42: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	24, // 43: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	39, // 44: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	23, // 45: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
+	40, // 46: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	28, // 47: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	26, // 48: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 49: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 50: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 51: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	51, // [51:52] is the sub-list for method output_type
+	50, // [50:51] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2763,14 +2828,14 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Reapply)(nil),
 		(*Request_Part)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,8 @@ type Agent struct {
 	nextReportAt env.Instant
 	// challenge is that of the last directive whose witness agreed with the disk. Every report returns it.
 	challenge uint64
+	// receipt is that of the last directive. It is replaced, never modified.
+	receipt *controlpb.DirectiveReceipt
 	// refusal is the last reason for which the leader did not admit this process, or "".
 	refusal string
 	// admittedGeneration is zero until this process is admitted.
@@ -98,7 +100,7 @@ type controllerLeader struct {
 // New returns the Agent of host. It reads the host's records, and sends nothing before Advance.
 func New(environment env.Environment, host Host, options Options) *Agent {
 	a := &Agent{
-		environment: environment, host: host, options: options,
+		environment: environment, host: host, options: options, receipt: &controlpb.DirectiveReceipt{},
 		settings: topology.MakeDefaultSettings(), callSerial: environment.GetRandom().Uint64() >> 1,
 	}
 	a.drift = drift.NewMonitor(drift.File{

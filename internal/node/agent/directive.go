@@ -21,7 +21,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if !a.followLeader(header, directive.Term) {
 		return nil
 	}
-	a.promotion = nil
+	a.promotion, a.receipt = nil, &controlpb.DirectiveReceipt{Term: directive.Term, SentInstant: directive.SentInstant}
 	if identity.Fenced && header.Generation == identity.Generation {
 		return nil
 	}

@@ -29,7 +29,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		SettingsVersion: a.settingsVersion,
 		Alarms:          a.encodeAlarms(), Unanswered: a.leader.node == 0 || now.Sub(a.leader.heardAt) >= timing.ReportTimeout,
 		Configuration: controlpb.EncodeConfiguration(a.drift, a.topology), StoredClusterVersion: a.storedClusterVersion,
-		MembershipStored: a.unsyncedMembershipCount == 0,
+		MembershipStored: a.unsyncedMembershipCount == 0, Receipt: a.receipt,
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()

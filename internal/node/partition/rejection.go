@@ -18,20 +18,27 @@ func (r *replica) isInOtherSite(member raft.Member) bool {
 	return member.Site != r.partition.options.Self.Site
 }
 
-// markTermUnconfirmed must follow the start of a leadership. A member that is added later has no entry of an earlier leader.
+// markTermUnconfirmed must follow the start of a leadership. A member that was removed behind a cut link keeps its log, so
+// only a shard that has no node in the other site since a promotion is exempt.
 func (r *replica) markTermUnconfirmed() {
-	if slices.ContainsFunc(r.getMembers(), r.isInOtherSite) {
+	p, layout := r.partition, r.getLayout()
+	isRemote := func(id base.NodeID) bool {
+		node := p.topology.FindNode(id)
+		return node != nil && node.Site != p.options.Self.Site
+	}
+	if slices.ContainsFunc(r.getMembers(), r.isInOtherSite) || slices.ContainsFunc(layout[:], isRemote) {
 		r.leadership.unconfirmedIndex = r.group.GetLastID().Index
 	}
 }
 
-// mayHaveRevivableEntries reports whether a member in the other site may hold entries that the leader's log lacks.
+// mayHaveRevivableEntries reports whether a replica in the other site may hold entries that the leader's log lacks.
 func (r *replica) mayHaveRevivableEntries() bool {
 	l := r.leadership
-	if !slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+	isUnconfirmed := func(member raft.Member) bool {
 		progress, _ := r.group.GetProgress(member.ID)
 		return r.isInOtherSite(member) && progress.Match < l.unconfirmedIndex
-	}) {
+	}
+	if members := r.getMembers(); slices.ContainsFunc(members, r.isInOtherSite) && !slices.ContainsFunc(members, isUnconfirmed) {
 		l.unconfirmedIndex = 0
 	}
 	return l.unconfirmedIndex != 0
