@@ -191,6 +191,29 @@ func TestKnownIssueRolledBackControllerForgetsAsyncState(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }
 
+// The survivors cannot tell this schedule from the one above, in which a write of state 2 is on the dead nodes alone.
+func TestControllersWithoutWitnessesProveNoSync(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		c.restartControllersWithoutWitnesses(t, false)
+		report, _ := c.Promote(c.DestroySite(east))
+		require.Equal(t, []uint64{2}, report.PossiblyMissingStateIds)
+	})
+}
+
+func TestLeasesResumeWithoutAbsentController(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		c.restartControllersWithoutWitnesses(t, false)
+		for _, p := range c.GetSiteNodes(east) {
+			p.release()
+		}
+		c.RunFor(10 * time.Second)
+		report, _ := c.Promote(c.DestroySite(east))
+		require.Equal(t, failover.VerdictNoDataLoss, report.Verdict)
+	})
+}
+
 // Controllers that waited for a witness in the schedule above would prevent this recovery.
 func TestRecoveryNeedsControllersWithoutWitnesses(t *testing.T) {
 	t.Parallel()

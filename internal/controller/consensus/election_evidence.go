@@ -44,6 +44,14 @@ func (r *Replica) hasUncheckedVoter() bool {
 	})
 }
 
+// MayLackCommittedChange reports whether the quorum may contain a rolled-back disk, whose only witness is down.
+func (l *Leadership) MayLackCommittedChange() bool {
+	r := l.replica
+	return r.hasUncheckedVoter() || slices.ContainsFunc(r.peers, func(other *peer) bool {
+		return other.last.HasUncheckedVoter && r.isParticipating(other) && r.isVoter(other.header.From)
+	})
+}
+
 // lacksReportedState reports whether the nodes would still be ahead if the whole log were applied.
 func (r *Replica) lacksReportedState() bool {
 	unapplied := r.listUnappliedEntries()

@@ -121,6 +121,7 @@ func (r *Replica) sendToPeer(other *peer, message *controlpb.PeerMessage) {
 	if r.state != nil {
 		message.GroupId, message.Established = r.state.Stored.GroupId, r.IsEstablished()
 		message.AuditCount, message.LogEnd = r.countAuditEvents(), r.describeLogEnd()
+		message.HasUncheckedVoter = r.hasUncheckedVoter()
 		if r.storage.durableTerm == r.group.GetTerm() && !r.isSuperseded {
 			r.addRound(message)
 		}

@@ -1846,8 +1846,10 @@ type PeerMessage struct {
 	Configuration *ProcessConfiguration `protobuf:"bytes,50,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// Whether the sender reaches a majority of its own site's controllers, and of that site's node set.
 	ReachesOwnSite bool `protobuf:"varint,51,opt,name=reaches_own_site,json=reachesOwnSite,proto3" json:"reaches_own_site,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether some voter has not compared its witness with the sender's disk since the sender started.
+	HasUncheckedVoter bool `protobuf:"varint,190,opt,name=has_unchecked_voter,json=hasUncheckedVoter,proto3" json:"has_unchecked_voter,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -2030,6 +2032,13 @@ func (x *PeerMessage) GetConfiguration() *ProcessConfiguration {
 func (x *PeerMessage) GetReachesOwnSite() bool {
 	if x != nil {
 		return x.ReachesOwnSite
+	}
+	return false
+}
+
+func (x *PeerMessage) GetHasUncheckedVoter() bool {
+	if x != nil {
+		return x.HasUncheckedVoter
 	}
 	return false
 }
@@ -2488,7 +2497,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
 	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12 \n" +
-	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xfb\x06\n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xac\a\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
@@ -2516,7 +2525,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\alog_end\x18\x13 \x01(\v2\x16.twinkv.control.LogEndR\x06logEnd\x12(\n" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12J\n" +
 	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12(\n" +
-	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSiteB\x0f\n" +
+	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSite\x12/\n" +
+	"\x13has_unchecked_voter\x18\xbe\x01 \x01(\bR\x11hasUncheckedVoterB\x0f\n" +
 	"\r_grant_age_ns\"\xab\x04\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +

@@ -44,9 +44,11 @@ type testTerm struct {
 	lastSent map[base.NodeID]*controlpb.Envelope
 }
 
-func (*testTerm) GetTerm() base.Term                            { return 2 }
-func (*testTerm) IsCurrent() bool                               { return true }
-func (*testTerm) TakeGrants() []mode.Grant                      { return nil }
+func (*testTerm) GetTerm() base.Term           { return 2 }
+func (*testTerm) IsCurrent() bool              { return true }
+func (*testTerm) TakeGrants() []mode.Grant     { return nil }
+func (*testTerm) MayLackCommittedChange() bool { return false }
+
 func (*testTerm) IsGenerationConfirmed() bool                   { return true }
 func (*testTerm) ListPeers() []consensus.PeerView               { return nil }
 func (*testTerm) ComputeRoundTripP99(base.SiteID) time.Duration { return 0 }

@@ -77,6 +77,12 @@ func (l *Leader) countLaggingShards() int {
 	return laggingCount + max(shardCount-servingCount, 0)
 }
 
+// mayHaveForgottenAsyncWrites reports whether a lease could prove sync although a rollback has erased a later async state.
+// Its writes are in both sites once every shard is current there.
+func (l *Leader) mayHaveForgottenAsyncWrites() bool {
+	return l.group.MayLackCommittedChange() && l.countLaggingShards() > 0
+}
+
 // checkNodeReplaced reports whether the removed node id can append no write. It may have heard neither of its removal,
 // nor of the leaders that have deposed it. But it needs recent echoes, which no node with the current topology sends it.
 func (l *Leader) checkNodeReplaced(id base.NodeID) bool {

@@ -31,6 +31,7 @@ type Group interface {
 
 	GetNodeEvidence() consensus.NodeEvidence
 	IsGenerationConfirmed() bool
+	MayLackCommittedChange() bool
 	ConfirmGeneration()
 
 	ListPeers() []consensus.PeerView

@@ -157,7 +157,7 @@ func (l *Leader) observeAdmittedReport(node *topology.Node, s *session) {
 			s.recoveredCount = max(s.recoveredCount, report.RecoveredOffset+uint32(len(report.RecoveredShards)))
 		}
 	}
-	if report.LeaseRequest != 0 && !l.state.IsFenced() {
+	if report.LeaseRequest != 0 && !l.state.IsFenced() && !l.mayHaveForgottenAsyncWrites() {
 		grant := mode.Grant{Node: node.ID, Incarnation: s.header.Incarnation, Request: report.LeaseRequest}
 		l.modeMachine.RequestLease(l.now, grant)
 	}
