@@ -23,5 +23,9 @@ Frames identify a promotion only by its generation.
 the previous generation by subtracting one. A site that is cut off in the first moment of a switchover does not know of it, and asks for no confirmation. Only a controller detects the
 conflict, and a node that joined after the promotion does not fence itself.
 
+**Attempt.** One site was made to skip 99 more states in a switchover. In one order of the failures the two promotions then started with states 5 and 104, and in the other with 104 and 5.
+The second site chose the same ID whether or not the first had been promoted, because its disks are the same. So any rule without a clock gives a lower ID in one of the orders, which the
+cluster later reaches again. IDs from the wall clock need the [large skip that breaks later reports](bug-old-disks-reuse-state-ids.md). The change was withdrawn.
+
 **Tests.** `TestObservedGenerationRefusesRecoveryAfterRestart`, `TestFenceInSwitchoverRequiresNoPromotionConfirmation`, `TestLaterPromotionToSameGenerationFencesEarlierOne`
 and `TestKnownIssueSecondPromotionReusesStateIDs`.

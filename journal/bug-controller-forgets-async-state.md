@@ -1,14 +1,19 @@
-# A rolled-back controller forgets an async state (open)
+# A rolled-back controller forgets an async state (the verdict is fixed)
 
 **Found by** a model-run independent test of the journal's assumptions, as a suspicion. A simulation confirmed it.
 
 **How it showed.** Behind a cut link and with one controller down, the other two started async state 2, which only a shard's two primary replicas learned. Those and the controller leader
-stopped, and the second controller was rolled back. The remaining two elected a leader, which announced state 1 (I5). By reading, its leases could then support a false `no-data-loss`.
+stopped, and the second controller was rolled back. The remaining two elected a leader, which announced state 1 (I5). With the same disks, its leases gave `no-data-loss` in a simulation.
 
 **Cause.** With a voter unheard, a controller takes the first storage node that it hears as its witness.
 
-**Why it stays.** No running process has seen the state. The survivors have the same disks as after the same failures without any rollback, so the only remedy is to wait for the dead
-machines in both cases. In the second case that stops every shard after a power loss from which one controller and two nodes do not return, and `dr recover`, which would end it, needs
-the controllers. `TestRecoveryNeedsControllersWithoutWitnesses` runs that schedule. A wait is acceptable only with a new operator command that ends it, and was not built.
+**Fix.** The leader grants no lease while some shard is not current in both sites, and some running voter has not had its disk checked by every other voter. A shard that is current in
+both sites has no write in one site only. The verdict thus names the forgotten state until the shard's nodes return, or `dr recover` has reported their loss.
 
-**Test.** `TestKnownIssueRolledBackControllerForgetsAsyncState`.
+**Cost.** One protocol field. If one controller is down, another has restarted since, and a shard is unavailable, a stop time no longer proves `no-data-loss`. An earlier binary sends no such field.
+
+**What stays.** The controllers still announce state 1. No running process has seen state 2, and the survivors have the same disks as after the same failures without any rollback, so
+they must act alike in both cases. To wait for the dead machines stops every shard after a power loss from which one controller and two nodes do not return, and `dr recover`, which would end it, needs
+the controllers (`TestRecoveryNeedsControllersWithoutWitnesses`). To start async at once would leave sync in every staggered power-up.
+
+**Tests.** `TestControllersWithoutWitnessesProveNoSync`, `TestLeasesResumeWithoutAbsentController` and `TestKnownIssueRolledBackControllerForgetsAsyncState`.

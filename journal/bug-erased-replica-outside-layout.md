@@ -7,11 +7,13 @@ primary site, the verdict was `no-data-loss` without the write.
 
 **Cause.** The node's verification waits only for absent replicas that its layouts name. The verdict takes a member without a log for one that has received nothing.
 
-**Fix.** A promotion counts a disk as unverified if the best log of a shard lists it as a member, the newest layout omits it, and it neither has nor has removed a replica of that shard.
+**Fix.** A promotion counts a disk as unverified if the best log of a shard lists it as a member, and the node cannot account for that replica. The node sends the serial number of each
+shard's last removed replica, or of an empty one that a leader has checked. A process that created its disk is exempt.
 
-**Elsewhere.** `dr recover` counts a voter without a log as dead. The record of removed replicas names only the shard, so a node that had removed an earlier replica of the same shard, or that is
-assigned to it again before any leader reaches it, still needs a witness.
+The first fix exempted every node of the newest layout, and every node that had ever removed the shard. Simulations gave a false `no-data-loss` through each exemption.
 
-**Test.** `TestVerdictNamesErasedReplicaOutsideLayout`.
+**Elsewhere.** `dr recover` counts a voter without a log as dead. A node with an earlier binary sends no serial numbers, and still needs a witness.
 
-**Cost.** A member that was added and unassigned again before its first image makes a promotion in that interval say `possible-data-loss`, unless the operator attests the disks.
+**Tests.** `TestVerdictNamesErasedReplicaOutsideLayout`, `TestVerdictNamesErasedReplicaAfterEarlierRemoval`, `TestVerdictNamesErasedReplicaAfterReassignment` and `TestMemberWithoutImageKeepsVerdict`.
+
+**Cost.** A promotion says `possible-data-loss` if a new member on a disk that has had a restart has not exchanged one round trip with its leader, unless the operator attests the disks.
