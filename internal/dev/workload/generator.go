@@ -113,6 +113,8 @@ type generator struct {
 	random      *rand.Rand
 	zipf        *rand.Zipf // nil for uniform accounts.
 	totalWeight int
+	// hasRecordDeletes is set if an operation deletes KeysRecords.
+	hasRecordDeletes bool
 
 	// The request under construction. The client copies it, so the buffers are reused.
 	transaction client.Transaction
@@ -125,6 +127,7 @@ func newGenerator(space *keySpace, random *rand.Rand) *generator {
 	g.transaction.RequireBothSites = space.spec.RequireBothSites
 	for _, operation := range space.spec.Operations {
 		g.totalWeight += int(operation.Weight)
+		g.hasRecordDeletes = g.hasRecordDeletes || operation.Kind == KindDelete && operation.Keys == KeysRecords
 	}
 	return g
 }
@@ -171,23 +174,34 @@ func (g *generator) makePaymentKey(ordinal uint64) history.KeyID {
 	return history.MakeKeyID(history.ClassPayment, 0, ordinal)
 }
 
+// chooseRecordWrite returns an update or a delete of KeysRecords, preferring operation.Kind. It creates a record only if
+// neither is due, so that late updates do not raise the record count above Spec.RetainedRecordCount.
+func (g *generator) chooseRecordWrite(operation *Operation, write history.WriteID, now time.Duration) history.Record {
+	var update pendingUpdate
+	var isUpdateDue bool
+	if operation.Kind == KindCompareAndSwap {
+		update, isUpdateDue = g.updates.popDueUpdate(now)
+	}
+	if !isUpdateDue && g.hasRecordDeletes {
+		if key, found := g.takeExcessRecord(); found {
+			return history.Record{Key: key, Kind: history.KindDelete, Write: write}
+		}
+	}
+	if operation.Kind == KindDelete {
+		update, isUpdateDue = g.updates.popDueUpdate(now)
+	}
+	if !isUpdateDue {
+		update.key = g.chooseKey(operation)
+	}
+	return history.Record{Key: update.key, Kind: history.KindPut, Write: write, Conditional: true, Expected: update.version}
+}
+
 // appendRecords appends one record per key of a new operation. Only the last can have a condition.
 func (g *generator) appendRecords(
 	records []history.Record, operation *Operation, write history.WriteID, now time.Duration,
 ) []history.Record {
-	if operation.Kind == KindDelete && operation.Keys == KeysRecords {
-		if key, found := g.takeExcessRecord(); found {
-			return append(records, history.Record{Key: key, Kind: history.KindDelete, Write: write})
-		}
-	}
 	if (operation.Kind == KindCompareAndSwap || operation.Kind == KindDelete) && operation.Keys == KeysRecords {
-		update, found := g.updates.popDueUpdate(now)
-		if !found {
-			update.key = g.chooseKey(operation)
-		}
-		return append(records, history.Record{
-			Key: update.key, Kind: history.KindPut, Write: write, Conditional: true, Expected: update.version,
-		})
+		return append(records, g.chooseRecordWrite(operation, write, now))
 	}
 	record := history.Record{Key: g.chooseKey(operation), Kind: history.KindPut, Write: write}
 	switch operation.Kind {

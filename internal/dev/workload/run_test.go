@@ -350,6 +350,19 @@ func TestPaymentRetentionKeepsStoreSizeConstant(t *testing.T) {
 	}
 }
 
+func TestPaymentRetentionKeepsStoreSizeWithoutDueUpdates(t *testing.T) {
+	const retainedCount = 2000
+	spec, err := LoadSpec("payment-retention")
+	require.NoError(t, err)
+	spec.OperationsPerShard, spec.UpdateDelayMilliseconds, spec.RetainedRecordCount = 500, 3_600_000, retainedCount
+	store := newMemoryClient()
+	run, err := Start(t.Context(), []Client{store}, Options{Spec: spec, Concurrency: 16})
+	require.NoError(t, err)
+	_, recorded := run.Wait()
+	require.NoError(t, Verify(t.Context(), store, recorded, VerifyOptions{}).GetError())
+	require.InDelta(t, retainedCount, len(store.items), retainedCount/4)
+}
+
 func TestVerifyJudgesExpiry(t *testing.T) {
 	store := newMemoryClient()
 	_, recorded := runWorkload(t, store, "payment-expiry", 0)

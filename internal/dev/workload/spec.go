@@ -52,6 +52,7 @@ const (
 	// KeysRecords are random IDs: a put takes a new one, and a get any existing one. A compare-and-swap updates the
 	// oldest record that a put-if-absent created at least Spec.UpdateDelayMilliseconds ago, or else creates one.
 	// A delete takes the oldest record if more than Spec.RetainedRecordCount exist, and else acts as a compare-and-swap.
+	// In a workload with such deletes, a compare-and-swap also deletes an excess record before it would create one.
 	KeysRecords KeySet = "records"
 	// KeysBalance is a single counter.
 	KeysBalance KeySet = "balance"
