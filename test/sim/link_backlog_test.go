@@ -50,14 +50,15 @@ func (c *Cluster) newIncompressiblePut(size int) *Operation {
 }
 
 // limitConnections gives each foreground connection from leader to the other site a fixed bandwidth.
-func (c *Cluster) limitConnections(leader *Process) {
-	const connectionBytesPerSecond = 200_000
+func (c *Cluster) limitConnections(leader *Process) { c.limitConnectionsTo(leader, 200_000) }
+
+func (c *Cluster) limitConnectionsTo(leader *Process, connectionBytesPerSecond int) {
 	busyUntil := map[*Process]time.Duration{}
 	c.Network.GetExtraDelay = func(frame *Frame) time.Duration {
 		if frame.From != leader || frame.To.Spec.Site == east || frame.Lane != env.LaneForeground {
 			return 0
 		}
-		busyUntil[frame.To] = max(busyUntil[frame.To], c.now) + time.Second*time.Duration(len(frame.data))/connectionBytesPerSecond
+		busyUntil[frame.To] = max(busyUntil[frame.To], c.now) + time.Second*time.Duration(len(frame.data))/time.Duration(connectionBytesPerSecond)
 		return busyUntil[frame.To] - c.now
 	}
 }
@@ -237,6 +238,27 @@ func TestFaultOnSaturatedLinkStaysInSync(t *testing.T) {
 				injectFault(c, runWrites)
 				runWrites(20 * time.Second)
 				require.Equal(t, base.InitialStateID, c.GetStateID())
+			})
+		})
+	}
+}
+
+// The write needs 20 s to cross the link, so its shard counts as blocked only after timing.CongestedAfter.
+func TestCutAfterCongestionEndsStallBeforeDeadline(t *testing.T) {
+	t.Parallel()
+	for cutDelay := time.Duration(0); cutDelay <= 7*time.Second; cutDelay += 500 * time.Millisecond {
+		t.Run(fmt.Sprint("cutDelay=", cutDelay), func(t *testing.T) {
+			runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, CheckpointSize: 16 << 20}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				c.RunOperations(time.Second, c.NewPut(0, 1))
+				leader := c.FindLeader(0)
+				c.limitConnectionsTo(leader, 10_000)
+				c.Schedule(cutDelay, func() { c.Schedule(2*time.Second, c.Network.CutLink()) })
+				startedAt := c.now
+				attempt := c.StartAttempt(leader, c.newIncompressiblePut(200_000), c.CompleteOperation)
+				c.PollUntil("the response", 20*time.Second, func() bool { return attempt.Response != nil })
+				require.Equal(t, command.CodeOK, attempt.Response.Code)
+				require.Less(t, c.now-startedAt, topology.MakeDefaultSettings().MaxWriteStall*81/100, "the deadline of a gRPC or HTTP call")
 			})
 		})
 	}

@@ -544,15 +544,17 @@ func (x *ProcessConfiguration) GetRelocation() *v1.NodeSpec {
 
 // Load summarizes a node's replicas, traffic and peers. Rates cover about the last second.
 type Load struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaCount   uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount    uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	ServingCount   uint32                 `protobuf:"varint,3,opt,name=serving_count,json=servingCount,proto3" json:"serving_count,omitempty"`
-	BlockedCount   uint32                 `protobuf:"varint,4,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
-	LaggingCount   uint32                 `protobuf:"varint,5,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
-	UnsettledCount uint32                 `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
-	Lagging        []*v1.LaggingShard     `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
-	DiskStalled    bool                   `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaCount uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount  uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	ServingCount uint32                 `protobuf:"varint,3,opt,name=serving_count,json=servingCount,proto3" json:"serving_count,omitempty"`
+	BlockedCount uint32                 `protobuf:"varint,4,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
+	// The longest wait of a blocked shard.
+	BlockedWaitNs  int64              `protobuf:"varint,210,opt,name=blocked_wait_ns,json=blockedWaitNs,proto3" json:"blocked_wait_ns,omitempty"`
+	LaggingCount   uint32             `protobuf:"varint,5,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
+	UnsettledCount uint32             `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
+	Lagging        []*v1.LaggingShard `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	DiskStalled    bool               `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// Whether the node's heartbeats pass while its Raft messages do not.
 	NetworkStalled bool `protobuf:"varint,61,opt,name=network_stalled,json=networkStalled,proto3" json:"network_stalled,omitempty"`
 	// Whether the node has declared itself much slower than the others of its site.
@@ -645,6 +647,13 @@ func (x *Load) GetServingCount() uint32 {
 func (x *Load) GetBlockedCount() uint32 {
 	if x != nil {
 		return x.BlockedCount
+	}
+	return 0
+}
+
+func (x *Load) GetBlockedWaitNs() int64 {
+	if x != nil {
+		return x.BlockedWaitNs
 	}
 	return 0
 }
@@ -2374,12 +2383,13 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\x83\v\n" +
+	"relocation\"\xac\v\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
 	"\rserving_count\x18\x03 \x01(\rR\fservingCount\x12#\n" +
-	"\rblocked_count\x18\x04 \x01(\rR\fblockedCount\x12#\n" +
+	"\rblocked_count\x18\x04 \x01(\rR\fblockedCount\x12'\n" +
+	"\x0fblocked_wait_ns\x18\xd2\x01 \x01(\x03R\rblockedWaitNs\x12#\n" +
 	"\rlagging_count\x18\x05 \x01(\rR\flaggingCount\x12'\n" +
 	"\x0funsettled_count\x18\x06 \x01(\rR\x0eunsettledCount\x121\n" +
 	"\alagging\x18\a \x03(\v2\x17.twinkv.v1.LaggingShardR\alagging\x12!\n" +

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/controller/clusterstatus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -144,6 +145,7 @@ func (l *Leader) observeAdmittedReport(node *topology.Node, s *session) {
 		PreparedID: base.StateID(report.PreparedId), SetVersion: report.SetVersion,
 		ConsentedSyncID: base.StateID(report.ConsentedSyncId), BarrierID: base.StateID(report.BarrierId),
 		BlockedCount: int(load.GetBlockedCount()), LeaseSettingsVersion: report.LeaseSettingsVersion,
+		BlockedWait:         time.Duration(load.GetBlockedWaitNs()),
 		RemotePeerCount:     int(load.GetRemotePeers().GetCount()),
 		LiveRemotePeerCount: int(load.GetRemotePeers().GetLiveCount()),
 	})

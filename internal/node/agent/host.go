@@ -85,6 +85,8 @@ type ShardReport struct {
 	// BlockedCount counts the shards in which an entry that a majority holds has waited 500 ms for the
 	// secondary site. A shard without a reachable majority is not blocked.
 	BlockedCount int
+	// BlockedWait is the longest wait of those entries.
+	BlockedWait time.Duration
 	// LaggingCount counts the shards that are not current in both sites.
 	LaggingCount int
 	// UnsettledCount counts the shards whose configuration or leader differs from the Layout that was

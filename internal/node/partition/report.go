@@ -14,6 +14,7 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		LeaderCount:              p.leaderCount,
 		ServingCount:             p.statusCounts[statusServing],
 		BlockedCount:             p.statusCounts[statusBlocked],
+		BlockedWait:              p.measureBlockedWait(),
 		LaggingCount:             p.statusCounts[statusLagging],
 		UnsettledCount:           p.statusCounts[statusUnsettled],
 		RecoveredStateID:         p.identity.StateID,

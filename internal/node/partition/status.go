@@ -127,6 +127,19 @@ func (r *replica) isBlocked(wait time.Duration) bool {
 	})
 }
 
+// measureBlockedWait returns the longest time that a blocked shard has waited for the other site, or zero.
+func (p *Partition) measureBlockedWait() (wait time.Duration) {
+	if p.statusCounts[statusBlocked] == 0 {
+		return 0
+	}
+	for _, r := range p.serial.watched {
+		if r.leadership != nil && r.leadership.status.has(statusBlocked) {
+			wait = max(wait, p.now.Sub(r.leadership.waitingSince))
+		}
+	}
+	return wait
+}
+
 // isIdleBeforeFirstCommit reports whether no client waits for a new shard, and it reaches a voter in the other site. The
 // first elections of all shards share the link, so the wait for its first entry is no sign of a fault.
 func (r *replica) isIdleBeforeFirstCommit() bool {

@@ -18,6 +18,9 @@ func (m *Machine) findImpairment(input *Input) string {
 			continue
 		}
 		blockedCount += report.BlockedCount
+		if report.BlockedWait > 0 {
+			m.stalledSince = min(m.stalledSince, report.arrival.Add(-report.BlockedWait))
+		}
 		if report.Site == m.site {
 			localCount++
 			if report.LiveRemotePeerCount > 0 {
@@ -66,6 +69,9 @@ func (m *Machine) isDraining(input *Input) bool {
 	}
 	settings := &input.Settings
 	expiry := m.grantor.GetExpiry(input.State.ComputeLongestLease(settings.AsyncAfter))
+	maxDrainTime := timing.ComputeMaxDrainTime(settings.AsyncAfter, settings.MaxWriteStall)
+	// On a congested link, writes have waited for up to timing.CongestedAfter before the last grant.
+	stall := input.Now.Sub(min(m.stalledSince, input.Now))
 	return input.Now.Sub(max(expiry, m.unblockedAt)) < timing.DrainTimeout &&
-		input.Now.Sub(expiry) < timing.ComputeMaxDrainTime(settings.AsyncAfter, settings.MaxWriteStall)
+		input.Now.Sub(expiry) < maxDrainTime && stall < settings.AsyncAfter+maxDrainTime
 }

@@ -53,6 +53,26 @@ func TestDrainEndsBeforeDeadlineOfForwardedWrites(t *testing.T) {
 	}
 }
 
+func TestDrainCountsWaitBeforeLastGrant(t *testing.T) {
+	l := newTestLeader(1)
+	l.runFor(time.Minute)
+	reportCongestion := func() {
+		l.reports[5] = Report{BlockedCount: 1, BlockedWait: 3 * time.Second, LiveRemotePeerCount: 1}
+		l.runFor(50 * time.Millisecond)
+	}
+	reportCongestion()
+	l.reports[5] = Report{LiveRemotePeerCount: 1}
+	l.runFor(2 * time.Second)
+	l.cutLinkFor(3500 * time.Millisecond)
+	require.Equal(t, base.StateID(1), l.blockFor(1800*time.Millisecond), "a wait that ended before a grant must not shorten the drain")
+
+	l.runFor(time.Minute)
+	reportCongestion()
+	l.cutLinkFor(2 * time.Second)
+	require.Equal(t, base.StateID(1), l.blockFor(2500*time.Millisecond))
+	require.Equal(t, base.StateID(2), l.blockFor(300*time.Millisecond))
+}
+
 func TestDrainEnds(t *testing.T) {
 	for name, script := range map[string]func(*testLeader) base.StateID{
 		"at its timeout": func(l *testLeader) base.StateID { return l.blockFor(2200 * time.Millisecond) },

@@ -38,6 +38,8 @@ type Report struct {
 	LeaseSettingsVersion uint64
 	// BlockedCount is the number of shards that it leads and that wait for the other site.
 	BlockedCount int
+	// BlockedWait is the longest wait of those shards. An earlier binary reports zero.
+	BlockedWait time.Duration
 	// RemotePeerCount is the number of the node's peers in the other site, of which LiveRemotePeerCount answer.
 	RemotePeerCount     int
 	LiveRemotePeerCount int
@@ -105,6 +107,8 @@ type Machine struct {
 	// blockedCount is the number of blocked shards at the last decision. unblockedAt is the last one at which it fell.
 	blockedCount int
 	unblockedAt  env.Instant
+	// stalledSince is the earliest start of a blocked shard's wait since grants were last accepted, or env.Never.
+	stalledSince env.Instant
 	// stableSince and lastStable are the first and last decision of the secondary site's latest period of stability.
 	stableSince, lastStable env.Instant
 	// decayStart is the start of the unimpaired time that counts towards relapseDecay.
@@ -122,6 +126,7 @@ func NewMachine(now env.Instant, site base.SiteID, shardCount int, grantor *Gran
 	return &Machine{
 		site: site, grantor: grantor, reports: map[base.NodeID]timedReport{}, removedAt: map[base.NodeID]env.Instant{},
 		markers: markerSet{recovered: make([]bool, shardCount)}, settledAt: now.Add(timing.ReportCollectionTime),
+		stalledSince: env.Never,
 	}
 }
 
@@ -267,7 +272,7 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 	isLongEpisode := inEpisode && m.lastImpaired.Sub(m.episodeStart) >= input.Settings.AsyncAfter
 	m.isGranting = cause == "" && !isLongEpisode
 	if m.isGranting {
-		m.announcedAt = 0
+		m.announcedAt, m.stalledSince = 0, env.Never
 		return nil, ""
 	}
 	m.grantor.DropRequests()
