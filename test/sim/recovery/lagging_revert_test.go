@@ -31,6 +31,7 @@ func (s *scenario) revertWithLaggingShard() {
 	for _, p := range stopped {
 		p.Kill()
 	}
+	s.sendRejectedWrites() // Only a shard with an uncommitted entry starts async.
 	s.WaitUntil("async", time.Minute, func() bool { return s.GetStateID().GetMode() == base.ModeAsync })
 	for range 3 {
 		s.runTraffic()
