@@ -110,6 +110,7 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	addEarlierRecoveries(plan.report, view.listRecoveredShards(liveLogs, raft.RecoveryImport, func(voter base.StoreID) bool {
 		return slices.ContainsFunc(options.Stores, func(store StoppedStore) bool { return store.ID == voter })
 	}))
+	plan.report.Summary += view.explainManualPolicy(plan.report)
 	if plan.incompleteCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d shards are left out: %w", plan.incompleteCount, ErrCopiesIncomplete))
 	}

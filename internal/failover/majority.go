@@ -66,7 +66,18 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	deadStores := view.listDeadStores(options.DeadNodes, logsByShard)
 	addEarlierRecoveries(report, view.listRecoveredShards(logsByShard, raft.RecoveryMajorityLoss,
 		func(voter base.StoreID) bool { return slices.Contains(deadStores, voter) }))
+	report.Summary += view.explainManualPolicy(report)
 	return report, err
+}
+
+// explainManualPolicy returns sentences after a space, or "" if no shard of report can wait for an operator.
+func (v *clusterView) explainManualPolicy(report *twinkvv1.ShardRecoveryReport) string {
+	isContinued := func(shard *twinkvv1.AffectedShard) bool { return !shard.Unavailable }
+	if v.settings.AsyncPolicy != topology.AsyncManual || !slices.ContainsFunc(report.Shards, isContinued) {
+		return ""
+	}
+	return fmt.Sprintf(" With async_policy=manual, a shard that continues with voters in only one site serves nothing until an operator starts async. "+
+		"Once `twinkv status` waits for an operator, run `twinkv dr force-async --confirm-no-promotion %s`.", v.name)
 }
 
 func (c *Coordinator) describeReason(report *twinkvv1.ShardRecoveryReport) string {

@@ -35,6 +35,9 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		ForegroundRate: l.computeForegroundRate(), CatchUpBudget: l.computeCatchUpBudget(), Backlog: l.backlog,
 		ArbiterHealth: l.describeArbiterHealth(), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
 	}
+	if input.IsAsyncBlocked { // An imported shard counts as unfinished until it commits, which needs that switch.
+		input.WaitingFor = l.modeMachine.GetWaitingFor()
+	}
 	input.IsSyncProvable = l.modeMachine.IsSyncProvable(l.makeModeInput(), input.ArbiterHealth == controlpb.HealthUp)
 	if !l.isPromotionRuledOut() {
 		input.AdmissionRefusal = coldStartRefusal
