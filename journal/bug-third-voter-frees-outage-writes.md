@@ -8,7 +8,7 @@
 
 **Fix.** The same run on real processes now drops none.
 
-- Its first image precedes the entries that another member lacks, if no other change of the configuration or a marker lies between. A node pulls about 64 MiB of those at most.
+- Its first image precedes the entries that another member lacks, if no other change of the configuration or a marker lies between (otherwise [it copies the data](bug-replaced-third-voter-does-not-connect.md)). A node pulls about 64 MiB of those at most.
 - It keeps its log while the other site has only learners. When the node's archives reach their limit or its disk is low, it frees those entries before any other archive is trimmed.
 - A forced configuration resets the index through which it may free entries. Without that it freed them before its new partner had pulled them, which `TestRandomForcedRecoveries` showed.
 

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // Both replicas with data in the primary site are lost behind a cut link. Some writes precede the third voter.
@@ -43,9 +46,80 @@ func TestRecoveryKeepsOutageWritesWithoutPrimaryReplicas(t *testing.T) {
 	}
 }
 
+// preventOptionalCopies leaves a quarter of each disk free, so that third voters stay log-only.
+func (c *Cluster) preventOptionalCopies() {
+	for _, p := range c.GetNodes() {
+		p.DiskUsage.TotalSize, p.DiskUsage.FreeSize = 4<<30, 1<<30
+	}
+}
+
+func replaceThirdVoter(c *Cluster, third *Process) {
+	third.Kill()
+	c.RunFor(protectionTimeout)
+	third.Start()
+}
+
+// recoverAfterLogGap calls causeGap behind a cut link, which disconnects the third voter's log from the secondary's. It then
+// loses both primary replicas and forces the shard. The error is that of the simulation's checks, which include a final scan.
+func recoverAfterLogGap(t *testing.T, causeGap func(c *Cluster, third *Process)) error {
+	t.Parallel()
+	_, err := Run(Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 1, MaxArchiveSize: 32 << 10}, func(c *Cluster) {
+		c.AllowsRebuilds = true
+		c.WaitUntilSettled()
+		layout, heal := c.GetLayout(0), c.Network.CutLink()
+		third := c.waitForThirdVoter()
+		c.runPuts(3)
+		causeGap(c, third)
+		c.RunFor(5 * time.Second)
+		c.runPuts(3)
+		c.RunFor(time.Second)
+		deadNodes := holdDownNodes(layout[:2]...)
+		c.RunFor(2 * maxRetransmissionTime)
+		heal()
+		c.RunFor(10 * time.Second)
+		c.recoverShards(t, deadNodes)
+		c.waitForRecoveryNumber(1)
+		c.RunOperations(30*time.Second, c.NewScan(0))
+		c.RestoreSite(east)
+		c.Converge()
+	})
+	return err
+}
+
+func TestRecoveryKeepsOutageWritesAfterLogGap(t *testing.T) {
+	for name, causeGap := range map[string]func(*Cluster, *Process){
+		"replaced third voter": replaceThirdVoter,
+		"archive limit":        func(c *Cluster, _ *Process) { c.runPuts(3000) },
+	} {
+		t.Run(name, func(t *testing.T) { require.NoError(t, recoverAfterLogGap(t, causeGap)) })
+	}
+}
+
+func TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy(t *testing.T) {
+	err := recoverAfterLogGap(t, func(c *Cluster, third *Process) {
+		c.preventOptionalCopies()
+		replaceThirdVoter(c, third)
+	})
+	if err != nil {
+		require.ErrorContains(t, err, "is not linearizable")
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+}
+
+func TestThirdVoterWithoutLogGapCopiesNoData(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, _ shardLayout) {
+		defer c.Network.CutLink()()
+		c.RunOperations(10*time.Second, c.NewPut(0, 2))
+		third := c.waitForThirdVoter()
+		c.RunFor(time.Minute)
+		require.True(t, third.GetGroup(0).IsLogOnly())
+	})
+}
+
 func TestThirdVoterFreesOutageEntriesAtArchiveLimit(t *testing.T) {
 	const maxArchiveSize = 32 << 10
 	runThirdVoterTest(t, Options{MaxArchiveSize: maxArchiveSize}, func(c *Cluster, _ shardLayout) {
+		c.preventOptionalCopies()
 		defer c.Network.CutLink()()
 		third := c.waitForThirdVoter()
 		var peakSize int64

@@ -125,6 +125,7 @@ func TestThirdVoterPassesOnItsEntries(t *testing.T) {
 	for name, putCount := range map[string]int{"from memory": 1, "from an archive beyond its limit": 300} {
 		t.Run(name, func(t *testing.T) {
 			runThirdVoterTest(t, Options{MaxArchiveSize: 1 << 10}, func(c *Cluster, layout shardLayout) {
+				c.preventOptionalCopies()
 				defer c.Network.CutLink()()
 				third := c.waitForThirdVoter()
 				c.dropEntriesTo(layout[topology.SlotPrimaryVoter])
@@ -174,6 +175,7 @@ func TestVoterBehindThirdVotersLog(t *testing.T) {
 
 func TestThirdVoterLogStaysBounded(t *testing.T) {
 	runThirdVoterTest(t, Options{MaxArchiveSize: 64 << 10}, func(c *Cluster, _ shardLayout) {
+		c.preventOptionalCopies()
 		defer c.Network.CutLink()()
 		third := c.waitForThirdVoter()
 		config := c.getLeaderConfig()

@@ -20,6 +20,7 @@ func runWithUnassignedLeader(t *testing.T, script func(*Cluster)) {
 		defer c.Network.CutLink()()
 		host := c.waitForThirdVoter()
 		c.PollUntil("the copy", time.Minute, func() bool { return !c.getLeaderConfig().FindNode(host.Spec.ID).LogOnly })
+		c.preventOptionalCopies()
 		layout[topology.SlotPrimaryVoter].Kill()
 		c.RunFor(2 * time.Second)
 		c.waitForThirdVoter()

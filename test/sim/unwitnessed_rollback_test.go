@@ -201,6 +201,20 @@ func TestControllersWithoutWitnessesProveNoSync(t *testing.T) {
 	})
 }
 
+// No disk is rolled back here, but the leader cannot know that.
+func TestKnownIssueShortCutWithoutLeasesStartsAsync(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		c.restartControllersWithoutWitnesses(t, false)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		heal := c.Network.CutLink()
+		c.RunFor(2500 * time.Millisecond)
+		heal()
+		c.RunFor(5 * time.Second)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, base.InitialStateID, c.GetStateID()) })
+	})
+}
+
 func TestLeasesResumeWithoutAbsentController(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {

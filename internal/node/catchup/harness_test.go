@@ -397,7 +397,7 @@ func (n *testNode) AppendCommitted(shard base.ShardID, term base.Term, retain ba
 	return err
 }
 
-func (n *testNode) FinishInstall(shard base.ShardID, term base.Term, meta *raft.ImageMeta) {
+func (n *testNode) FinishInstall(shard base.ShardID, term base.Term, _ base.LogIndex, meta *raft.ImageMeta) {
 	n.installCount++
 	n.groups[shard].InstallImage(term, *meta)
 }

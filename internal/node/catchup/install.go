@@ -14,6 +14,8 @@ import (
 type install struct {
 	node base.NodeID
 	meta raft.ImageMeta
+	// retain is the source's raft.Group.GetRetainIndex.
+	retain base.LogIndex
 	// cursor is that of the next chunk.
 	cursor       []byte
 	receivedSize int64
@@ -29,7 +31,7 @@ func (p *puller) stageChunk(t *transfer, answer *result) {
 	switch {
 	case len(chunk.cursor) == 0:
 		p.abortInstall(t)
-		staged = &install{node: t.source.node, meta: chunk.meta}
+		staged = &install{node: t.source.node, meta: chunk.meta, retain: answer.retain}
 	case staged == nil || staged.meta.EntryID != chunk.meta.EntryID || !bytes.Equal(staged.cursor, chunk.cursor):
 		p.selectSource(t)
 		return
@@ -105,7 +107,7 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 		}
 		t.trimmedNodes, t.hasInstalled, t.prefersImage = nil, true, false
 		t.state, t.wakeAt = stateWaiting, 0
-		p.host.FinishInstall(t.shard, term, &staged.meta)
+		p.host.FinishInstall(t.shard, term, staged.retain, &staged.meta)
 	}
 	commitImage := (*kv.Installer).Commit
 	if view.RepairIndex != 0 {

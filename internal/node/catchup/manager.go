@@ -78,8 +78,8 @@ type Host interface {
 	// BeginInstall suspends the replica's Raft input and apply until FinishInstall. It returns false,
 	// and suspends nothing, if the replica is the leader. With acceptsAppends, the replica still follows its leader.
 	BeginInstall(shard base.ShardID, lastEntry raft.EntryID, acceptsAppends bool) bool
-	// FinishInstall resumes the replica, whose applied state is now durably that of meta.
-	FinishInstall(shard base.ShardID, term base.Term, meta *raft.ImageMeta)
+	// FinishInstall resumes the replica, whose applied state is now durably that of meta. term and retain are the source's.
+	FinishInstall(shard base.ShardID, term base.Term, retain base.LogIndex, meta *raft.ImageMeta)
 	FinishCatchUp(base.ShardID)
 	// IsBackpressured reports that the write-ahead log or the apply queues have a long backlog.
 	IsBackpressured() bool

@@ -109,7 +109,7 @@ func (h catchUpHost) BeginInstall(shard base.ShardID, lastEntry raft.EntryID, ac
 	return true
 }
 
-func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *raft.ImageMeta) {
+func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, retain base.LogIndex, meta *raft.ImageMeta) {
 	r := h.findReplica(shard)
 	if r == nil {
 		return
@@ -120,6 +120,9 @@ func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *raf
 			r.archiveCoveredEntries(meta.EntryID)
 		}
 		r.group.InstallImage(term, *meta)
+		if meta.IsLogOnly && meta.Index > retain {
+			r.group.MarkOutageEntriesMissing()
+		}
 		r.invalidateRounds()
 		r.invalidateNeighbors()
 		h.repair.FinishRepair(repairReplica{r})

@@ -56,7 +56,8 @@ func (r *replica) needsData(self *raft.Member) bool {
 	if !self.LogOnly || r.isAssigned() {
 		return true
 	}
-	if !self.Voter || p.now.Sub(r.logOnly.firstSeenAt) < p.settings.RepairAfter {
+	// No forced recovery can use a log that does not connect to the other site's, so that replica does not wait.
+	if !self.Voter || p.now.Sub(r.logOnly.firstSeenAt) < p.settings.RepairAfter && !r.group.LacksOutageEntries() {
 		return false
 	}
 	// The controller replaces a missing node. A missing site has no replacement, and leaves only two copies.

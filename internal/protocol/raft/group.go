@@ -47,6 +47,8 @@ type Group struct {
 	logOnlyRetain base.LogIndex
 	// hasReleasedOutageEntries is set by ReleaseOutageEntries.
 	hasReleasedOutageEntries bool
+	// isMissingOutageEntries is set by MarkOutageEntriesMissing.
+	isMissingOutageEntries bool
 	// supersededConfig precedes the committed configuration. Its config is nil if that is unknown.
 	supersededConfig configRecord
 

@@ -43,18 +43,31 @@ func (g *Group) GetDiscardIndex() base.LogIndex {
 
 // KeepsOutageEntries reports whether a log-only replica keeps the entries that the other site may lack while that site has
 // only learners. If all voters with data are lost, a forced recovery extends the log of such a learner with them.
-func (g *Group) KeepsOutageEntries() (keeps bool) {
+func (g *Group) KeepsOutageEntries() bool {
+	return !g.hasReleasedOutageEntries && g.isLogOnlyInOutage()
+}
+
+// LacksOutageEntries reports whether the log of such a replica may begin after the end of those learners' logs.
+func (g *Group) LacksOutageEntries() bool {
+	return (g.isMissingOutageEntries || g.hasReleasedOutageEntries) && g.isLogOnlyInOutage()
+}
+
+// MarkOutageEntriesMissing records, until the replica restarts, that some member may lack an entry of its log-only image.
+func (g *Group) MarkOutageEntriesMissing() { g.isMissingOutageEntries = true }
+
+// isLogOnlyInOutage reports whether the replica is log-only, and the other site has learners but no voter.
+func (g *Group) isLogOnlyInOutage() (hasLearner bool) {
 	self := g.GetConfig().FindMember(g.id)
-	if !g.IsLogOnly() || g.hasReleasedOutageEntries || self == nil {
+	if !g.IsLogOnly() || self == nil {
 		return false
 	}
 	for _, member := range g.GetConfig().Members {
 		if member.Site != self.Site && member.Voter {
 			return false
 		}
-		keeps = keeps || member.Site != self.Site
+		hasLearner = hasLearner || member.Site != self.Site
 	}
-	return keeps
+	return hasLearner
 }
 
 // ReleaseOutageEntries makes KeepsOutageEntries false until the replica restarts.
