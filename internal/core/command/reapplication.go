@@ -86,6 +86,9 @@ const (
 	HoldRelease
 )
 
+// withinRevertAction is the encoded HoldAction of a Reapplication with IsWithinRevert, which has none.
+const withinRevertAction = HoldRelease + 1
+
 // Reapplication puts one exported transaction back, with its original versions and request IDs, unless one of its keys
 // has changed since the promotion. A shard processes each one once, in the order of their positions.
 type Reapplication struct {
@@ -101,8 +104,11 @@ type Reapplication struct {
 	IsDryRun bool
 	// HoldAction, unless it is zero, replaces the transaction. It needs IsDryRun and HasVersion4.
 	HoldAction HoldAction
-	Writes     []ExportedWrite
-	Requests   []RequestRecord
+	// IsWithinRevert is set from the first write of a revert until before its last. The shard applies the first only if no later
+	// one can have a conflict, and then refuses clients as between the parts of a transaction. It needs HasVersion4.
+	IsWithinRevert bool
+	Writes         []ExportedWrite
+	Requests       []RequestRecord
 	ReapplicationRules
 }
 
@@ -155,7 +161,9 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Version), r.RemainingPartCount)
 	buffer = codec.AppendBool(codec.AppendUvarint(codec.AppendBool(buffer, r.IsPart), r.After), r.IsDryRun)
-	if r.encodesVersion4() {
+	if r.encodesVersion4() && r.IsWithinRevert {
+		buffer = codec.AppendUvarint(buffer, withinRevertAction)
+	} else if r.encodesVersion4() {
 		buffer = codec.AppendUvarint(buffer, r.HoldAction)
 	}
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
@@ -200,7 +208,9 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		After: base.Version(reader.ReadUvarint()), IsDryRun: reader.ReadBool(), ReapplicationRules: rules,
 	}
 	if r.HasVersion4 {
-		r.HoldAction = HoldAction(reader.ReadBounded(uint64(HoldRelease)))
+		if r.HoldAction = HoldAction(reader.ReadBounded(uint64(withinRevertAction))); r.HoldAction == withinRevertAction {
+			r.HoldAction, r.IsWithinRevert = 0, true
+		}
 	}
 	for range reader.ReadBounded(uint64(min(MaxExportedWriteCount, reader.GetRemaining()))) {
 		write := ExportedWrite{Write: Write{Key: reader.ReadBytes(), Value: reader.ReadBytes()}}

@@ -2,6 +2,9 @@ package command
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
 
 	"github.com/puvela/twinkv/internal/core/base"
 )
@@ -9,7 +12,7 @@ import (
 // The request IDs of the records that describe a restore or a revert to `dr reconcile apply`.
 const (
 	restoreEndID      = rewindRequestIDPrefix + "end"
-	revertEndID       = rewindRequestIDPrefix + "revert-end"
+	revertEndID       = rewindRequestIDPrefix + "revert-end-"
 	supersededRangeID = rewindRequestIDPrefix + "superseded"
 )
 
@@ -18,16 +21,39 @@ const (
 func MakeRewindEnd(rewind *Rewind, version base.Version) RequestRecord {
 	record := RequestRecord{RequestID: []byte(restoreEndID), Result: Result{Status: StatusApplied, Version: version}}
 	if rewind.First != 0 {
-		record.RequestID, record.Fingerprint = []byte(revertEndID), uint64(rewind.End)
+		record.RequestID, record.Fingerprint = makeRevertEndID(rewind), uint64(rewind.End)
 	}
 	return record
+}
+
+// epochDigitCount is the length of an epoch in the result of makeRevertEndID.
+const epochDigitCount = 16
+
+// makeRevertEndID has rewind.First, and as much of rewind.Prefix as fits MaxRequestIDSize.
+func makeRevertEndID(rewind *Rewind) []byte {
+	id := fmt.Appendf(nil, "%s%0*x%s", revertEndID, epochDigitCount, uint64(rewind.First), rewind.Prefix)
+	return id[:min(len(id), MaxRequestIDSize)]
+}
+
+// DecodeRevertEnd returns the unfinished form of the Rewind of a record with IsRevertEnd. Its Prefix may be truncated.
+func (r *RequestRecord) DecodeRevertEnd() Rewind {
+	fields := r.RequestID[len(revertEndID):]
+	first, _ := strconv.ParseUint(string(fields[:epochDigitCount]), 16, 64) // Zero covers every epoch.
+	return Rewind{Prefix: fields[epochDigitCount:], First: base.Epoch(first), End: base.Epoch(r.Fingerprint)}
+}
+
+// HasRewindRequest reports whether r has a write or the end of a restore or a revert.
+func (r *Reapplication) HasRewindRequest() bool {
+	return slices.ContainsFunc(r.Requests, func(request RequestRecord) bool { return IsRewindRequestID(request.RequestID) })
 }
 
 // IsRestoreEnd reports whether MakeRewindEnd made r for a restore.
 func (r *RequestRecord) IsRestoreEnd() bool { return string(r.RequestID) == restoreEndID }
 
 // IsRevertEnd reports whether MakeRewindEnd made r for a revert, unless a record of the same version has IsRestoreEnd.
-func (r *RequestRecord) IsRevertEnd() bool { return string(r.RequestID) == revertEndID }
+func (r *RequestRecord) IsRevertEnd() bool {
+	return len(r.RequestID) >= len(revertEndID)+epochDigitCount && bytes.HasPrefix(r.RequestID, []byte(revertEndID))
+}
 
 // MakeSupersededRange returns the record which says that a restore or a revert has decided the outcome of the writes of
 // generation to the keys with prefix, through the version last. As the only import of a Command with a RestoreEpoch, it

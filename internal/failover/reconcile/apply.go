@@ -69,7 +69,7 @@ func ApplyTransactions(
 		err = w.checkMissingConditions(transactions)
 	}
 	if err == nil && w.clusterVersion >= version.V4 {
-		w.rewindEnds, err = indexRewindEnds(transactions)
+		w.reverts, err = indexReverts(transactions)
 	}
 	if err == nil {
 		err = visitWholeTransactions(transactions, w.addTransaction)
@@ -105,8 +105,7 @@ type applyWindow struct {
 	removalPath    string
 	firstVersions  []base.Version
 	resumptions    []failover.Resumption
-	// rewindEnds is empty below version.V4, whose shards cannot reapply a revert.
-	rewindEnds map[base.ShardID]rewindEnds
+	reverts        map[base.ShardID]shardReverts
 
 	groups []*shardGroup
 	size   int
@@ -121,8 +120,9 @@ type shardGroup struct {
 	lastVersion, removalVersion base.Version
 	// conflictingKeys includes the conflicts of earlier windows.
 	conflictingKeys keySet
-	// previewedKeys is used only by a dry run.
-	previewedKeys previewedKeys
+	// previewedKeys and hasRewindConflict are used only by a dry run.
+	previewedKeys     previewedKeys
+	hasRewindConflict bool
 	// mayConflictWhileHeld is set once a transaction can have a conflict without a client's write.
 	mayConflictWhileHeld bool
 	// isWithheld is set if the latest transaction has a withheldReason.
@@ -192,6 +192,7 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 	}
 	group, followsRemoval := w.groups[len(w.groups)-1], transaction.After != 0
 	outcome := w.prepareTransaction(group, transaction)
+	w.prepareRevert(transaction, outcome)
 	isLarge, isRewind := !transaction.fitsOneCommand(), hasRewindRequest(&transaction.Reapplication)
 	group.mayConflictWhileHeld = group.mayConflictWhileHeld || isLarge || isRewind || followsRemoval ||
 		transaction.LastDiverged != 0 || transaction.ComparedAt != 0
@@ -205,9 +206,11 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 	// IsPart makes any client's write a conflict, which replaces the check of the conditions.
 	// The commands of a revert are whole only together.
 	transaction.IsPart = needsHeldWrites || isRewind && !transaction.IsMerged && w.clusterVersion >= version.V4
-	transaction.IsRefused = w.rewindEnds[transaction.Shard].hasIncompleteRewind(&transaction.Reapplication)
+	transaction.IsRefused = transaction.IsRefused || w.reverts[transaction.Shard].hasIncompleteRewind(&transaction.Reapplication)
 	return w.addCommand(group, transaction.Reapplication, func(sent *command.Reapplication, result *command.Result) {
-		outcome.addResult(sent, result, group.conflictingKeys)
+		if outcome.addResult(sent, result, group.conflictingKeys); w.isDryRun {
+			group.previewRewindRefusal(outcome)
+		}
 		if outcome.blocksKeys() {
 			group.conflictingKeys.addKeys(sent.Writes)
 		}

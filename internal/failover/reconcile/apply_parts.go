@@ -52,6 +52,9 @@ func (w *applyWindow) applyParts(group *shardGroup, transaction *Transaction, ou
 		return err
 	}
 	preview.isRefused = preview.isRefused || !s.isStarted && !w.reapplier.AreWritesHeld()
+	if w.isDryRun {
+		group.previewRewindRefusal(&preview)
+	}
 	transaction.IsRefused = preview.blocksKeys()
 	switch {
 	case transaction.IsDryRun || preview.hasPassed():
@@ -133,7 +136,7 @@ func (s *partSender) sendParts(outcome *transactionOutcome, isDryRun bool) error
 			part.RemainingPartCount = s.divisionID + remainingCount
 		}
 		part.IsDryRun = isDryRun
-		part.IsRefused = part.IsRefused || s.rewindEnds[s.transaction.Shard].hasIncompleteRewind(&part) || !isDryRun && outcome.blocksKeys()
+		part.IsRefused = part.IsRefused || s.reverts[s.transaction.Shard].hasIncompleteRewind(&part) || !isDryRun && outcome.blocksKeys()
 		if part.IsPart = !s.isStarted || s.clusterVersion < version.V3; s.isStarted {
 			part.ComparedAt = 0
 		}
@@ -197,10 +200,14 @@ func RunHoldAction(reapplier *failover.Reapplier, plan *failoverpb.Plan, action 
 	return held, nil
 }
 
-// ListPartlyAppliedShards returns the shards that have processed only the first parts of a transaction.
-func ListPartlyAppliedShards(reapplier *failover.Reapplier, plan *failoverpb.Plan) (shards []base.ShardID, _ error) {
+// ListPartlyAppliedShards returns the shards that have processed only the first parts of a transaction or a revert.
+func ListPartlyAppliedShards(reapplier *failover.Reapplier, plan *failoverpb.Plan) ([]base.ShardID, error) {
 	if reapplier.GetClusterVersion() < version.V3 { // Its shards do not report their position.
 		return nil, nil
+	}
+	shards, err := RunHoldAction(reapplier, plan, command.HoldQuery) // No position shows a revert in part.
+	if err != nil {
+		return nil, err
 	}
 	unread := listAvailableShards(plan)
 	// An export of the last promotion starts with any parts that it has dropped, so only the latest position counts.
@@ -231,5 +238,6 @@ func ListPartlyAppliedShards(reapplier *failover.Reapplier, plan *failoverpb.Pla
 			}
 		}
 	}
-	return shards, nil
+	slices.Sort(shards)
+	return slices.Compact(shards), nil
 }

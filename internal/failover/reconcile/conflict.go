@@ -100,6 +100,8 @@ type transactionOutcome struct {
 	// isRefused is set by command.StatusRefused. Without isRewind, the cause is that writes are not held.
 	isRefused, isRewind bool
 	hasAppliedWrite     bool
+	// Unlike isRewind, hasRewindRequest includes every end of a revert. startsRevert is set for the first of a revertRange.
+	hasRewindRequest, startsRevert bool
 	// passedCount counts the commands whose position an earlier attempt had passed.
 	commandCount, passedCount int
 }
@@ -109,7 +111,8 @@ func (o *transactionOutcome) addResult(sent *command.Reapplication, result *comm
 	o.WriteCount += sent.CountWrites()
 	o.hasAppliedWrite = o.hasAppliedWrite || result.Status == command.StatusApplied && sent.CountWrites() > 0
 	o.commandCount++
-	o.isRewind = o.isRewind || hasRewindRequest(sent)
+	o.hasRewindRequest = o.hasRewindRequest || sent.HasRewindRequest()
+	o.isRewind = o.isRewind || hasRewindRequest(sent) || result.Status == command.StatusRefused && sent.HasRewindRequest()
 	// The shard records a conflict under each key, so it does not remember that it refused a transaction without one.
 	o.isRefused = o.isRefused || sent.IsRefused && sent.CountWrites() == 0
 	if result.Replayed {

@@ -1,52 +1,180 @@
 package reconcile
 
 import (
-	"maps"
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// rewindEnds maps the version of each exported end of a restore or a revert in one shard to whether it is of a restore.
-type rewindEnds map[base.Version]bool
+// rewindMarker is the request ID of a write or of the end of a restore or a revert, in the exported transaction with a version.
+type rewindMarker struct {
+	command.RequestRecord
+	transaction base.Version
+	// keyPrefix is common to the keys of a write. It is nil if a merged transaction has only later writes of them.
+	keyPrefix []byte
+	// lastUnchecked and lastLarge are those of shardReverts at transaction.
+	lastUnchecked, lastLarge base.Version
+}
 
-// indexRewindEnds omits the transactions that no run applies.
-func indexRewindEnds(transactions TransactionSequence) (map[base.ShardID]rewindEnds, error) {
-	shards := map[base.ShardID]rewindEnds{}
+// revertRange has the versions of the first and the last transaction with a write of a finished revert. It includes the
+// writes of the interrupted reverts that this one has completed or undone.
+type revertRange struct {
+	first, last base.Version
+	// mayConflict and hasLargeTransaction describe the transactions after the first, through the last.
+	mayConflict, hasLargeTransaction bool
+}
+
+// shardReverts describes the exported reverts of one shard. It is empty below version.V4, whose shards cannot reapply one.
+type shardReverts struct {
+	ranges []*revertRange
+	// finishedWrites is indexed by the version of the request ID of each write in ranges.
+	finishedWrites map[base.Version]bool
+	// lastUnchecked is the last transaction that can have a conflict without an earlier one or a client's write, and
+	// lastLarge the last one that needs several commands.
+	lastUnchecked, lastLarge base.Version
+	// pending are the writes since the last range, and uncovered those of them that no end has covered yet.
+	pending, uncovered []rewindMarker
+}
+
+// indexReverts omits the transactions that no run applies.
+func indexReverts(transactions TransactionSequence) (map[base.ShardID]shardReverts, error) {
+	shards := map[base.ShardID]shardReverts{}
 	return shards, visitWholeTransactions(transactions, func(transaction *Transaction) error {
 		if transaction.IsUnproven || transaction.FollowsRestore {
 			return nil
 		}
-		if shards[transaction.Shard] == nil {
-			shards[transaction.Shard] = rewindEnds{}
+		reverts := shards[transaction.Shard]
+		if transaction.LastDiverged != 0 || transaction.ComparedAt != 0 {
+			reverts.lastUnchecked = transaction.Version
 		}
-		ends := shards[transaction.Shard]
-		for piece, err := range transaction.iteratePieces {
-			if err != nil {
-				return err
-			}
-			for _, request := range piece.Requests {
-				if request.IsRevertEnd() || request.IsRestoreEnd() {
-					ends[request.Result.Version] = ends[request.Result.Version] || request.IsRestoreEnd()
-				}
-			}
+		if len(reverts.pending) > 0 && !transaction.fitsOneCommand() {
+			reverts.lastLarge = transaction.Version
 		}
-		return nil
+		markers, err := listRewindMarkers(transaction)
+		for _, marker := range markers {
+			marker.lastUnchecked, marker.lastLarge = reverts.lastUnchecked, reverts.lastLarge
+			reverts.addMarker(marker)
+		}
+		shards[transaction.Shard] = reverts
+		return err
 	})
 }
 
-// isInFinishedRevert reports whether the first end from version on is that of a revert.
-func (e rewindEnds) isInFinishedRevert(version base.Version) bool {
-	ends := slices.Sorted(maps.Keys(e))
-	index, _ := slices.BinarySearch(ends, version)
-	return index < len(ends) && !e[ends[index]]
+// listRewindMarkers sorts by version. The end of a restore precedes the other records of its entry.
+func listRewindMarkers(transaction *Transaction) ([]rewindMarker, error) {
+	var markers []rewindMarker
+	for piece, err := range transaction.iteratePieces {
+		if err != nil {
+			return nil, err
+		}
+		for _, request := range piece.Requests {
+			if command.IsRewindRequestID(request.RequestID) {
+				request.RequestID = slices.Clone(request.RequestID)
+				markers = append(markers, rewindMarker{RequestRecord: request, transaction: transaction.Version})
+			}
+		}
+	}
+	if len(markers) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(markers, func(a, b rewindMarker) int {
+		return cmp.Or(cmp.Compare(a.Result.Version, b.Result.Version), bytes.Compare(a.RequestID, b.RequestID))
+	})
+	compareVersion := func(marker rewindMarker, version base.Version) int {
+		return cmp.Compare(marker.Result.Version, version)
+	}
+	for piece, err := range transaction.iteratePieces {
+		if err != nil {
+			return nil, err
+		}
+		for _, write := range piece.Writes {
+			if index, found := slices.BinarySearchFunc(markers, write.Version, compareVersion); found && !write.IsCondition {
+				markers[index].addKey(write.Key)
+			}
+		}
+	}
+	return markers, nil
 }
 
-// hasIncompleteRewind reports whether exported has a part of an unfinished revert, or of a restore, whose imported request
-// IDs no export has.
-func (e rewindEnds) hasIncompleteRewind(exported *command.Reapplication) bool {
+func (m *rewindMarker) addKey(key []byte) {
+	if m.keyPrefix == nil {
+		m.keyPrefix = slices.Clone(key)
+	}
+	for !bytes.HasPrefix(key, m.keyPrefix) {
+		m.keyPrefix = m.keyPrefix[:len(m.keyPrefix)-1]
+	}
+}
+
+// addMarker ends a range only once every pending write is covered, because a revert builds on an interrupted one.
+func (r *shardReverts) addMarker(marker rewindMarker) {
+	switch {
+	case marker.IsRestoreEnd():
+		r.pending, r.uncovered = nil, nil
+	case !marker.IsRevertEnd():
+		r.pending, r.uncovered = append(r.pending, marker), append(r.uncovered, marker)
+	case len(r.pending) > 0:
+		r.uncovered = slices.DeleteFunc(r.uncovered, func(write rewindMarker) bool {
+			return write.keyPrefix == nil || bytes.HasPrefix(write.keyPrefix, marker.DecodeRevertEnd().Prefix)
+		})
+		if len(r.uncovered) == 0 {
+			r.addRange()
+		}
+	}
+}
+
+func (r *shardReverts) addRange() {
+	if r.finishedWrites == nil {
+		r.finishedWrites = map[base.Version]bool{}
+	}
+	// Two reverts with writes in one transaction are whole only together.
+	if first := r.pending[0].transaction; len(r.ranges) == 0 || r.ranges[len(r.ranges)-1].last < first {
+		r.ranges = append(r.ranges, &revertRange{first: first})
+	}
+	added := r.ranges[len(r.ranges)-1]
+	for _, write := range r.pending {
+		added.last, r.finishedWrites[write.Result.Version] = write.transaction, true
+		added.mayConflict, added.hasLargeTransaction = write.lastUnchecked > added.first, write.lastLarge > added.first
+	}
+	r.pending = nil
+}
+
+// findUnfinishedRange returns the range that is applied in part once transaction is, or nil.
+func (r shardReverts) findUnfinishedRange(transaction base.Version) *revertRange {
+	for _, candidate := range r.ranges {
+		if candidate.first <= transaction && transaction < candidate.last {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// hasIncompleteRewind reports whether exported has a write of an unfinished revert, or a part of a restore, whose imported
+// request IDs no export has.
+func (r shardReverts) hasIncompleteRewind(exported *command.Reapplication) bool {
 	return slices.ContainsFunc(exported.Requests, func(request command.RequestRecord) bool {
-		return command.IsRewindRequestID(request.RequestID) && !e.isInFinishedRevert(request.Result.Version)
+		if request.IsRevertEnd() {
+			return !exported.HasVersion4
+		}
+		return command.IsRewindRequestID(request.RequestID) && !r.finishedWrites[request.Result.Version]
 	})
+}
+
+// prepareRevert refuses the first transaction of a revert if the export shows that a later one can have a conflict. The shard
+// checks for the other causes, and after one conflict refuses the rest of the revert.
+func (w *applyWindow) prepareRevert(transaction *Transaction, outcome *transactionOutcome) {
+	revert := w.reverts[transaction.Shard].findUnfinishedRange(transaction.Version)
+	transaction.IsWithinRevert = revert != nil
+	outcome.startsRevert = revert != nil && transaction.Version == revert.first
+	transaction.IsRefused = outcome.startsRevert && (revert.mayConflict || revert.hasLargeTransaction && !w.reapplier.AreWritesHeld())
+}
+
+// previewRewindRefusal adds the refusals for which the shard needs the earlier conflicts, which it does not know in a dry run.
+func (g *shardGroup) previewRewindRefusal(outcome *transactionOutcome) {
+	if outcome.hasRewindRequest && !outcome.hasPassed() && (g.hasRewindConflict || outcome.startsRevert && len(g.conflictingKeys) > 0) {
+		outcome.isRefused, outcome.isRewind = true, true
+	}
+	g.hasRewindConflict = g.hasRewindConflict || outcome.hasRewindRequest && outcome.blocksKeys()
 }

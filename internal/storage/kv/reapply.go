@@ -26,6 +26,10 @@ import (
 //   - nothing, and then the byte 1, for the last transaction that clients were let to see in part. The fingerprint is the
 //     epoch of their first command, or zero. It needs version.V4.
 //   - nothing, and then the byte 1 and an index, for a result of command.MakeSupersededRange. It needs version.V4.
+//   - nothing, and then the byte 2, while the shard has only the first writes of a revert. It is a copy of the record of the
+//     parts, which has the version of the first. It needs version.V4.
+//   - nothing, and then the byte 3, once a write has had a conflict, and the byte 4, once a write or the end of a restore or
+//     a revert has. They need version.V4.
 //   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
 //
 // The period also holds the tombstones.
@@ -73,7 +77,14 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 			return command.Result{}, err
 		}
 	}
+	reverts, err := r.loadRevertRecords()
+	if err != nil {
+		return command.Result{}, err
+	}
 	result, err := r.findConflict(conflicts, last.result.Version, hasPassed(r.Version, r.RemainingPartCount))
+	if result.Status == command.StatusApplicable && r.refusesRewind(&reverts) {
+		result.Status = command.StatusRefused
+	}
 	if err != nil || result.Replayed || r.IsDryRun {
 		return result, err
 	}
@@ -83,6 +94,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 		}
 	}
 	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
+	r.recordRevertProgress(&reverts, result.Status == command.StatusApplicable)
 	if result.Status == command.StatusApplicable {
 		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites(last.result.Version == r.Version)
 	}
@@ -217,6 +229,12 @@ func (s *Store) ReadReappliedPosition(shard base.ShardID, generation base.Genera
 // loadRecord returns the zero value if there is no record.
 func (r reapplier) loadRecord(key []byte) (requestRecord, error) {
 	record, _, err := r.batch.loadRequestRecord(r.makeRecordKey(key))
+	return record, err
+}
+
+// loadSuffixedRecord takes what follows the ID of the position. It returns the zero value if there is no record.
+func (r reapplier) loadSuffixedRecord(suffix byte) (requestRecord, error) {
+	record, _, err := r.batch.loadRequestRecord(append(r.makeRecordKey(nil), suffix))
 	return record, err
 }
 

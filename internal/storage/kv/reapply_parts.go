@@ -9,8 +9,13 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// releaseSuffix follows the ID of a position in the record of a command.HoldRelease.
-const releaseSuffix = 1
+// These follow the ID of a position in the records that reapplicationPeriod describes.
+const (
+	releaseSuffix = iota + 1
+	partialRevertSuffix
+	firstConflictSuffix
+	rewindConflictSuffix
+)
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {
 	return codec.AppendUvarint(append(r.makeRecordKey(nil), 0), transaction)
@@ -30,18 +35,21 @@ func (r reapplier) recordPart() error {
 	return nil
 }
 
-// findPartialTransaction returns the version of the transaction of which recordPart has noted only the first parts, or zero.
+// findPartialTransaction returns the version of the transaction or revert of which the shard has only the first parts, or zero.
 // A client's write could make a later part a conflict, so isHeld is set until a command.HoldRelease or a later promotion.
 func (r reapplier) findPartialTransaction() (transaction base.Version, isHeld bool, err error) {
 	position, err := r.loadRecord(nil)
-	if err != nil || position.fingerprint == 0 || r.hasClientCommand() {
+	if err != nil || position.result.Version == 0 || r.hasClientCommand() {
 		return 0, false, err
 	}
-	parts, found, err := r.batch.loadRequestRecord(r.makePartsKey(position.result.Version))
-	if !found {
+	parts, err := r.loadSuffixedRecord(partialRevertSuffix)
+	if err == nil && parts.result.Version == 0 && position.fingerprint > 0 {
+		parts, _, err = r.batch.loadRequestRecord(r.makePartsKey(position.result.Version))
+	}
+	if parts.result.Version == 0 || err != nil {
 		return 0, false, err
 	}
-	release, _, err := r.batch.loadRequestRecord(append(r.makeRecordKey(nil), releaseSuffix))
+	release, err := r.loadSuffixedRecord(releaseSuffix)
 	return parts.result.Version, release.result.Version != parts.result.Version && r.promotionCount == countPromotions(r.term), err
 }
 
@@ -107,7 +115,8 @@ func (s *Image) FindPartialEpochs(first, last base.Epoch) (lowest, highest base.
 				parts.epoch = max(parts.epoch, base.Epoch(release.fingerprint))
 			}
 			position, err := s.readPosition(count)
-			if position.result.Version == parts.result.Version && position.fingerprint > 0 && s.IsWithinReapplication() {
+			isPartial := position.result.Version == parts.result.Version && position.fingerprint > 0 && s.IsWithinReapplication()
+			if isPartial || s.isWithinRevert(count, parts.result.Version) {
 				parts.epoch = last
 			}
 			addEpochs(base.Epoch(parts.fingerprint)+1, parts.epoch)

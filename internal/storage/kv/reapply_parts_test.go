@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -72,4 +73,53 @@ func TestKnownIssueVersion3ShardServesClientsBetweenParts(t *testing.T) {
 	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
 	status := shard.putOtherKey()
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusWritesHeld, status) })
+}
+
+func (s *promotedShard) applyRevertWrite(transaction base.Version, isLast bool) command.Status {
+	write := makeReapplication(transaction, fmt.Sprint("key", transaction), command.ReapplicationRules{HasVersion4: true})
+	write.Requests = []command.RequestRecord{{
+		RequestID: command.MakeRewindRequestID(fmt.Sprint(transaction)), Result: command.Result{Status: command.StatusApplied, Version: transaction},
+	}}
+	write.IsWithinRevert = !isLast
+	return s.applyCommand(command.AppendReapplication(nil, write))
+}
+
+func TestShardStartsNoRevertThatCanConflict(t *testing.T) {
+	for name, prepareShard := range map[string]func(*promotedShard){
+		"client": func(shard *promotedShard) { require.Equal(t, command.StatusApplied, shard.putOtherKey()) },
+		"conflict": func(shard *promotedShard) {
+			refused := makeReapplication(1, "refused", command.ReapplicationRules{HasVersion4: true, IsRefused: true})
+			require.Equal(t, command.StatusRefused, shard.applyCommand(command.AppendReapplication(nil, refused)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shard := newPromotedShard(t)
+			shard.store.RaiseVersion(version.V4)
+			shard.applyCommand(command.AppendPromotionMarker(nil))
+			prepareShard(shard)
+			require.Equal(t, command.StatusRefused, shard.applyRevertWrite(2, false))
+			require.Equal(t, command.StatusRefused, shard.applyRevertWrite(3, true))
+			require.Equal(t, command.StatusApplied, shard.putOtherKey())
+		})
+	}
+}
+
+func TestShardRefusesClientsUntilLastWriteOfRevert(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.store.RaiseVersion(version.V4)
+	shard.applyCommand(command.AppendPromotionMarker(nil))
+	applyWrite := func(transaction base.Version, isLast bool) (partialEpochs []base.Epoch) {
+		require.Equal(t, command.StatusApplied, shard.applyRevertWrite(transaction, isLast))
+		image, err := shard.store.OpenView(0)
+		require.NoError(t, err)
+		defer image.Close()
+		lowest, highest, err := image.FindPartialEpochs(1, 20)
+		require.NoError(t, err)
+		return []base.Epoch{lowest, highest}
+	}
+	require.Equal(t, []base.Epoch{2, 20}, applyWrite(1, false))
+	require.Equal(t, command.StatusWritesHeld, shard.putOtherKey())
+	shard.epoch = 5
+	require.Equal(t, []base.Epoch{2, 5}, applyWrite(2, true))
+	require.Equal(t, command.StatusApplied, shard.putOtherKey())
 }
