@@ -32,17 +32,13 @@ func fetchNewestShardMap(ctx context.Context, endpoints rpc.Endpoints) (*twinkvv
 		mutex.Lock()
 		defer mutex.Unlock()
 		if next.MayBeOutdated {
-			unconfirmed = cmp.Or(unconfirmed, next)
+			unconfirmed = selectNewerShardMap(unconfirmed, next)
 			return nil, errors.New("the node is fenced or not admitted")
 		}
 		if newest == nil {
-			newest = next
 			time.AfterFunc(newerShardMapTimeout, cancel)
 		}
-		order := cmp.Or(cmp.Compare(next.Generation, newest.Generation), cmp.Compare(next.Version, newest.Version))
-		if next.ClusterId == newest.ClusterId && order > 0 {
-			newest = next
-		}
+		newest = selectNewerShardMap(newest, next)
 		return nil, errors.New("another endpoint may have a newer shard map")
 	})
 	mutex.Lock()
@@ -51,4 +47,13 @@ func fetchNewestShardMap(ctx context.Context, endpoints rpc.Endpoints) (*twinkvv
 		return nil, err
 	}
 	return cmp.Or(newest, unconfirmed), nil
+}
+
+// selectNewerShardMap returns next if current is nil, or an older map of the same cluster.
+func selectNewerShardMap(current, next *twinkvv1.ShardMap) *twinkvv1.ShardMap {
+	if current == nil || next.ClusterId == current.ClusterId &&
+		cmp.Or(cmp.Compare(next.Generation, current.Generation), cmp.Compare(next.Version, current.Version)) > 0 {
+		return next
+	}
+	return current
 }

@@ -17,14 +17,19 @@ import (
 
 type shardMapServer struct {
 	twinkvv1.UnimplementedKVServer
-	version uint64
+	version       uint64
+	mayBeOutdated bool
 }
 
 func (s shardMapServer) GetShardMap(context.Context, *twinkvv1.GetShardMapRequest) (*twinkvv1.ShardMap, error) {
-	return &twinkvv1.ShardMap{Generation: 1, Version: s.version}, nil
+	return &twinkvv1.ShardMap{Generation: 1, Version: s.version, MayBeOutdated: s.mayBeOutdated}, nil
 }
 
-func TestBackupUsesNewestShardMap(t *testing.T) {
+func TestBackupUsesNewestShardMap(t *testing.T) { checkNewestShardMap(t, false) }
+
+func TestBackupUsesNewestUnconfirmedShardMap(t *testing.T) { checkNewestShardMap(t, true) }
+
+func checkNewestShardMap(t *testing.T, mayBeOutdated bool) {
 	synctest.Test(t, func(t *testing.T) {
 		listeners := map[string]*bufconn.Listener{}
 		dial := func(ctx context.Context, address string) (net.Conn, error) {
@@ -35,7 +40,7 @@ func TestBackupUsesNewestShardMap(t *testing.T) {
 		}
 		for index, address := range endpoints.Addresses {
 			listener, server := bufconn.Listen(1<<16), grpc.NewServer()
-			twinkvv1.RegisterKVServer(server, shardMapServer{version: uint64(index)})
+			twinkvv1.RegisterKVServer(server, shardMapServer{version: uint64(index), mayBeOutdated: mayBeOutdated})
 			if listeners[address] = listener; address != "silent:1" {
 				go func() { _ = server.Serve(listener) }()
 			}

@@ -153,10 +153,10 @@ func (r *restorer) runPhases(ctx context.Context) error {
 	if err := r.importRewinds(ctx, "prepared", false); err != nil {
 		return err
 	}
-	if _, err := r.runGroups(ctx, "restored", r.restoreGroup); err != nil {
+	if err := r.supersedeDroppedWrites(ctx); err != nil {
 		return err
 	}
-	if err := r.supersedeDroppedWrites(ctx); err != nil {
+	if _, err := r.runGroups(ctx, "restored", r.restoreGroup); err != nil {
 		return err
 	}
 	// Request IDs follow the keys, because writing those can take longer than the deduplication window.

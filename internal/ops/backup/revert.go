@@ -199,6 +199,9 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 		rewind := command.Rewind{Prefix: r.Prefix, First: r.past.Epoch, End: r.current.Epoch, IsFinished: isFinished}
 		return r.nodes.importRequests(ctx, shard, &adminpb.ImportRequestsRequest{Requests: encodeRewinds(rewind)})
 	}
+	if err := r.supersedeDroppedWrites(ctx, shard); err != nil {
+		return totals, err
+	}
 	var start *adminpb.ImportRequestsResponse
 	summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) (err error) {
 		totals.addItem(item)
@@ -232,9 +235,6 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 	}
 	// After a conflict, a key may still have the writes that the others have lost, so the rewind stays unfinished.
 	if err := batch.commit(ctx); err != nil || r.report.IsDryRun || hasConflict {
-		return totals, err
-	}
-	if err := r.supersedeDroppedWrites(ctx, shard); err != nil {
 		return totals, err
 	}
 	_, err = importRewind(true)

@@ -10,7 +10,8 @@ import (
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
-// supersedeDroppedWrites keeps `dr reconcile apply` from repeating the writes in a backup from before a promotion.
+// supersedeDroppedWrites keeps `dr reconcile apply` from repeating the writes in a backup from before a promotion. It
+// precedes the keys, whose conflicts would otherwise let only some of those writes return after an interruption.
 func (r *restorer) supersedeDroppedWrites(ctx context.Context) error {
 	source, err := base.ParseSnapshot(r.report.Snapshot)
 	if err != nil || source.Cluster != r.replaced.Cluster || source.Generation >= r.replaced.Generation || r.nodes.Version < version.V4 {
@@ -46,6 +47,9 @@ func (r *restorer) findLastVersion(shard int) (last base.Version, _ error) {
 // supersedeDroppedWrites keeps `dr reconcile apply` from undoing a revert to a time before a promotion. shard was complete
 // at that time, so each write that it has lost since is a later one.
 func (r *reverter) supersedeDroppedWrites(ctx context.Context, shard int) (err error) {
+	if r.report.IsDryRun {
+		return nil
+	}
 	for generation := r.past.Generation; generation < r.current.Generation && r.nodes.Version >= version.V4 && err == nil; generation++ {
 		err = r.nodes.importSupersededRange(ctx, shard, r.current, command.MakeSupersededRange(generation, r.Prefix, math.MaxInt64))
 	}

@@ -24,6 +24,8 @@ type partialState struct {
 	isDiverged bool
 	// Tombstones decide only the outcome of a command.Reapplication, so only that fails if they are unknown.
 	lacksTombstones, needsTombstones bool
+	// ignoresHold lets a client's command execute although it is unknown whether the shard refuses it with command.StatusWritesHeld.
+	ignoresHold bool
 }
 
 // Get implements engine.Reader.
@@ -47,8 +49,7 @@ func (s *partialState) GetRecord(key, buffer []byte) (engine.Record, error) {
 		}
 		isUnknown = true
 	}
-	// A client's command reads these records only for command.StatusWritesHeld. Failing would make every later command unknown.
-	if isUnknown && !s.needsTombstones && bytes.HasPrefix(lossKey, makeRequestLossKey(reapplicationPeriod, nil)) {
+	if isUnknown && s.ignoresHold && bytes.HasPrefix(lossKey, makeRequestLossKey(reapplicationPeriod, nil)) {
 		return nil, nil
 	}
 	if lossKey != nil && isUnknown {

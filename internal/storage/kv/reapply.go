@@ -30,6 +30,7 @@ import (
 //     parts, which has the version of the first. It needs version.V4.
 //   - nothing, and then the byte 3, once a write has had a conflict, and the byte 4, once a write or the end of a restore or
 //     a revert has. They need version.V4.
+//   - nothing, and then the byte 5, if the first Reapplication had HasVersion4.
 //   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
 //
 // The period also holds the tombstones.
@@ -92,6 +93,9 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 		if err := r.recordPart(); err != nil {
 			return command.Result{}, err
 		}
+	}
+	if r.HasVersion4 && last.result.Version == 0 {
+		r.saveRecord(append(r.makeRecordKey(nil), recordedPartsSuffix), 0)
 	}
 	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
 	r.recordRevertProgress(&reverts, result.Status == command.StatusApplicable)

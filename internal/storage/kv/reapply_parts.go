@@ -15,6 +15,7 @@ const (
 	partialRevertSuffix
 	firstConflictSuffix
 	rewindConflictSuffix
+	recordedPartsSuffix
 )
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {

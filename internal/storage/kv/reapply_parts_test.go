@@ -88,7 +88,7 @@ func TestShardStartsNoRevertThatCanConflict(t *testing.T) {
 	for name, prepareShard := range map[string]func(*promotedShard){
 		"client": func(shard *promotedShard) { require.Equal(t, command.StatusApplied, shard.putOtherKey()) },
 		"conflict": func(shard *promotedShard) {
-			refused := makeReapplication(1, "refused", command.ReapplicationRules{HasVersion4: true, IsRefused: true})
+			refused := makeReapplication(2, "refused", command.ReapplicationRules{HasVersion4: true, IsRefused: true})
 			require.Equal(t, command.StatusRefused, shard.applyCommand(command.AppendReapplication(nil, refused)))
 		},
 	} {
@@ -97,8 +97,8 @@ func TestShardStartsNoRevertThatCanConflict(t *testing.T) {
 			shard.store.RaiseVersion(version.V4)
 			shard.applyCommand(command.AppendPromotionMarker(nil))
 			prepareShard(shard)
-			require.Equal(t, command.StatusRefused, shard.applyRevertWrite(2, false))
-			require.Equal(t, command.StatusRefused, shard.applyRevertWrite(3, true))
+			require.Equal(t, command.StatusRefused, shard.applyRevertWrite(3, false))
+			require.Equal(t, command.StatusRefused, shard.applyRevertWrite(4, true))
 			require.Equal(t, command.StatusApplied, shard.putOtherKey())
 		})
 	}

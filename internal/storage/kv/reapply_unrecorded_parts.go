@@ -8,14 +8,13 @@ import (
 )
 
 // visitUnrecordedPartialEpochs visits the ranges of snapshot epochs, including all from first on, that may have only some parts
-// of a transaction. It replaces recordPart after a promotion below version.V4, which starts no condition tombstones.
+// of a transaction. It replaces recordPart if the first Reapplication after the promotion was below version.V4.
 func (s *Image) visitUnrecordedPartialEpochs(promotionCount uint32, first base.Epoch, visit func(start, end base.Epoch)) error {
 	position, err := s.readPosition(promotionCount)
 	if err != nil || position.result.Version == 0 {
 		return err
 	}
-	headerKey := tombstoneSet{conditionKey, promotionCount}.appendHeaderKey(nil, &shardHandle{shardRecord: s.record})
-	if _, hasVersion4, err := s.view.Get(headerKey, nil); hasVersion4 || err != nil {
+	if first, err := s.readReapplicationRecord(promotionCount, recordedPartsSuffix); first.result.Version != 0 || err != nil {
 		return err
 	}
 	if position.fingerprint > 0 && s.IsWithinReapplication() {

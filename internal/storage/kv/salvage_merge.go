@@ -54,6 +54,8 @@ type merger struct {
 	handle *shardHandle
 	// lastCommandIndex is that of the last normal entry, or zero.
 	lastCommandIndex base.LogIndex
+	// lastReleaseIndex is that of the last entry that can end a hold between reapplied parts, or zero.
+	lastReleaseIndex base.LogIndex
 	// reversalIndexes is listReversalIndexes of all entries.
 	reversalIndexes []base.LogIndex
 	// mayExpire has the keys to which a replayed command may have given a deadline.
@@ -139,6 +141,10 @@ func (m *merger) mergeSources(sources []*SalvageSource, pending []raft.Entry) er
 	for index := range entries {
 		if entries[index].Kind == raft.EntryNormal {
 			m.lastCommandIndex = entries[index].Index
+		}
+		isPromotion := index > 0 && countPromotions(entries[index].Term) != countPromotions(entries[index-1].Term)
+		if isPromotion || entries[index].Kind == raft.EntryNormal && command.IsReapplication(entries[index].Data) {
+			m.lastReleaseIndex = entries[index].Index
 		}
 	}
 	for _, source := range m.linked {

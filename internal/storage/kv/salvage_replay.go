@@ -149,6 +149,8 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 	}
 	m.disableFilters()
 	m.state.needsTombstones = decoded.Reapplication != nil
+	// A held write has an unknown outcome, so it may execute here, unless the target or a later result depends on its absence.
+	m.state.ignoresHold = isPending && entry.Index > m.lastReleaseIndex
 	if err := m.batch.Apply(0, []raft.Entry{*entry}, nil); !errors.Is(err, ErrCorrupt) {
 		return true, err
 	}

@@ -82,6 +82,20 @@ func TestPartialEpochsOfVersion3Apply(t *testing.T) {
 	require.Equal(t, []base.Epoch{41, 50}, shard.findPartialEpochs(41, 60))
 }
 
+// A salvage, or too many tombstones, can discard what a promotion under version.V4 has stored.
+func TestVersion4ApplyMarksNoEarlierSnapshot(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.store.RaiseVersion(version.V4)
+	shard.previewReapplication("a")
+	batch := shard.store.NewBatch()
+	batch.ExpireHistory(0, 5)
+	require.NoError(t, batch.Commit())
+	shard.epoch = 10
+	whole := makeReapplication(1, "id", command.ReapplicationRules{IsUnconditional: true, HasVersion4: true})
+	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, whole)))
+	require.Equal(t, []base.Epoch{0, 0}, shard.findPartialEpochs(5, 15))
+}
+
 func (s *promotedShard) findPartialEpochs(first, last base.Epoch) []base.Epoch {
 	image, err := s.store.OpenView(0)
 	require.NoError(s.t, err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -52,8 +53,16 @@ func (s *scenario) applyAfterRewind(isRestore bool) {
 	requireCommand("backup", "promoted")
 	requireCommand("backup", "verify", "promoted") // It fails for an unfinished rewind.
 	requireCommand(rewind...)
+	s.exportAndApply(o.primarySite)
+	requireCommand("get", "later")
+	requireCommand("delete", "later")
+	requireCommand("delete", "pending/retained")
+}
+
+// exportAndApply counts the conflicts of the export of site.
+func (s *scenario) exportAndApply(site base.SiteID) {
 	export := []string{"dr", "reconcile"}
-	for _, node := range s.GetSiteNodes(o.primarySite) {
+	for _, node := range s.GetSiteNodes(site) {
 		export = append(export, node.String())
 	}
 	result := s.runCommand(export...)
@@ -64,7 +73,4 @@ func (s *scenario) applyAfterRewind(isRestore bool) {
 	for _, reason := range s.runApply([]string{"dropped.jsonl"}) {
 		s.counts["conflict "+reason]++
 	}
-	requireCommand("get", "later")
-	requireCommand("delete", "later")
-	requireCommand("delete", "pending/retained")
 }
