@@ -194,7 +194,7 @@ func (r *removalReader) addPage(removal *shardRemoval, page *failoverpb.ChangePa
 	r.summary.KeyCount += page.GetKeyCount()
 	r.summary.ByteCount += page.ByteCount
 	for _, data := range page.Pieces {
-		piece, err := command.DecodeReapplication(data)
+		piece, err := command.DecodeRemovalPiece(data)
 		if err != nil {
 			return err
 		}

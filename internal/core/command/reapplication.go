@@ -86,9 +86,6 @@ const (
 	HoldRelease
 )
 
-// withinRevertAction is the encoded HoldAction of a Reapplication with IsWithinRevert, which has none.
-const withinRevertAction = HoldRelease + 1
-
 // Reapplication puts one exported transaction back, with its original versions and request IDs, unless one of its keys
 // has changed since the promotion. A shard processes each one once, in the order of their positions.
 type Reapplication struct {
@@ -133,6 +130,8 @@ type ReapplicationRules struct {
 	// The versions from FirstDiverged to LastDiverged, unless those are zero, belong to uncommitted entries that the
 	// promotion retained and the old site replaced. The writes were computed without those entries.
 	FirstDiverged, LastDiverged base.Version
+	// Epoch, unless it is zero, is that in which Generation applied the transaction. It is encoded only with HasVersion4.
+	Epoch base.Epoch
 }
 
 func (r *ReapplicationRules) encodesVersion4() bool { return r.Generation != 0 && r.HasVersion4 }
@@ -161,10 +160,8 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Version), r.RemainingPartCount)
 	buffer = codec.AppendBool(codec.AppendUvarint(codec.AppendBool(buffer, r.IsPart), r.After), r.IsDryRun)
-	if r.encodesVersion4() && r.IsWithinRevert {
-		buffer = codec.AppendUvarint(buffer, withinRevertAction)
-	} else if r.encodesVersion4() {
-		buffer = codec.AppendUvarint(buffer, r.HoldAction)
+	if r.encodesVersion4() {
+		buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendUvarint(buffer, r.HoldAction), r.IsWithinRevert), r.Epoch)
 	}
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
 	for _, write := range r.Writes {
@@ -208,9 +205,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		After: base.Version(reader.ReadUvarint()), IsDryRun: reader.ReadBool(), ReapplicationRules: rules,
 	}
 	if r.HasVersion4 {
-		if r.HoldAction = HoldAction(reader.ReadBounded(uint64(withinRevertAction))); r.HoldAction == withinRevertAction {
-			r.HoldAction, r.IsWithinRevert = 0, true
-		}
+		r.HoldAction, r.IsWithinRevert, r.Epoch = HoldAction(reader.ReadBounded(uint64(HoldRelease))), reader.ReadBool(), base.ReadEpoch(reader)
 	}
 	for range reader.ReadBounded(uint64(min(MaxExportedWriteCount, reader.GetRemaining()))) {
 		write := ExportedWrite{Write: Write{Key: reader.ReadBytes(), Value: reader.ReadBytes()}}
@@ -246,6 +241,21 @@ func DecodeReapplication(data []byte) (*Reapplication, error) {
 	reader := codec.MakeReader(data)
 	decoded := readReapplication(&reader, reader.ReadUint8())
 	return decoded, reader.Finish()
+}
+
+// EncodeRemovalPiece encodes a part of the export of a consistent promotion, whose only rule is Epoch.
+func EncodeRemovalPiece(piece Reapplication) []byte {
+	if piece.Epoch != 0 { // Any positive Generation selects the format.
+		piece.Generation, piece.HasVersion4 = 1, true
+	}
+	return AppendReapplication(nil, &piece)
+}
+
+// DecodeRemovalPiece is the inverse of EncodeRemovalPiece. Every byte slice aliases data.
+func DecodeRemovalPiece(data []byte) (*Reapplication, error) {
+	piece, err := DecodeReapplication(data)
+	piece.ReapplicationRules = ReapplicationRules{Epoch: piece.Epoch}
+	return piece, err
 }
 
 // ValidateExportedWrite checks the limits of write, and that its key belongs to shard.

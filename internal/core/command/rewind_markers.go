@@ -56,12 +56,12 @@ func (r *RequestRecord) IsRevertEnd() bool {
 }
 
 // MakeSupersededRange returns the record which says that a restore or a revert has decided the outcome of the writes of
-// generation to the keys with prefix, through the version last. As the only import of a Command with a RestoreEpoch, it
-// makes each later Reapplication of such a write a conflict.
-func MakeSupersededRange(generation base.Generation, prefix []byte, last base.Version) RequestRecord {
+// generation to the keys with prefix, before the epoch end or through the version last. As the only
+// import of a Command with a RestoreEpoch, it makes each later Reapplication of such a write a conflict.
+func MakeSupersededRange(generation base.Generation, prefix []byte, end base.Epoch, last base.Version) RequestRecord {
 	return RequestRecord{
 		RequestID: []byte(supersededRangeID), Fingerprint: uint64(generation), Scope: Scope{{Prefix: prefix}},
-		Result: Result{Status: StatusApplied, Version: last},
+		Result: Result{Status: StatusApplied, Version: last, Counters: MakeCounters(int64(end))},
 	}
 }
 
@@ -70,7 +70,11 @@ func (c *Command) IsSupersededRange() bool {
 	return c.RestoreEpoch != 0 && len(c.Imports) == 1 && string(c.Imports[0].RequestID) == supersededRangeID && len(c.Imports[0].Scope) == 1
 }
 
-// SupersedesWrite reports whether r, a result of MakeSupersededRange, covers the write of key with version.
-func (r *RequestRecord) SupersedesWrite(key []byte, version base.Version) bool {
-	return version <= r.Result.Version && bytes.HasPrefix(key, r.Scope[0].Prefix)
+// SupersedesWrite reports whether r, a result of MakeSupersededRange, covers write. epoch is ReapplicationRules.Epoch.
+func (r *RequestRecord) SupersedesWrite(write *ExportedWrite, epoch base.Epoch) bool {
+	isEarlier := write.Version <= r.Result.Version
+	if end := r.Result.Counters.ListValues(); epoch != 0 && len(end) == 1 {
+		isEarlier = isEarlier || epoch < base.Epoch(end[0])
+	}
+	return isEarlier && !write.IsCondition && bytes.HasPrefix(write.Key, r.Scope[0].Prefix)
 }

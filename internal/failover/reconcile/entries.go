@@ -182,6 +182,9 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	template := Write{
 		Transaction: computeVersion(entry.GetID()), Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
 	}
+	if t.hasVersion4 { // An earlier release refuses a line with that field.
+		template.Rules.Epoch = max(t.cursor.Epoch, entry.Epoch)
+	}
 	var writes []Write
 	endIndex := slices.IndexFunc(decoded.Imports, func(record command.RequestRecord) bool { return record.IsRewindEnd() })
 	switch {

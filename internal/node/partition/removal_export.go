@@ -163,7 +163,7 @@ func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadCha
 			}
 		}
 		if !request.CountOnly {
-			encoded.Pieces = append(encoded.Pieces, command.AppendReapplication(nil, &page.Pieces[index]))
+			encoded.Pieces = append(encoded.Pieces, command.EncodeRemovalPiece(page.Pieces[index]))
 		}
 	}
 	return encoded, page.Size, err

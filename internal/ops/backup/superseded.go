@@ -21,14 +21,15 @@ func (r *restorer) supersedeDroppedWrites(ctx context.Context) error {
 		func(ctx context.Context, shard int) (Totals, error) {
 			last, err := r.findLastVersion(shard)
 			if err == nil {
-				err = r.nodes.importSupersededRange(ctx, shard, r.replaced, command.MakeSupersededRange(source.Generation, r.Prefix, last))
+				err = r.nodes.importSupersededRange(ctx, shard, r.replaced, command.MakeSupersededRange(source.Generation, r.Prefix, source.Epoch, last))
 			}
 			return Totals{}, err
 		}))
 	return err
 }
 
-// findLastVersion returns the highest version among the restored keys and the request IDs of a shard of the backup.
+// findLastVersion returns the highest version among the restored keys and the request IDs of a shard of the backup. It
+// misses a final delete whose request ID has expired, which only its epoch identifies.
 func (r *restorer) findLastVersion(shard int) (last base.Version, _ error) {
 	records, err := r.chain.listRequests(shard)
 	if err != nil {
@@ -51,7 +52,7 @@ func (r *reverter) supersedeDroppedWrites(ctx context.Context, shard int) (err e
 		return nil
 	}
 	for generation := r.past.Generation; generation < r.current.Generation && r.nodes.Version >= version.V4 && err == nil; generation++ {
-		err = r.nodes.importSupersededRange(ctx, shard, r.current, command.MakeSupersededRange(generation, r.Prefix, math.MaxInt64))
+		err = r.nodes.importSupersededRange(ctx, shard, r.current, command.MakeSupersededRange(generation, r.Prefix, base.MaxEpoch, math.MaxInt64))
 	}
 	return err
 }

@@ -124,6 +124,8 @@ func (r *reader) checkLine(l *line) error {
 	case l.Version == 0 || l.Version > l.Transaction || l.Transaction >= versionLimit:
 		return fmt.Errorf("version=%d and transaction=%d, expected 0 < version <= transaction < %d",
 			l.Version, l.Transaction, versionLimit)
+	case l.Epoch >= base.MaxEpoch:
+		return fmt.Errorf("epoch=%d, expected below %d", l.Epoch, base.MaxEpoch)
 	case l.LineCount < 1:
 		return fmt.Errorf("line_count=%d, expected at least 1", l.LineCount)
 	default:
@@ -139,7 +141,7 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 		Version: l.Transaction, After: l.After,
 		ReapplicationRules: command.ReapplicationRules{
 			Generation: l.Generation, IsUnconditional: l.Unconditional, IsMerged: l.Merged, ComparedAt: l.ComparedAt,
-			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged,
+			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged, Epoch: l.Epoch,
 		},
 	}
 	return &reconcile.Transaction{

@@ -37,7 +37,7 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 		lines = append(lines, line{Version: removed.Version})
 	}
 	for index := range lines {
-		lines[index].ListsConditions = !w.isLegacyRemoval || len(removed.Writes) == 0
+		lines[index].ListsConditions, lines[index].Epoch = !w.isLegacyRemoval || len(removed.Writes) == 0, removed.Epoch
 	}
 	return w.addLines(shard, removed.Version, lines...)
 }

@@ -74,6 +74,7 @@ type transactionRules struct {
 	ComparedAt      base.Version `json:"compared_at,omitzero"`
 	FirstDiverged   base.Version `json:"first_diverged,omitzero"`
 	LastDiverged    base.Version `json:"last_diverged,omitzero"`
+	Epoch           base.Epoch   `json:"epoch,omitzero,string"`
 }
 
 const (
@@ -144,6 +145,7 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 		Unconditional: write.Rules.IsUnconditional, After: write.After, ResumedAt: write.ResumedAt,
 		ListsConditions: !write.LacksConditions && !write.Rules.IsUnconditional,
 		ComparedAt:      write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
+		Epoch: write.Rules.Epoch,
 	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
 	if write.Addition != nil {

@@ -29,7 +29,7 @@ func (b *Batch) listSupersededRanges(handle *shardHandle, generation uint32) (ra
 func (b *Batch) storeSupersededRange(handle *shardHandle, record *command.RequestRecord) error {
 	ranges, freeKey, err := b.listSupersededRanges(handle, uint32(record.Fingerprint))
 	isDuplicate := func(other command.RequestRecord) bool {
-		return other.SupersedesWrite(record.Scope[0].Prefix, record.Result.Version)
+		return other.Result == record.Result && other.Scope.IsEqual(record.Scope)
 	}
 	if err == nil && !slices.ContainsFunc(ranges, isDuplicate) {
 		stored := requestRecord{result: record.Result, epoch: b.epoch, annotation: string(record.EncodeAnnotation())}
@@ -43,8 +43,8 @@ func (b *Batch) storeSupersededRange(handle *shardHandle, record *command.Reques
 func (r reapplier) checkSupersededWrites() (command.Result, error) {
 	ranges, _, err := r.batch.listSupersededRanges(r.handle, r.promotionCount)
 	for _, superseded := range ranges {
-		for index, write := range r.Writes {
-			if !write.IsCondition && superseded.SupersedesWrite(write.Key, write.Version) {
+		for index := range r.Writes {
+			if superseded.SupersedesWrite(&r.Writes[index], r.Epoch) {
 				return command.Result{Status: command.StatusSuperseded, FailedCondition: index}, nil
 			}
 		}

@@ -31,6 +31,7 @@ type RemovalReader struct {
 	FirstEpoch   base.Epoch
 
 	lastVersion base.Version
+	hasVersion4 bool
 	image       *Image
 	requests    requestWindow
 	// items are the rest of the current epoch. next is the first change after that epoch, unless its epoch is zero.
@@ -43,7 +44,8 @@ type RemovalReader struct {
 
 // RemovalPage is a consecutive part of a removal.
 type RemovalPage struct {
-	// Pieces have only Version, Writes and Requests. Consecutive ones with the same Version are one unit, also across pages.
+	// Pieces have only Version, Writes, Requests and, from version.V4 on, Epoch.
+	// Consecutive ones with the same Version are one unit, also across pages.
 	Pieces  []command.Reapplication
 	Size    int
 	HasMore bool
@@ -67,7 +69,7 @@ func (s *Store) OpenRemoval(
 		return nil, err
 	}
 	r := &RemovalReader{
-		lastVersion: lastVersion, image: image,
+		lastVersion: lastVersion, hasVersion4: s.hasVersion4.Load(), image: image,
 		requests: requestWindow{image: image, maxCount: maxWindowRequestCount},
 		changes:  makeChangeScanner(image.view, record, epoch),
 	}
@@ -104,6 +106,9 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	if last < 0 || page.Pieces[last].Version != item.unit ||
 		max(len(page.Pieces[last].Writes), len(page.Pieces[last].Requests)) == command.MaxOperationCount {
 		page.Pieces, last = append(page.Pieces, command.Reapplication{Version: item.unit}), last+1
+		if r.hasVersion4 {
+			page.Pieces[last].Epoch = item.epoch
+		}
 	}
 	piece := &page.Pieces[last]
 	if item.request != nil {

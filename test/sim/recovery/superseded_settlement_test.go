@@ -9,7 +9,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -40,10 +39,11 @@ func TestApplyRespectsInterruptedRewind(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreMissesFinalDeletes(t *testing.T) {
+func TestApplyRespectsRestoreOfFinalDeletes(t *testing.T) {
 	t.Parallel()
 	counts := runChild(t, 1, "-script=apply-after-restore-without-ids").Counts
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, counts[recreatedKeyCount]) })
+	assert.Zero(t, counts[recreatedKeyCount])
+	assert.Equal(t, 1, counts["conflict key_restored"])
 }
 
 type settlementOptions struct{ isRestore, isInterrupted, expiresRequestIDs bool }
