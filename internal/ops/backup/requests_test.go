@@ -41,10 +41,12 @@ func TestCachedScopesEqualComputedScopes(t *testing.T) {
 			rewinds = append(rewinds, command.RequestRecord{Epoch: drawEpoch(), Rewind: &command.Rewind{
 				Prefix: drawPrefix(), First: drawEpoch(), End: drawEpoch(), IsFinished: rapid.Bool().Draw(t, "isFinished"),
 				KeptHashes: rapid.SliceOfN(rapid.Uint64Range(1, 2), 0, 1).Draw(t, "keptHashes"),
+				EndVersion: base.Version(rapid.IntRange(0, 3).Draw(t, "endVersion")),
 			}})
 		}
 		for range 30 {
 			record := makeAppliedRecord(drawEpoch())
+			record.Result.Version = base.Version(rapid.IntRange(1, 3).Draw(t, "version"))
 			switch rapid.IntRange(0, 3).Draw(t, "variant") {
 			case 0:
 				record.Result.Status = command.StatusConditionFailed
