@@ -51,7 +51,7 @@ func (s *reconciledShard) startRestore() (omitted *Operation, finishRestore func
 // exportRemoval promotes consistently, and returns the export of the removed writes.
 func (s *reconciledShard) exportRemoval() []byte {
 	removals := removalRecorder{}
-	s.promoteAfterLoss(east, failover.PromoteOptions{HoldWrites: true, CreateExport: removals.createExport})
+	s.promoteAfterLoss(s.GetTopology().PrimarySite, failover.PromoteOptions{HoldWrites: true, CreateExport: removals.createExport})
 	var file bytes.Buffer
 	plan := s.ReadPlan()
 	writer := exportfile.NewWriter(&file, exportfile.MakeOrigin(plan))

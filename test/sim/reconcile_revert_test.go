@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -140,5 +143,81 @@ func TestEndOfRefusedRevertIsRefused(t *testing.T) {
 		require.Equal(t, "100", s.readValue("balance0"))
 		require.Equal(t, command.StatusPartlyReverted, result.Status)
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonRestoreDropped, reconcile.ReasonRestoreDropped}, reasons)
+	})
+}
+
+// runRevertWithoutNetEffect reapplies a revert that has changed no key. It covers reverted, and neither of the other puts.
+func runRevertWithoutNetEffect(t *testing.T, isMerged bool, script func(s *reconciledShard, earlier, reverted, later *Operation)) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		earlier := s.commitTransaction(s.makePut("hold-earlier0", 0))
+		first := s.CreateSnapshot(time.Minute).Epoch
+		s.cutLinkUntilAsync()
+		s.waitForThirdVoter()
+		reverted := s.commitTransaction(s.makePut("hold0", 0))
+		s.commitTransaction(command.Write{Key: s.makeKey("hold0"), Delete: true})
+		s.finishRewind(command.Rewind{Prefix: s.makeKey("hold"), First: first, End: s.CreateSnapshot(time.Minute).Epoch})
+		later := s.commitTransaction(s.makePut("hold-later0", 0))
+		if isMerged {
+			s.discardLogEntries()
+		}
+		s.promoteAfterLoss(east, heldPromotion)
+		file, summary := s.exportDisks(s.GetSiteNodes(east)...)
+		require.Equal(t, isMerged, len(summary.MergedShards) > 0)
+		require.Empty(t, s.applyExport(file))
+		s.ResumeWrites()
+		script(s, earlier, reverted, later)
+	})
+}
+
+func TestReappliedRevertCoversWriteWithoutNetEffect(t *testing.T) {
+	for _, isMerged := range []bool{false, true} {
+		t.Run(fmt.Sprint("merged=", isMerged), func(t *testing.T) {
+			runRevertWithoutNetEffect(t, isMerged, func(s *reconciledShard, earlier, reverted, later *Operation) {
+				require.False(t, s.retryTransaction(reverted).Replayed)
+				require.True(t, s.retryTransaction(earlier).Replayed)
+				require.True(t, s.retryTransaction(later).Replayed)
+			})
+		})
+	}
+}
+
+func TestKnownIssueReappliedRevertRefusesEarlierRetries(t *testing.T) {
+	runRevertWithoutNetEffect(t, false, func(s *reconciledShard, _, reverted, _ *Operation) {
+		status := s.retryTransaction(reverted).Status
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplied, status) })
+	})
+}
+
+// removeReappliedRevert applies a revert with writes and a later payment, removes both in a consistent promotion, and
+// applies its export. It returns the conflicts of that run.
+func (s *reconciledShard) removeReappliedRevert(writes ...command.Write) []reconcile.Reason {
+	first := s.CreateSnapshot(time.Minute).Epoch
+	restoreLink := s.cutLinkUntilAsync()
+	s.commitRewind("balance", first, true, writes...)
+	s.commitTransaction(s.makeAddition("payment0", 1))
+	s.promoteAfterLoss(east, heldPromotion)
+	file, _ := s.exportDisks(s.GetSiteNodes(east)...)
+	restoreLink()
+	s.Rejoin(east)
+	s.WaitUntilSettled()
+	s.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+	s.RunFor(4 * time.Second)
+	s.WaitBetweenSnapshotRounds()
+	require.Empty(s.t, s.applyExport(file))
+	s.RunFor(100 * time.Millisecond)
+	return s.applyExport(s.exportRemoval())
+}
+
+func TestReappliedEndOfRevertSurvivesSecondPromotion(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		require.Empty(t, s.removeReappliedRevert())
+		require.Equal(t, "1", s.readValue("payment0"))
+	})
+}
+
+func TestKnownIssueReappliedRevertConflictsAfterSecondPromotion(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		reasons := s.removeReappliedRevert(s.makePut("balance0", 0))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
 	})
 }

@@ -56,15 +56,15 @@ func (r reapplier) checkSupersededWrites() (command.Result, error) {
 // for the first. The export does not say which writes that revert removed, so those before its own become inexact.
 func (r reapplier) listRevertRewinds(isLaterPart bool) (rewinds []command.Rewind, freeSlot uint32, _ error) {
 	var lastWrite base.Version
-	var endEpochs []base.Epoch
+	var ends []command.RequestRecord
 	for _, request := range r.Requests {
 		if request.IsRevertEnd() {
-			endEpochs = append(endEpochs, base.Epoch(request.Fingerprint))
+			ends = append(ends, request)
 		} else if command.IsRewindRequestID(request.RequestID) {
 			lastWrite = max(lastWrite, request.Result.Version)
 		}
 	}
-	if !r.HasVersion4 || lastWrite == 0 && len(endEpochs) == 0 {
+	if !r.HasVersion4 || lastWrite == 0 && len(ends) == 0 {
 		return nil, 0, nil
 	}
 	if lastWrite != 0 {
@@ -73,12 +73,25 @@ func (r reapplier) listRevertRewinds(isLaterPart bool) (rewinds []command.Rewind
 			rewinds[0].Prefix = r.computeCommonPrefix()
 		}
 	}
+	firstCommand, err := r.loadSuffixedRecord(recordedPartsSuffix)
+	if err != nil {
+		return nil, 0, err
+	}
 	records, freeSlot, err := r.batch.listSlots(r.handle, nil)
-	for _, record := range records {
-		if retained := *record.Rewind; !retained.IsFinished && slices.Contains(endEpochs, retained.End) {
-			retained.IsFinished = true
-			rewinds = append(rewinds, retained)
+	for _, end := range ends {
+		rewind := end.DecodeRevertEnd()
+		isStart := func(record command.RequestRecord) bool {
+			start := record.Rewind
+			return !start.IsFinished && start.First == rewind.First && start.End == rewind.End && bytes.HasPrefix(start.Prefix, rewind.Prefix)
 		}
+		if index := slices.IndexFunc(records, isStart); index >= 0 {
+			rewind = *records[index].Rewind
+		} else { // A reverted write may have had no net effect. The epochs of reapplied ones follow another site's clock.
+			rewind.First, rewind.End = max(min(rewind.First, firstCommand.epoch), 1), r.batch.epoch+1
+			rewind.EndVersion, rewind.IsInexact = end.Result.Version, true
+		}
+		rewind.IsFinished = true
+		rewinds = append(rewinds, rewind)
 	}
 	return rewinds, freeSlot, err
 }
