@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -46,7 +47,7 @@ func newResumeWritesCommand(globals *globalFlags) *cobra.Command {
 			err = runOperation(globals, command, resumeWrites)
 		}
 		if err == nil && confirmation != "" {
-			err = releaseHeldShards(reapplier, plan)
+			releaseHeldShards(command.ErrOrStderr(), reapplier, plan)
 		}
 		return err
 	}
@@ -63,11 +64,11 @@ func (f *coordinatorFlags) newReapplier(command *cobra.Command) (*failover.Reapp
 }
 
 // releaseHeldShards follows the resumption, so that a shard without a leader delays no other shard's writes.
-func releaseHeldShards(reapplier *failover.Reapplier, plan *failoverpb.Plan) error {
+func releaseHeldShards(stderr io.Writer, reapplier *failover.Reapplier, plan *failoverpb.Plan) {
 	if _, err := reconcile.RunHoldAction(reapplier, plan, command.HoldRelease); err != nil {
-		return fmt.Errorf("writes are resumed, but %w\nIf such a shard has only part of a transaction, it holds its writes until this command runs again", err)
+		fmt.Fprintf(stderr, "Warning: %s\nIf such a shard has only part of a transaction, it holds its writes until this command runs again.\n",
+			escapeControls(err.Error()))
 	}
-	return nil
 }
 
 // checkWholeTransactions fails if resumed writes could build on part of a transaction.

@@ -221,3 +221,14 @@ func TestKnownIssueReappliedRevertConflictsAfterSecondPromotion(t *testing.T) {
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
 	})
 }
+
+func TestRevertReturnsAfterRestoreWithoutWriteInShard(t *testing.T) {
+	commitEntries := func(s *reconciledShard, first base.Epoch) {
+		s.commitRewind("other", 0, true)
+		s.commitRewind("account", first, true, s.makePut("account-credit0", 0), s.makePut("account-debit0", 0))
+	}
+	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonRestoreDropped}, s.applyExport(file))
+		require.Len(t, s.readContents(), 2)
+	})
+}

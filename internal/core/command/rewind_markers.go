@@ -47,6 +47,13 @@ func (r *Reapplication) HasRewindRequest() bool {
 	return slices.ContainsFunc(r.Requests, func(request RequestRecord) bool { return IsRewindRequestID(request.RequestID) })
 }
 
+// HasRewindWrite is HasRewindRequest without the ends.
+func (r *Reapplication) HasRewindWrite() bool {
+	return slices.ContainsFunc(r.Requests, func(request RequestRecord) bool {
+		return IsRewindRequestID(request.RequestID) && !request.IsRevertEnd() && !request.IsRestoreEnd()
+	})
+}
+
 // IsRestoreEnd reports whether MakeRewindEnd made r for a restore.
 func (r *RequestRecord) IsRestoreEnd() bool { return string(r.RequestID) == restoreEndID }
 

@@ -101,7 +101,7 @@ type transactionOutcome struct {
 	isRefused, isRewind bool
 	hasAppliedWrite     bool
 	// Unlike isRewind, hasRewindRequest includes every end of a revert. startsRevert is set for the first of a revertRange.
-	hasRewindRequest, startsRevert bool
+	hasRewindRequest, hasRewindWrite, startsRevert bool
 	// passedCount counts the commands whose position an earlier attempt had passed.
 	commandCount, passedCount int
 }
@@ -111,7 +111,7 @@ func (o *transactionOutcome) addResult(sent *command.Reapplication, result *comm
 	o.WriteCount += sent.CountWrites()
 	o.hasAppliedWrite = o.hasAppliedWrite || result.Status == command.StatusApplied && sent.CountWrites() > 0
 	o.commandCount++
-	o.hasRewindRequest = o.hasRewindRequest || sent.HasRewindRequest()
+	o.hasRewindRequest, o.hasRewindWrite = o.hasRewindRequest || sent.HasRewindRequest(), o.hasRewindWrite || sent.HasRewindWrite()
 	o.isRewind = o.isRewind || hasRewindRequest(sent) || result.Status == command.StatusRefused && sent.HasRewindRequest()
 	// The shard records a conflict under each key, so it does not remember that it refused a transaction without one.
 	o.isRefused = o.isRefused || sent.IsRefused && sent.CountWrites() == 0

@@ -176,5 +176,5 @@ func (g *shardGroup) previewRewindRefusal(outcome *transactionOutcome) {
 	if outcome.hasRewindRequest && !outcome.hasPassed() && (g.hasRewindConflict || outcome.startsRevert && len(g.conflictingKeys) > 0) {
 		outcome.isRefused, outcome.isRewind = true, true
 	}
-	g.hasRewindConflict = g.hasRewindConflict || outcome.hasRewindRequest && outcome.blocksKeys()
+	g.hasRewindConflict = g.hasRewindConflict || outcome.hasRewindWrite && outcome.blocksKeys()
 }

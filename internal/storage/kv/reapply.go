@@ -28,8 +28,8 @@ import (
 //   - nothing, and then the byte 1 and an index, for a result of command.MakeSupersededRange. It needs version.V4.
 //   - nothing, and then the byte 2, while the shard has only the first writes of a revert. It is a copy of the record of the
 //     parts, which has the version of the first. It needs version.V4.
-//   - nothing, and then the byte 3, once a write has had a conflict, and the byte 4, once a write or the end of a restore or
-//     a revert has. They need version.V4.
+//   - nothing, and then the byte 3, once a write has had a conflict, and the byte 4, once a write of a restore or a revert
+//     has. They need version.V4.
 //   - nothing, and then the byte 5, if the first Reapplication had HasVersion4.
 //   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
 //

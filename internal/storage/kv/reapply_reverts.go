@@ -47,7 +47,7 @@ func (r reapplier) recordRevertProgress(records *revertRecords, isApplied bool) 
 	if r.HasVersion4 && !isApplied && records.firstConflict.result.Version == 0 && r.CountWrites() > 0 {
 		r.saveRecord(append(r.makeRecordKey(nil), firstConflictSuffix), 0)
 	}
-	if r.HasVersion4 && !isApplied && records.rewindConflict.result.Version == 0 && r.HasRewindRequest() {
+	if r.HasVersion4 && !isApplied && records.rewindConflict.result.Version == 0 && r.HasRewindWrite() {
 		r.saveRecord(append(r.makeRecordKey(nil), rewindConflictSuffix), 0)
 	}
 	revert := records.partialRevert

@@ -27,10 +27,8 @@ func (s *scenario) repeatResumptionWithoutMajority() {
 		p.Kill()
 	}
 	result := s.runCommand("dr", "resume-writes")
-	confirmed := s.runCommand("dr", "resume-writes", "--confirm-data-loss", sim.ClusterName)
 	for _, p := range secondaryNodes[1:] {
 		p.Start()
 	}
 	s.checkRefusal("repeated resumption", result, "writes are already resumed")
-	s.checkRefusal("release without a leader", confirmed, "holds its writes until this command runs again")
 }
