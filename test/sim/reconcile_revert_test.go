@@ -119,7 +119,8 @@ func TestRevertIsRefusedAfterConflictOfEarlierRun(t *testing.T) {
 		s.commitRewind("account", first, true, s.makePut("account-credit0", 0), s.makePut("account-debit0", 0))
 	}
 	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
-		split := bytes.LastIndexByte(file[:bytes.Index(file, []byte("account-credit0"))], '\n') + 1
+		head, _, _ := bytes.Cut(file, []byte("account-credit0"))
+		split := bytes.LastIndexByte(head, '\n') + 1
 		require.Len(t, s.applyExport(file[:split]), 2)
 		require.Len(t, s.applyExport(file[split:]), 3)
 		require.Empty(t, s.readContents())
