@@ -44,8 +44,9 @@ type Options struct {
 type Router struct {
 	options Options
 
-	// mutex serializes SetTopology and Close.
+	// mutex serializes SetTopology, state reports and Close, and guards latestState.
 	mutex         sync.Mutex
+	latestState   observedState
 	table         atomic.Pointer[routingTable]
 	maxWriteStall atomic.Int64
 	closed        atomic.Bool

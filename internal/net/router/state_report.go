@@ -34,26 +34,58 @@ func (r *Router) observeStateID(source base.NodeID, response *command.Response) 
 	}
 }
 
-// reportState tells each site that may be the secondary one. The shard map may predate a switchover, so within its
-// generation a site counts as primary only if the map says so and the response came from there.
+// observedState is a state report, with what the Router knew of the response that caused it.
+type observedState struct {
+	report          command.StateReport
+	sourceSite      base.SiteID
+	topologyVersion uint64
+}
+
+// reportState tells the secondary site of the state ID of response.
 func (r *Router) reportState(source base.NodeID, response *command.Response) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	known := r.GetTopology()
+	state := observedState{
+		report:     command.StateReport{ClusterID: known.ClusterID, Generation: response.Generation, StateID: response.StateID},
+		sourceSite: known.PrimarySite, topologyVersion: response.TopologyVersion,
+	}
+	if node := known.FindNode(source); node != nil {
+		state.sourceSite = node.Site
+	}
+	r.sendReport(state, known, nil)
+	if state.report.StateID > r.latestState.report.StateID {
+		r.latestState = state
+	}
+}
+
+// repeatReport sends the latest report to the nodes that only next has, if its response showed that previous was outdated.
+// The caller holds mutex.
+func (r *Router) repeatReport(previous, next *topology.Topology) {
+	if state := r.latestState; IsNewer(state.report.Generation, state.topologyVersion, previous) {
+		r.sendReport(state, next, previous)
+	}
+}
+
+// sendReport tells each site of known that may be the secondary one, except the nodes that informed has at the same
+// addresses. informed may be nil. The shard map may predate a switchover, so within its generation a site counts as primary
+// only if the map says so and the response came from there.
+func (r *Router) sendReport(state observedState, known, informed *topology.Topology) {
 	reporter, isReporter := r.options.Environment.(StateReporter)
 	if !isReporter {
 		return
 	}
-	known := r.GetTopology()
-	sourceSite := known.PrimarySite
-	if node := known.FindNode(source); node != nil {
-		sourceSite = node.Site
+	sites := []base.SiteID{state.sourceSite.GetOther()}
+	if state.sourceSite != known.PrimarySite && state.report.Generation == known.Generation {
+		sites = append(sites, state.sourceSite)
 	}
-	sites := []base.SiteID{sourceSite.GetOther()}
-	if sourceSite != known.PrimarySite && response.Generation == known.Generation {
-		sites = append(sites, sourceSite)
+	isTarget := func(node *topology.Node) bool {
+		return node != nil && node.Role == topology.RoleStorage && node.State != topology.NodeRemoved
 	}
-	report := command.StateReport{ClusterID: known.ClusterID, Generation: response.Generation, StateID: response.StateID}
 	for _, site := range sites {
-		reporter.ReportState(report, slices.DeleteFunc(slices.Clone(known.Nodes), func(node topology.Node) bool {
-			return node.Role != topology.RoleStorage || node.State == topology.NodeRemoved || node.Site != site
+		reporter.ReportState(state.report, slices.DeleteFunc(slices.Clone(known.Nodes), func(node topology.Node) bool {
+			isInformed := informed != nil && isTarget(informed.FindNode(node.ID)) && informed.FindNode(node.ID).Addresses == node.Addresses
+			return !isTarget(&node) || node.Site != site || isInformed
 		}))
 	}
 }

@@ -80,6 +80,7 @@ func (r *Router) replaceTable(next *topology.Topology, maxWriteStall time.Durati
 	}
 	r.raiseGeneration(next.Generation)
 	r.table.Store(table)
+	r.repeatReport(known, next)
 	return slices.DeleteFunc(slices.Clone(previous.peers), func(member *peer) bool {
 		return member == nil || member == table.findPeer(member.node.ID)
 	})
