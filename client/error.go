@@ -132,6 +132,7 @@ var codesByCause = []struct {
 	{router.ErrQueueFull, CodeOverloaded},
 	{router.ErrNoMajority, CodeNoMajority},
 	{router.ErrBlocked, CodeSecondaryUnavailable},
+	{router.ErrSnapshotInOneSite, CodeSecondaryUnavailable},
 	{router.ErrUnavailable, CodeUnavailable},
 	{router.ErrTimeout, CodeTimeout},
 	{router.ErrClosed, CodeClosed},

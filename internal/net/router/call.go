@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -118,9 +119,12 @@ func (c *Call) endAttempt(mayBeAppended bool) {
 	c.state.And(^stateInFlight)
 }
 
-// setCause keeps the informative causes, after which the shard's other members only report that they do not lead.
+// informativeCauses are followed by members that only report that they do not lead, or by a pass without an untried replica.
+var informativeCauses = []error{ErrNoMajority, ErrBlocked, errSnapshotIncomplete, ErrSnapshotInOneSite, errNoLaterSnapshot}
+
+// setCause keeps the first of informativeCauses.
 func (c *Call) setCause(cause error) {
-	if !errors.Is(c.cause, ErrNoMajority) && !errors.Is(c.cause, ErrBlocked) && !errors.Is(c.cause, errSnapshotIncomplete) {
+	if !slices.Contains(informativeCauses, c.cause) {
 		c.cause = cause
 	}
 }

@@ -12,9 +12,11 @@ import (
 // A query that names a snapshot needs no leader. Its Call tries each replica once, then waits in the shard's retry
 // queue and starts again. It never changes the presumed leader.
 
+// ErrSnapshotInOneSite is the reason to retry a read of a snapshot that requires both sites.
+var ErrSnapshotInOneSite = errors.New("the read requires both sites, and no reachable replica knows that the secondary site holds the snapshot")
+
 var (
 	errSnapshotIncomplete = errors.New("no reachable replica of the shard holds the whole snapshot")
-	errSnapshotInOneSite  = errors.New("the read requires both sites, and no reachable replica knows that the secondary site holds the snapshot")
 	errNoLaterSnapshot    = errors.New("no reachable node knows a snapshot after that time; " +
 		"without the primary site, read the secondary_snapshot of 'twinkv status'")
 	errSnapshotDelayed = errors.New("no snapshot can be taken while a shard has no leader")
@@ -102,7 +104,7 @@ func (c *Call) recordSnapshotRefusal(source base.NodeID, response *command.Respo
 	case c.Request.Query.Kind == command.QueryFindSnapshot:
 		return errNoLaterSnapshot
 	case c.Request.RequireBothSites:
-		return errSnapshotInOneSite
+		return ErrSnapshotInOneSite
 	default:
 		return errSnapshotIncomplete
 	}

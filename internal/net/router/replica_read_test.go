@@ -57,3 +57,24 @@ func TestSnapshotExpiresOnlyIfNoReplicaMayServeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedSnapshotReadKeepsItsCause(t *testing.T) {
+	snapshot := &base.Snapshot{Generation: 1, Epoch: 1}
+	get := command.Query{Kind: command.QueryGet, Key: []byte("key"), Snapshot: snapshot}
+	for expected, request := range map[string]command.Request{
+		"holds the whole snapshot":         {Query: get},
+		"requires both sites":              {Query: get, RequireBothSites: true},
+		"knows a snapshot after that time": {Query: command.Query{Kind: command.QueryFindSnapshot, Snapshot: snapshot}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &testCluster{answer: func(*command.Request) *command.Response {
+				return &command.Response{Code: command.CodeSnapshotUnavailable}
+			}}
+			requestRouter, stop := cluster.startRouter(10 * time.Second)
+			defer stop()
+			failures := make(chan error, 1)
+			requestRouter.Submit(&router.Call{Request: request, Handler: handlerFunc(func(outcome router.Outcome) { failures <- outcome.Err })})
+			require.ErrorContains(t, <-failures, expected)
+		})
+	}
+}
