@@ -9,6 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 func TestRecoveredShardRefusesEarlierCall(t *testing.T) {
@@ -27,6 +28,47 @@ func TestRecoveredShardRefusesEarlierCall(t *testing.T) {
 		write.request.FollowsRecovery = true
 		c.RunOperations(time.Minute, write)
 	})
+}
+
+func TestLaterLeaderOfRecoveredShardRefusesEarlierCall(t *testing.T) {
+	for _, kind := range []string{"restarted", "new"} {
+		t.Run(kind, func(t *testing.T) {
+			runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+				deadNodes := holdDownNodes(layout[:2]...)
+				c.RunFor(3 * time.Second)
+				startedAt := c.now
+				c.recoverShards(t, deadNodes)
+				c.RunOperations(time.Minute, c.NewPut(0, 0))
+				restartNodes := func() {
+					for _, p := range c.GetNodes() {
+						p.Kill()
+						p.Start()
+					}
+				}
+				sendPut := func() *command.Response {
+					c.RunOperations(time.Minute, c.NewPut(0, 0))
+					write := c.NewPut(0, 1)
+					write.request.Generation = 1
+					return c.runSingleAttempt(write).Response
+				}
+				if kind == "restarted" {
+					restartNodes()
+				} else {
+					c.RestoreSite(east)
+					c.WaitUntilSettled()
+					require.Contains(t, c.GetSite(east), c.FindLeader(0))
+				}
+				refusal := sendPut()
+				require.Equal(t, command.CodeNotServing, refusal.Code)
+				require.Positive(t, refusal.GenerationAge)
+				require.Less(t, refusal.GenerationAge, c.now-startedAt)
+
+				c.RunFor(kv.DefaultDeduplicationWindow + time.Minute)
+				restartNodes()
+				require.Equal(t, command.CodeOK, sendPut().Code, "no call is as old as the recovery")
+			})
+		})
+	}
 }
 
 // Only the remaining timeout shows when the call of an earlier release began.

@@ -46,10 +46,22 @@ func (r *replica) mayHaveRevivableEntries() bool {
 
 func (r *replica) observeRecovery() {
 	term := r.group.GetTerm()
-	if r.observedTerm != 0 && term.GetRecoveryNumber() > r.observedTerm.GetRecoveryNumber() {
-		r.recoveredAt = r.partition.now
+	if term.GetRecoveryNumber() > r.observedTerm.GetRecoveryNumber() {
+		r.recoveredAt, r.isOpenedAfterRecovery = r.partition.now, r.observedTerm == 0
 	}
 	r.observedTerm = term
+}
+
+// isRecoveryBeyondWindow reports whether the first snapshot after the shard's last forced recovery is older than any call.
+func (r *replica) isRecoveryBeyondWindow() bool {
+	p := r.partition
+	state, _ := p.store.GetShardState(r.shard)
+	if state.Applied.Term.GetRecoveryNumber() != r.observedTerm.GetRecoveryNumber() {
+		return false
+	}
+	catalog := p.GetSnapshotCatalog()
+	first := catalog.FindAfterEpoch(state.RecoveredEpoch)
+	return !first.IsZero() && catalog.ExceedsAge(first.Epoch, p.environment.GetWallTime(), kv.DefaultDeduplicationWindow)
 }
 
 // findRecoveryAge returns the time since a promotion or a forced recovery that may have dropped the rejection of a later call
@@ -64,12 +76,14 @@ func (p *Partition) findRecoveryAge(r *replica, request *command.Request) time.D
 	switch age := max(p.now.Sub(r.recoveredAt), 1); {
 	case request.IsFromEarlierRelease:
 		// Its call began with a timeout of at most nine tenths of MaxWriteStall.
-		if command.IsClientCommand(request.Command) && p.settings.MaxWriteStall*9/10-request.Timeout >= age {
+		if !r.isOpenedAfterRecovery && command.IsClientCommand(request.Command) && p.settings.MaxWriteStall*9/10-request.Timeout >= age {
 			return age
 		}
 	case r.observedTerm.GetRecoveryNumber() == failover.ComputeFirstTerm(p.identity.Generation).GetRecoveryNumber():
 	case request.Generation != 0 && !request.FollowsRecovery && age < kv.DefaultDeduplicationWindow:
-		return age
+		if !r.isOpenedAfterRecovery || !r.isRecoveryBeyondWindow() {
+			return age
+		}
 	}
 	return 0
 }

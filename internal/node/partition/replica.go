@@ -29,7 +29,7 @@ type replica struct {
 	// timerAt is when a replica that does not lead next campaigns, and inquiryAt when it asks about its removal.
 	inquiryAt env.Instant
 	timerAt   env.Instant
-	// recoveredAt is when this process saw observedTerm pass a promotion or a forced recovery, or zero.
+	// recoveredAt is when this process first saw the promotion or the forced recovery that observedTerm follows, or zero.
 	recoveredAt  env.Instant
 	observedTerm base.Term
 	// trimmedIndex is the index through which the archive has been trimmed.
@@ -50,6 +50,8 @@ type replica struct {
 	isRemoved bool
 	// hasConflict is set if a leader lacked one of the replica's committed entries.
 	hasConflict bool
+	// isOpenedAfterRecovery is set if recoveredAt is only the first observation of a new or restarted replica.
+	isOpenedAfterRecovery bool
 	// hasPostponedInput keeps the remaining inputs of a parallel step behind one that must be handled serially.
 	hasPostponedInput bool
 	// group is embedded by value, which saves a cache miss for each input.

@@ -85,6 +85,14 @@ func (c *Catalog) FindByEpoch(epoch base.Epoch) base.Snapshot {
 	return c.getLastOf(c.countThrough(epoch))
 }
 
+// FindAfterEpoch returns the oldest snapshot whose epoch exceeds epoch.
+func (c *Catalog) FindAfterEpoch(epoch base.Epoch) base.Snapshot {
+	if count := c.countThrough(epoch); count < len(c.records) {
+		return c.getLastOf(count + 1)
+	}
+	return base.Snapshot{}
+}
+
 // computeNextUnixMilli returns the time of a snapshot that is taken at now. It exceeds the newest one's, so a past
 // time keeps selecting the same snapshot after a node with a slower clock has become the coordinator. Beyond
 // maxClockSkew it follows now: otherwise one clock that was years ahead would determine all later times.
