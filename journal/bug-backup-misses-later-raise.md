@@ -15,6 +15,9 @@ The second backup raised all versions of the cluster, and the first cannot recor
 None. The raise has no bound but 2^53, and the last restore sees the same files and the same target with or without it. Omitting the raise would lower the versions of the
 restored prefix instead. `--known-version`, or a backup after the raise, supplies the missing fact.
 
+A larger skip or a clock cannot replace that fact. Each raise adds at least 2^46, and needs only seconds, so over 100 of them can follow one backup at any time. A restore that passed them all
+would start just below 2^53, and leave no versions for a promotion or a second restore. Any smaller skip fails for a longer chain of raises.
+
 ## The same mistake elsewhere
 
 A raise from the same directory is in its record, and is passed.

@@ -23,9 +23,14 @@ Frames identify a promotion only by its generation.
 the previous generation by subtracting one. A site that is cut off in the first moment of a switchover does not know of it, and asks for no confirmation. Only a controller detects the
 conflict, and a node that joined after the promotion does not fence itself.
 
-**Attempt.** One site was made to skip 99 more states in a switchover. In one order of the failures the two promotions then started with states 5 and 104, and in the other with 104 and 5.
+**First attempt.** One site was made to skip 99 more states in a switchover. In one order of the failures the two promotions then started with states 5 and 104, and in the other with 104 and 5.
 The second site chose the same ID whether or not the first had been promoted, because its disks are the same. So any rule without a clock gives a lower ID in one of the orders, which the
-cluster later reaches again. IDs from the wall clock need the [large skip that breaks later reports](bug-old-disks-reuse-state-ids.md). The change was withdrawn.
+cluster later reaches again. The change was withdrawn.
+
+**Second attempt.** One site skipped a [gap of 999,999 states](bug-old-disks-reuse-state-ids.md), which later reports omit. The promotions started with states 5 and 1,000,004 in one order, and with
+1,000,004 and 5 in the other, both in generation 2. That replaces a reuse by a decrease, which I5 forbids as well, and it does not separate the versions or recover the lost writes. It also
+misses a site that has not learned of the switchover. IDs from the wall clock would be ordered, but an epoch limits a cluster to 67 million async states, which last two years at one for each second.
+A slower rate lets the first generation overtake the clock. The change was withdrawn.
 
 **Tests.** `TestObservedGenerationRefusesRecoveryAfterRestart`, `TestFenceInSwitchoverRequiresNoPromotionConfirmation`, `TestLaterPromotionToSameGenerationFencesEarlierOne`
 and `TestKnownIssueSecondPromotionReusesStateIDs`.

@@ -18,4 +18,13 @@ Granting those leases would restore the false verdict, so both stay open.
 they must act alike in both cases. To wait for the dead machines stops every shard after a power loss from which one controller and two nodes do not return, and `dr recover`, which would end it, needs
 the controllers (`TestRecoveryNeedsControllersWithoutWitnesses`). To start async at once would leave sync in every staggered power-up.
 
+**Attempts.** Both rules were built, run and withdrawn.
+
+| Rule | Result |
+|---|---|
+| Elect no leader until every voter has checked the disks | The known issue's schedule passed. But `dr recover` failed in `TestRecoveryNeedsControllersWithoutWitnesses`, and `TestLeasesResumeWithoutAbsentController` lost its `no-data-loss` after the storage nodes had returned |
+| Start async while a shard is unavailable and a disk is unchecked | The leader still announced state 1 first, because it must admit nodes before it knows of unavailable shards. Without any rollback, the cluster then went through states 2 to 6, and the verdict named five states instead of one |
+
+A jump to an unused range of IDs is no better. A new sync ID would claim that the forgotten writes are in both sites (I7), and a new async ID is the second rule, which the manual policy forbids.
+
 **Tests.** `TestControllersWithoutWitnessesProveNoSync`, `TestLeasesResumeWithoutAbsentController` and `TestKnownIssueRolledBackControllerForgetsAsyncState`.

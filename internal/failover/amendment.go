@@ -117,9 +117,12 @@ func NewAmendment(record *controlpb.PromotionRecord, first, last base.StateID, e
 	var ids []uint64
 	known := listAmendedStateIDs(record)
 	// Higher IDs belong to the new generation.
-	for id := uint64(first); id <= uint64(last) && id < record.Report.StateId; id++ {
-		if !slices.Contains(known, id) {
-			ids = append(ids, id)
+	for id := range controlpb.DecodeStateIDGaps(record.Report.SkippedStateIds).IterateStateIDs(first, last) {
+		if uint64(id) >= record.Report.StateId {
+			break
+		}
+		if !slices.Contains(known, uint64(id)) {
+			ids = append(ids, uint64(id))
 		}
 	}
 	if len(ids) == 0 {

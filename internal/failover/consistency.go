@@ -78,7 +78,7 @@ func (c *Coordinator) planConsistency(
 
 // listRemovableStateIDs returns the state IDs that a write from point on can carry.
 func (f *siteFacts) listRemovableStateIDs(point *consistentPoint) (ids []uint64) {
-	for id := point.asyncID; id <= f.highestAcked; id++ {
+	for id := range f.stateIDGaps.IterateStateIDs(point.asyncID, f.highestAcked) {
 		if id.GetMode() != base.ModeSync && (id+1).GetNextAsync().GetFirstEpoch() > point.epoch {
 			ids = append(ids, uint64(id))
 		}

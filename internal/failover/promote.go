@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
@@ -258,8 +259,8 @@ func (c *Coordinator) buildPlan(
 	facts.damagedShards = survey.listDamagedShards()
 	next := &topology.Topology{
 		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: facts.site,
-		ClusterVersion: view.ClusterVersion,
-		SiteNames:      view.SiteNames, Nodes: slices.Clone(view.Nodes), Layouts: make([]topology.Layout, view.shardCount),
+		ClusterVersion: view.ClusterVersion, StateIDGaps: view.StateIDGaps,
+		SiteNames: view.SiteNames, Nodes: slices.Clone(view.Nodes), Layouts: make([]topology.Layout, view.shardCount),
 	}
 	var choices []Choice
 	for shard, logs := range logsByShard {
@@ -284,7 +285,11 @@ func (c *Coordinator) buildPlan(
 	}
 	report.ClusterName, report.PromotedSite, report.Generation = view.name, view.SiteNames[facts.site], uint32(next.Generation)
 	// highestUsed bounds every state ID of the old generation, so none of them is reused (I5).
-	report.StateId = uint64((bounds.highestUsed + 1).GetNextAsync())
+	firstStateID := (bounds.highestUsed + 1).GetNextAsync()
+	if bounds.isUnbounded && view.ClusterVersion >= version.V4 { // An earlier binary would list each ID of the gap.
+		next.StateIDGaps, firstStateID = view.StateIDGaps.SkipStateIDs(firstStateID)
+	}
+	report.StateId, report.SkippedStateIds = uint64(firstStateID), controlpb.EncodeStateIDGaps(next.StateIDGaps)
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.listMissing(facts.site, survivors)
 	if err := c.planConsistency(view, survivors, facts, logsByShard, choices, survey, syncID, report, options); err != nil {
@@ -306,7 +311,7 @@ func (c *Coordinator) buildPlan(
 func collectSiteFacts(view *clusterView, survivors []nodeResponse, bounds stateBounds) *siteFacts {
 	facts := &siteFacts{
 		stateBounds: bounds, site: view.getSecondarySite(), stores: map[base.StoreID]bool{},
-		areDisksAttested: view.areDisksAttested,
+		areDisksAttested: view.areDisksAttested, stateIDGaps: view.StateIDGaps,
 	}
 	for _, node := range survivors {
 		facts.stores[node.getStore()] = view.isDiskCurrent(node)

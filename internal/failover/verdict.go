@@ -2,6 +2,7 @@ package failover
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,6 +21,8 @@ const (
 type siteFacts struct {
 	stateBounds
 	site base.SiteID
+	// stateIDGaps are those of earlier promotions.
+	stateIDGaps base.StateIDGaps
 	// stores is true for the stores that answered with a current disk.
 	stores map[base.StoreID]bool
 	// unverifiedNodes and rolledBackNodes name the survivors with those kinds of disks; see survivors.go.
@@ -71,7 +74,7 @@ func (f *siteFacts) assessShard(logs []ReplicaLog) (ids []base.StateID, missing 
 	if f.isDamaged(logs) {
 		firstID = base.InitialStateID
 	}
-	for id := firstID; id <= f.highestAcked; id++ {
+	for id := range f.stateIDGaps.IterateStateIDs(firstID, f.highestAcked) {
 		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom ||
 			f.isConfinedToSurvivors(id)
 		if !isRetained || len(logs) == 0 || len(missing) > 0 || f.isDamaged(logs) {
@@ -136,7 +139,7 @@ func (f *siteFacts) computeVerdict(
 			report.Basis = BasisAttested
 		}
 	}
-	isNamed := make([]bool, f.highestUsed+1)
+	isNamed := map[base.StateID]bool{}
 	for shard, logs := range logsByShard {
 		ids, missing := f.assessShard(logs)
 		if len(ids) == 0 {
@@ -159,11 +162,9 @@ func (f *siteFacts) computeVerdict(
 	if len(report.Shards) == 0 && f.last.GetMode() != base.ModeSync && report.HighestFencedSiteStateId == 0 {
 		isNamed[f.last] = true // Only sync promises zero data loss.
 	}
-	for id, named := range isNamed {
-		if named {
-			report.Verdict = VerdictPossibleDataLoss
-			report.PossiblyMissingStateIds = append(report.PossiblyMissingStateIds, uint64(id))
-		}
+	for _, id := range slices.Sorted(maps.Keys(isNamed)) {
+		report.Verdict = VerdictPossibleDataLoss
+		report.PossiblyMissingStateIds = append(report.PossiblyMissingStateIds, uint64(id))
 	}
 	if report.Verdict == VerdictNoDataLoss && len(report.Shards) > 0 {
 		invariants.Failf("I8: verdict=%s with %d affected shards", report.Verdict, len(report.Shards))

@@ -119,40 +119,6 @@ func TestMemberWithoutImageKeepsVerdict(t *testing.T) {
 	})
 }
 
-// The old disks of the secondary site have forgotten more states than a promotion skips. Its report stays true.
-func TestKnownIssueOldDisksReuseStateIDs(t *testing.T) {
-	t.Parallel()
-	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
-		c.WaitUntilSettled()
-		rollBack := c.scheduleRollback(0)
-		for outage := range base.StateID(37) {
-			c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
-			c.waitForState(3*outage + 2)
-			c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
-			c.WaitUntilSettled()
-		}
-		write := c.NewPut(0, 0)
-		c.RunOperations(time.Second, write)
-		c.DestroySite(east)
-		cutPowerOfAll(c.GetControllers())
-		c.RunFor(2 * maxRetransmissionTime)
-		rollBack(west)
-		_, err := c.NewCoordinator(nil).FencePrimary(noEvidence)
-		require.NoError(t, err)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
-		require.NoError(t, err)
-		require.True(t, report.LaterStatesPossiblyMissing)
-		require.Greater(t, uint64(write.Response.StateID), report.HighestAckedStateId)
-		require.False(t, containsVersion(write.Response, report.Shards[0].RetainedVersions...))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, report.StateId, uint64(write.Response.StateID), "I5") })
-		c.RestoreSite(west)
-		c.RestoreSite(east)
-		c.RunFor(2 * recordDelay)
-		require.True(t, c.ReadPlan().Report.LaterStatesPossiblyMissing)
-		c.Rejoin(east)
-	})
-}
-
 // restartControllersWithoutWitnesses stops the controller leader and both primary replicas, and reboots the rest of their
 // site. With hidesAsyncState, only those three and one follower have used async state 2, and that follower is rolled back.
 // The survivors have the same disks in both cases.

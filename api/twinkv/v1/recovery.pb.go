@@ -334,8 +334,10 @@ type PromotionReport struct {
 	// Unless zero, the retained writes are the surviving ones that were accepted before this async state, and they
 	// include every write that was acknowledged or read before it. snapshot is then empty.
 	ConsistentBeforeStateId uint64 `protobuf:"varint,130,opt,name=consistent_before_state_id,json=consistentBeforeStateId,proto3" json:"consistent_before_state_id,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The state IDs that this and earlier promotions with later_states_possibly_missing have skipped. No list names them.
+	SkippedStateIds []*StateIdRange `protobuf:"bytes,210,rep,name=skipped_state_ids,json=skippedStateIds,proto3" json:"skipped_state_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PromotionReport) Reset() {
@@ -592,6 +594,66 @@ func (x *PromotionReport) GetConsistentBeforeStateId() uint64 {
 	return 0
 }
 
+func (x *PromotionReport) GetSkippedStateIds() []*StateIdRange {
+	if x != nil {
+		return x.SkippedStateIds
+	}
+	return nil
+}
+
+// StateIdRange includes both of its ends.
+type StateIdRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateIdRange) Reset() {
+	*x = StateIdRange{}
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateIdRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateIdRange) ProtoMessage() {}
+
+func (x *StateIdRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateIdRange.ProtoReflect.Descriptor instead.
+func (*StateIdRange) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StateIdRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *StateIdRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Removal describes the surviving writes that follow the newest consistent point.
 type Removal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -615,7 +677,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +689,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +702,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Removal) GetRefusal() string {
@@ -708,7 +770,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +782,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +795,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Amendment) GetTime() *timestamppb.Timestamp {
@@ -775,7 +837,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +849,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +862,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionRange) GetFirst() uint64 {
@@ -847,7 +909,7 @@ type AffectedShard struct {
 
 func (x *AffectedShard) Reset() {
 	*x = AffectedShard{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +921,7 @@ func (x *AffectedShard) String() string {
 func (*AffectedShard) ProtoMessage() {}
 
 func (x *AffectedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +934,7 @@ func (x *AffectedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffectedShard.ProtoReflect.Descriptor instead.
 func (*AffectedShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AffectedShard) GetShard() uint32 {
@@ -970,7 +1032,7 @@ type ShardRecoveryReport struct {
 
 func (x *ShardRecoveryReport) Reset() {
 	*x = ShardRecoveryReport{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1044,7 @@ func (x *ShardRecoveryReport) String() string {
 func (*ShardRecoveryReport) ProtoMessage() {}
 
 func (x *ShardRecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1057,7 @@ func (x *ShardRecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecoveryReport.ProtoReflect.Descriptor instead.
 func (*ShardRecoveryReport) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardRecoveryReport) GetVerdict() string {
@@ -1077,7 +1139,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x8e\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xd4\n" +
 	"\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
@@ -1123,7 +1185,11 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aremoval\x185 \x01(\v2\x12.twinkv.v1.RemovalR\aremoval\x12\x1f\n" +
 	"\vhold_writes\x186 \x01(\bR\n" +
 	"holdWrites\x12<\n" +
-	"\x1aconsistent_before_state_id\x18\x82\x01 \x01(\x04R\x17consistentBeforeStateId\"\xa2\x02\n" +
+	"\x1aconsistent_before_state_id\x18\x82\x01 \x01(\x04R\x17consistentBeforeStateId\x12D\n" +
+	"\x11skipped_state_ids\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\x0fskippedStateIds\"8\n" +
+	"\fStateIdRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xa2\x02\n" +
 	"\aRemoval\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12?\n" +
 	"\rsnapshot_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\x12\x1f\n" +
@@ -1182,39 +1248,41 @@ func file_api_twinkv_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_recovery_proto_rawDescData
 }
 
-var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_twinkv_v1_recovery_proto_goTypes = []any{
 	(*Fence)(nil),                 // 0: twinkv.v1.Fence
 	(*ArbiterFence)(nil),          // 1: twinkv.v1.ArbiterFence
 	(*PromotionReport)(nil),       // 2: twinkv.v1.PromotionReport
-	(*Removal)(nil),               // 3: twinkv.v1.Removal
-	(*Amendment)(nil),             // 4: twinkv.v1.Amendment
-	(*VersionRange)(nil),          // 5: twinkv.v1.VersionRange
-	(*AffectedShard)(nil),         // 6: twinkv.v1.AffectedShard
-	(*ShardRecoveryReport)(nil),   // 7: twinkv.v1.ShardRecoveryReport
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*StateIdRange)(nil),          // 3: twinkv.v1.StateIdRange
+	(*Removal)(nil),               // 4: twinkv.v1.Removal
+	(*Amendment)(nil),             // 5: twinkv.v1.Amendment
+	(*VersionRange)(nil),          // 6: twinkv.v1.VersionRange
+	(*AffectedShard)(nil),         // 7: twinkv.v1.AffectedShard
+	(*ShardRecoveryReport)(nil),   // 8: twinkv.v1.ShardRecoveryReport
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
-	8,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
-	8,  // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
-	8,  // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
+	9,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
+	9,  // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
+	9,  // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
 	1,  // 3: twinkv.v1.Fence.arbiter:type_name -> twinkv.v1.ArbiterFence
-	8,  // 4: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
+	9,  // 4: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
 	0,  // 5: twinkv.v1.PromotionReport.fence:type_name -> twinkv.v1.Fence
-	6,  // 6: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
-	4,  // 7: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
-	3,  // 8: twinkv.v1.PromotionReport.removal:type_name -> twinkv.v1.Removal
-	8,  // 9: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
-	8,  // 10: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
-	5,  // 11: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
-	5,  // 12: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
-	5,  // 13: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
-	6,  // 14: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 6: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
+	5,  // 7: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
+	4,  // 8: twinkv.v1.PromotionReport.removal:type_name -> twinkv.v1.Removal
+	3,  // 9: twinkv.v1.PromotionReport.skipped_state_ids:type_name -> twinkv.v1.StateIdRange
+	9,  // 10: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
+	9,  // 11: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
+	6,  // 12: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 13: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 14: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
+	7,  // 15: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }
@@ -1222,14 +1290,14 @@ func file_api_twinkv_v1_recovery_proto_init() {
 	if File_api_twinkv_v1_recovery_proto != nil {
 		return
 	}
-	file_api_twinkv_v1_recovery_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_twinkv_v1_recovery_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_recovery_proto_rawDesc), len(file_api_twinkv_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1490,7 +1490,8 @@ type TopologyUpdate struct {
 	Nodes   []*Node        `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Layouts *LayoutChanges `protobuf:"bytes,7,opt,name=layouts,proto3" json:"layouts,omitempty"`
 	// A version.Version.
-	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterVersion uint32             `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	StateIdGaps    []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1579,6 +1580,13 @@ func (x *TopologyUpdate) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *TopologyUpdate) GetStateIdGaps() []*v1.StateIdRange {
+	if x != nil {
+		return x.StateIdGaps
+	}
+	return nil
 }
 
 // Promotion is what a survivor of a promotion offers to the controllers of an earlier generation. The
@@ -2333,7 +2341,7 @@ var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a)internal/controller/controlpb/state.proto\"\xd2\x03\n" +
+	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a)internal/controller/controlpb/state.proto\"\xd2\x03\n" +
 	"\bEnvelope\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.twinkv.control.ReportR\x06report\x127\n" +
 	"\tdirective\x18\x02 \x01(\v2\x19.twinkv.control.DirectiveR\tdirective\x12A\n" +
@@ -2476,7 +2484,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
 	"\tAdmission\x12!\n" +
 	"\fstore_serial\x18\x01 \x01(\rR\vstoreSerial\x12+\n" +
-	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xbe\x02\n" +
+	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xfc\x02\n" +
 	"\x0eTopologyUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -2487,7 +2495,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"shardCount\x12*\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x14.twinkv.control.NodeR\x05nodes\x127\n" +
 	"\alayouts\x18\a \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\xcc\x01\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12<\n" +
+	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xcc\x01\n" +
 	"\tPromotion\x12:\n" +
 	"\btopology\x18\x01 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
 	"\bsettings\x18\x02 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12+\n" +
@@ -2623,9 +2632,10 @@ var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*DiskDirective)(nil),        // 30: twinkv.control.DiskDirective
 	(*Node)(nil),                 // 31: twinkv.control.Node
 	(*LayoutChanges)(nil),        // 32: twinkv.control.LayoutChanges
-	(*v1.AuditEvent)(nil),        // 33: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 34: google.protobuf.Any
-	(*Image)(nil),                // 35: twinkv.control.Image
+	(*v1.StateIdRange)(nil),      // 33: twinkv.v1.StateIdRange
+	(*v1.AuditEvent)(nil),        // 34: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 35: google.protobuf.Any
+	(*Image)(nil),                // 36: twinkv.control.Image
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	2,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
@@ -2660,26 +2670,27 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	26, // 29: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
 	31, // 30: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
 	32, // 31: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	13, // 32: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	27, // 33: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	33, // 34: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	34, // 35: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	34, // 36: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	26, // 37: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	35, // 38: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	33, // 39: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	20, // 40: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	22, // 41: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 42: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	28, // 43: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	28, // 44: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
-	13, // 45: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	27, // 46: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	33, // 32: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	13, // 33: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	27, // 34: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	34, // 35: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	35, // 36: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	35, // 37: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	26, // 38: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	36, // 39: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	34, // 40: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	20, // 41: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	22, // 42: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 43: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	28, // 44: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	28, // 45: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	13, // 46: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	27, // 47: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }

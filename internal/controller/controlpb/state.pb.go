@@ -49,7 +49,8 @@ type ClusterState struct {
 	// That of the Promotion that started this generation.
 	FormerLayouts []byte `protobuf:"bytes,31,opt,name=former_layouts,json=formerLayouts,proto3" json:"former_layouts,omitempty"`
 	// See Envelope.promotion_unix_ns.
-	PromotionUnixNs int64 `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
+	PromotionUnixNs int64              `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
+	StateIdGaps     []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -208,6 +209,13 @@ func (x *ClusterState) GetPromotionUnixNs() int64 {
 		return x.PromotionUnixNs
 	}
 	return 0
+}
+
+func (x *ClusterState) GetStateIdGaps() []*v1.StateIdRange {
+	if x != nil {
+		return x.StateIdGaps
+	}
+	return nil
 }
 
 // Change is one entry of the controllers' log. It replaces the parts that are set.
@@ -1331,7 +1339,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a-internal/controller/controlpb/promotion.proto\"\xf4\x05\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\"\xb2\x06\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1355,7 +1363,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12<\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
 	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\x12+\n" +
-	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\"\xd1\x03\n" +
+	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\x12<\n" +
+	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xd1\x03\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1471,25 +1480,26 @@ func file_internal_controller_controlpb_state_proto_rawDescGZIP() []byte {
 
 var file_internal_controller_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_controller_controlpb_state_proto_goTypes = []any{
-	(*ClusterState)(nil),   // 0: twinkv.control.ClusterState
-	(*Change)(nil),         // 1: twinkv.control.Change
-	(*Node)(nil),           // 2: twinkv.control.Node
-	(*NodeRecord)(nil),     // 3: twinkv.control.NodeRecord
-	(*Witness)(nil),        // 4: twinkv.control.Witness
-	(*LayoutChanges)(nil),  // 5: twinkv.control.LayoutChanges
-	(*ModeState)(nil),      // 6: twinkv.control.ModeState
-	(*AsyncGuard)(nil),     // 7: twinkv.control.AsyncGuard
-	(*LeaseLimit)(nil),     // 8: twinkv.control.LeaseLimit
-	(*NodeSet)(nil),        // 9: twinkv.control.NodeSet
-	(*SiteRoles)(nil),      // 10: twinkv.control.SiteRoles
-	(*Image)(nil),          // 11: twinkv.control.Image
-	(*LogBatch)(nil),       // 12: twinkv.control.LogBatch
-	(*Checkpoint)(nil),     // 13: twinkv.control.Checkpoint
-	(*DiskRun)(nil),        // 14: twinkv.control.DiskRun
-	(*v1.Settings)(nil),    // 15: twinkv.v1.Settings
-	(*v1.AuditEvent)(nil),  // 16: twinkv.v1.AuditEvent
-	(*PromotionState)(nil), // 17: twinkv.control.PromotionState
-	(*v1.NodeSpec)(nil),    // 18: twinkv.v1.NodeSpec
+	(*ClusterState)(nil),    // 0: twinkv.control.ClusterState
+	(*Change)(nil),          // 1: twinkv.control.Change
+	(*Node)(nil),            // 2: twinkv.control.Node
+	(*NodeRecord)(nil),      // 3: twinkv.control.NodeRecord
+	(*Witness)(nil),         // 4: twinkv.control.Witness
+	(*LayoutChanges)(nil),   // 5: twinkv.control.LayoutChanges
+	(*ModeState)(nil),       // 6: twinkv.control.ModeState
+	(*AsyncGuard)(nil),      // 7: twinkv.control.AsyncGuard
+	(*LeaseLimit)(nil),      // 8: twinkv.control.LeaseLimit
+	(*NodeSet)(nil),         // 9: twinkv.control.NodeSet
+	(*SiteRoles)(nil),       // 10: twinkv.control.SiteRoles
+	(*Image)(nil),           // 11: twinkv.control.Image
+	(*LogBatch)(nil),        // 12: twinkv.control.LogBatch
+	(*Checkpoint)(nil),      // 13: twinkv.control.Checkpoint
+	(*DiskRun)(nil),         // 14: twinkv.control.DiskRun
+	(*v1.Settings)(nil),     // 15: twinkv.v1.Settings
+	(*v1.AuditEvent)(nil),   // 16: twinkv.v1.AuditEvent
+	(*PromotionState)(nil),  // 17: twinkv.control.PromotionState
+	(*v1.StateIdRange)(nil), // 18: twinkv.v1.StateIdRange
+	(*v1.NodeSpec)(nil),     // 19: twinkv.v1.NodeSpec
 }
 var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	3,  // 0: twinkv.control.ClusterState.nodes:type_name -> twinkv.control.NodeRecord
@@ -1498,33 +1508,34 @@ var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	10, // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
 	16, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
 	17, // 5: twinkv.control.ClusterState.promotion:type_name -> twinkv.control.PromotionState
-	3,  // 6: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
-	5,  // 7: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
-	15, // 8: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
-	6,  // 9: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
-	10, // 10: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
-	16, // 11: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
-	4,  // 12: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
-	17, // 13: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
-	18, // 14: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
-	2,  // 15: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
-	4,  // 16: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
-	4,  // 17: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
-	9,  // 18: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
-	8,  // 19: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
-	7,  // 20: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
-	7,  // 21: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
-	7,  // 22: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
-	0,  // 23: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
-	13, // 24: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
-	4,  // 25: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
-	14, // 26: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	11, // 27: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 6: twinkv.control.ClusterState.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	3,  // 7: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
+	5,  // 8: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
+	15, // 9: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
+	6,  // 10: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
+	10, // 11: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
+	16, // 12: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
+	4,  // 13: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
+	17, // 14: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
+	19, // 15: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
+	2,  // 16: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
+	4,  // 17: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
+	4,  // 18: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
+	9,  // 19: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
+	8,  // 20: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
+	7,  // 21: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
+	7,  // 22: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
+	7,  // 23: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
+	0,  // 24: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
+	13, // 25: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
+	4,  // 26: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
+	14, // 27: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
+	11, // 28: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_state_proto_init() }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -15,11 +16,28 @@ func EncodeMembership(current *topology.Topology) *TopologyUpdate {
 	update := &TopologyUpdate{
 		Version: current.Version, PrimarySite: uint32(current.PrimarySite),
 		SiteNames: current.SiteNames[:], ShardCount: uint32(len(current.Layouts)), ClusterVersion: uint32(current.ClusterVersion),
+		StateIdGaps: EncodeStateIDGaps(current.StateIDGaps),
 	}
 	for index := range current.Nodes {
 		update.Nodes = append(update.Nodes, EncodeNode(&current.Nodes[index]))
 	}
 	return update
+}
+
+// EncodeStateIDGaps is the inverse of DecodeStateIDGaps.
+func EncodeStateIDGaps(gaps base.StateIDGaps) (ranges []*twinkvv1.StateIdRange) {
+	for _, gap := range gaps {
+		ranges = append(ranges, &twinkvv1.StateIdRange{First: uint64(gap.First), Last: uint64(gap.Last)})
+	}
+	return ranges
+}
+
+// DecodeStateIDGaps returns nil for no ranges.
+func DecodeStateIDGaps(ranges []*twinkvv1.StateIdRange) (gaps base.StateIDGaps) {
+	for _, gap := range ranges {
+		gaps = append(gaps, base.StateIDRange{First: base.StateID(gap.GetFirst()), Last: base.StateID(gap.GetLast())})
+	}
+	return gaps
 }
 
 // EncodeTopology returns an update with all of current.
@@ -35,6 +53,7 @@ func (u *TopologyUpdate) ApplyTo(previous *topology.Topology) (*topology.Topolog
 	next := &topology.Topology{
 		ClusterID: previous.ClusterID, Generation: previous.Generation,
 		Version: u.GetVersion(), PrimarySite: DecodeSite(u.GetPrimarySite()), ClusterVersion: version.DecodeStored(u.GetClusterVersion()),
+		StateIDGaps: DecodeStateIDGaps(u.GetStateIdGaps()),
 	}
 	copy(next.SiteNames[:], u.GetSiteNames())
 	if u.GetBaseVersion() != 0 {

@@ -90,6 +90,7 @@ func (s *Spec) makeState(
 	state := &controlpb.ClusterState{
 		ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), SiteNames: current.SiteNames[:],
 		ClusterVersion: uint32(current.ClusterVersion), ScatterWidth: uint32(s.ScatterWidth),
+		StateIdGaps:     controlpb.EncodeStateIDGaps(current.StateIDGaps),
 		TopologyVersion: current.Version, Layouts: controlpb.PackLayouts(current.Layouts),
 		SettingsVersion: 1, Settings: settings, Mode: EncodeMode(modeState),
 		Roles: &controlpb.SiteRoles{PrimarySite: uint32(current.PrimarySite)}, Audit: []*twinkvv1.AuditEvent{event},

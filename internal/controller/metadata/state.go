@@ -74,7 +74,7 @@ func (s *State) Encode() *controlpb.ClusterState {
 	stored := s.Stored
 	return &controlpb.ClusterState{
 		ClusterId: stored.ClusterId, Generation: stored.Generation, GroupId: stored.GroupId, SiteNames: stored.SiteNames,
-		ClusterVersion: stored.ClusterVersion, ScatterWidth: stored.ScatterWidth,
+		ClusterVersion: stored.ClusterVersion, ScatterWidth: stored.ScatterWidth, StateIdGaps: stored.StateIdGaps,
 		TopologyVersion: stored.TopologyVersion, Nodes: stored.Nodes,
 		Layouts: s.GetTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
@@ -89,6 +89,7 @@ func (s *State) rebuildTopology(layouts []topology.Layout) {
 		Version: s.Stored.TopologyVersion, PrimarySite: controlpb.DecodeSite(s.Stored.Roles.PrimarySite),
 		Layouts:        layouts,
 		ClusterVersion: version.DecodeStored(s.Stored.ClusterVersion),
+		StateIDGaps:    controlpb.DecodeStateIDGaps(s.Stored.StateIdGaps),
 	}
 	copy(s.Topology.SiteNames[:], s.Stored.SiteNames)
 	for _, record := range s.Stored.Nodes {
@@ -214,7 +215,7 @@ func (s *State) GetTopologyUpdate(baseVersion uint64) *controlpb.TopologyUpdate 
 	}
 	update := &controlpb.TopologyUpdate{
 		BaseVersion: baseVersion, Version: full.Version, PrimarySite: full.PrimarySite, SiteNames: full.SiteNames,
-		ShardCount: full.ShardCount, ClusterVersion: full.ClusterVersion,
+		ShardCount: full.ShardCount, ClusterVersion: full.ClusterVersion, StateIdGaps: full.StateIdGaps,
 	}
 	var shards []uint32
 	for _, delta := range s.deltas[len(s.deltas)-int(full.Version-baseVersion):] {

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/controller/metadata/metadatatest"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -50,7 +51,10 @@ func TestEncodeKeepsEveryField(t *testing.T) {
 
 func TestTopologyUpdateReachesCurrentFromEveryVersion(t *testing.T) {
 	rapid.Check(t, func(property *rapid.T) {
-		state := metadatatest.NewState(t)
+		stored := metadatatest.NewState(t).Encode()
+		stored.StateIdGaps = controlpb.EncodeStateIDGaps(base.StateIDGaps{{First: 8, Last: 10}})
+		state, err := metadata.DecodeState(stored)
+		require.NoError(property, err)
 		history := []*topology.Topology{state.Topology}
 		for range rapid.IntRange(1, 80).Draw(property, "change count") {
 			id := base.NodeID(rapid.IntRange(5, 8).Draw(property, "node"))

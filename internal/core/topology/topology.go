@@ -85,6 +85,8 @@ type Topology struct {
 	Layouts     []Layout // Indexed by ShardID.
 	// ClusterVersion selects the formats that processes write.
 	ClusterVersion version.Version
+	// StateIDGaps is constant within a generation, and empty below version.V4.
+	StateIDGaps base.StateIDGaps
 }
 
 // FindNode returns the node with the given ID, or nil.

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// promoteOldDisks promotes west from disks that have forgotten 37 outages. It returns the state ID of a lost write.
+func (c *Cluster) promoteOldDisks(t *testing.T) (report *twinkvv1.PromotionReport, lostStateID uint64) {
+	c.WaitUntilSettled()
+	rollBack := c.scheduleRollback(0)
+	for outage := range base.StateID(37) {
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		c.waitForState(3*outage + 2)
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+		c.WaitUntilSettled()
+	}
+	write := c.NewPut(0, 0)
+	c.RunOperations(time.Second, write)
+	c.DestroySite(east)
+	cutPowerOfAll(c.GetControllers())
+	c.RunFor(2 * maxRetransmissionTime)
+	rollBack(west)
+	_, err := c.NewCoordinator(nil).FencePrimary(noEvidence)
+	require.NoError(t, err)
+	report, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+	require.NoError(t, err)
+	require.True(t, report.LaterStatesPossiblyMissing)
+	require.Greater(t, uint64(write.Response.StateID), report.HighestAckedStateId)
+	require.False(t, containsVersion(write.Response, report.Shards[0].RetainedVersions...))
+	return report, uint64(write.Response.StateID)
+}
+
+func (c *Cluster) rejoinAfterOldDisks(t *testing.T) {
+	c.RestoreSite(west)
+	c.RestoreSite(east)
+	c.RunFor(2 * recordDelay)
+	require.True(t, c.ReadPlan().Report.LaterStatesPossiblyMissing)
+	c.Rejoin(east)
+}
+
+func TestPromotionOfOldDisksReusesNoStateID(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		report, lostStateID := c.promoteOldDisks(t)
+		require.Greater(t, report.StateId, lostStateID, "I5")
+		c.RestoreSite(west)
+		c.CheckPromotion(report)
+		c.ReportState(west, 1, base.StateID(report.StateId-1))
+		require.Less(t, len(c.ReadPlan().Report.PossiblyMissingStateIds), 200, "an amendment must not list the gap")
+		c.rejoinAfterOldDisks(t)
+		c.WaitUntilSettled()
+		second, lost := c.Promote(c.DestroySite(west))
+		require.Equal(t, failover.VerdictNoDataLoss, second.Verdict)
+		require.Empty(t, lost)
+		require.Equal(t, report.SkippedStateIds[0].String(), second.SkippedStateIds[0].String())
+		require.Len(t, second.SkippedStateIds, 1)
+	})
+}
+
+// The rejoined site has no log of the shard yet, so its report names the states of both generations.
+func TestLaterReportOmitsSkippedStateIDs(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		first, _ := c.promoteOldDisks(t)
+		require.Len(t, first.SkippedStateIds, 1)
+		c.RestoreSite(west)
+		c.CheckPromotion(first)
+		c.Network.Filter = func(frame *Frame) bool { return frame.Lane != env.LaneBulk }
+		c.rejoinAfterOldDisks(t)
+		for _, p := range c.GetControllers() {
+			p.Kill()
+			p.Start()
+		}
+		c.RunFor(5 * time.Second)
+		evidence := c.DestroySite(west)
+		evidence.ConfirmDataLoss = ClusterName
+		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		require.NoError(t, err)
+		second, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: ClusterName})
+		require.NoError(t, err)
+		require.Subset(t, second.PossiblyMissingStateIds, []uint64{1, first.SkippedStateIds[0].First - 1, first.StateId})
+		require.Less(t, len(second.PossiblyMissingStateIds), 200)
+		c.Network.Filter = nil
+		c.CheckPromotion(second)
+	})
+}
+
+func TestKnownIssueVersion3OldDisksReuseStateIDs(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: 1, NodeCount: 2, ShardCount: 1, Versions: version.Range{Min: version.Negotiated, Max: version.V3}}
+	runScenario(t, options, func(c *Cluster) {
+		report, lostStateID := c.promoteOldDisks(t)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, report.StateId, lostStateID, "I5") })
+		c.rejoinAfterOldDisks(t)
+	})
+}
