@@ -65,3 +65,28 @@ func TestCallWithRequestIDFollowsOnlyEarlierRecovery(t *testing.T) {
 	requireFailure(t, putAfterRecovery(time.Nanosecond), client.CodeUnavailable, client.OutcomeNotApplied)
 	require.NoError(t, putAfterRecovery(time.Minute))
 }
+
+// The caller can repeat a generated ID once the call has failed, so a leader must be able to refuse a delayed attempt.
+func TestCallWithGeneratedIDNamesGenerationOfEachAttempt(t *testing.T) {
+	cluster, connected := startCluster(t, client.Options{})
+	promoted := *cluster.Nodes[0].GetTopology()
+	promoted.Generation = 2
+	for _, node := range cluster.Nodes {
+		node.Topology.Store(&promoted)
+	}
+	var hasRefusedGeneration, hasRefusedRecovery atomic.Bool
+	cluster.Nodes[0].Intercept(func(request *command.Request, execute executeFunc) *command.Response {
+		switch {
+		case request.Generation == 1:
+			hasRefusedGeneration.Store(true)
+		case request.Generation == 2 && !request.FollowsRecovery:
+			hasRefusedRecovery.Store(true)
+		default:
+			return execute()
+		}
+		return &command.Response{Code: command.CodeNotServing, GenerationAge: time.Nanosecond}
+	})
+	require.NoError(t, <-submitPut(connected, 0))
+	require.True(t, hasRefusedGeneration.Load())
+	require.True(t, hasRefusedRecovery.Load())
+}

@@ -188,9 +188,7 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 	call := &writeCall{callback: callback}
 	call.Handler = call
 	call.Request.Shard, call.Request.RequireBothSites = shard, transaction.RequireBothSites || c.requireBothSites
-	if len(transaction.RequestID) > 0 {
-		call.Request.Generation = c.router.GetGeneration()
-	}
+	call.Request.Generation, call.HasGeneratedID = c.router.GetGeneration(), len(transaction.RequestID) == 0
 	call.Request.Command = command.AppendCommand(make([]byte, 0, command.ComputeEncodedSize(scratch)), scratch)
 	return &call.Call
 }
@@ -209,8 +207,8 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 		}
 		failure = convertRejection(response)
 		// A committed rejection settles earlier attempts too, unless a promotion can drop it and revive one.
-		// A generated request ID has no attempts but those of this call, so the leader sets no MayBeRevived for it.
-		mayBeApplied = mayBeApplied && !response.BothSites || response.MayBeRevived
+		// A generated request ID has no attempts but those of this call.
+		mayBeApplied = mayBeApplied && !response.BothSites || response.MayBeRevived && !c.HasGeneratedID
 	}
 	if mayBeApplied {
 		failure.Outcome = OutcomeUnknown

@@ -18,8 +18,8 @@ type Request struct {
 	RequireBothSites bool
 	// AllowsDeferral lets a Query with RequireBothSites return a Response.Deferral instead of waiting for the floor.
 	AllowsDeferral bool
-	// Generation, unless zero, is the last one that may append Command. It is set if the caller has chosen the request ID:
-	// a later call with that ID may get a rejection, which a promotion can drop.
+	// Generation, unless zero, is the last one that may append Command. A later call with the same request ID
+	// may get a rejection, which a promotion can drop.
 	Generation base.Generation
 	// FollowsRecovery says that the call began after the shard's last forced recovery, according to a Response.GenerationAge.
 	FollowsRecovery bool

@@ -64,6 +64,9 @@ type Call struct {
 	Handler Handler
 	// InputAge bounds the time for which a forwarded request has waited before Submit.
 	InputAge time.Duration
+	// HasGeneratedID is set if no other Call can use the request ID before this one ends. It then continues across a promotion
+	// or a forced recovery. Its attempts still have a Generation, because the network can deliver one after the Call's end.
+	HasGeneratedID bool
 	// Node, unless zero, gets the only attempt.
 	Node base.NodeID
 

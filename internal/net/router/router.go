@@ -249,11 +249,12 @@ func (r *Router) adoptMaxWriteStall(call *Call, response *command.Response) {
 	call.deadline = min(call.deadline, call.submittedAt+r.GetMaxTimeout())
 }
 
-// handleGenerationRefusal repeats call if the promotion or the forced recovery that response reports is older, and otherwise ends it.
+// handleGenerationRefusal repeats call if it has a generated ID, or if the promotion or the forced recovery that response
+// reports is older. Otherwise it ends call.
 func (r *Router) handleGenerationRefusal(call *Call, response *command.Response) {
 	now := r.getTime()
 	call.endAttempt(false)
-	if now-call.submittedAt+call.InputAge >= response.GenerationAge {
+	if !call.HasGeneratedID && now-call.submittedAt+call.InputAge >= response.GenerationAge {
 		call.cause = errPromoted
 		r.expireCall(call)
 		return
