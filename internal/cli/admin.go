@@ -23,6 +23,18 @@ const adminTimeout = timing.MaxAdminOperationTime + 5*time.Second
 // unknownOutcomeText is in the error of an action whose response is lost. A node that loses it uses the same words.
 const unknownOutcomeText = "may still take effect"
 
+func hasUnknownOutcome(err error) bool {
+	return err != nil && strings.Contains(err.Error(), unknownOutcomeText)
+}
+
+// keepUnknownOutcome returns retryError, which also says if the attempt with earlierError may still take effect.
+func keepUnknownOutcome(earlierError, retryError error) error {
+	if retryError != nil && hasUnknownOutcome(earlierError) && !hasUnknownOutcome(retryError) {
+		return fmt.Errorf("%w; an earlier attempt %s", retryError, unknownOutcomeText)
+	}
+	return retryError
+}
+
 // fetchStatus returns the best status that any endpoint has, and that endpoint.
 func (g *globalFlags) fetchStatus(ctx context.Context) (*twinkvv1.Status, rpc.Endpoints, error) {
 	endpoints, err := g.resolveEndpoints()
@@ -65,7 +77,7 @@ func callAdminWithContext[T any](ctx context.Context, globals *globalFlags, call
 		return result, attachExitCode(exitUsage, cause)
 	}
 	_, isAction := any(result).(*twinkvv1.OperationResponse)
-	if isAction && (code == codes.Unavailable || code == codes.DeadlineExceeded) && !strings.Contains(cause.Error(), unknownOutcomeText) {
+	if isAction && (code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled) && !hasUnknownOutcome(cause) {
 		cause = fmt.Errorf("%w; the action %s", cause, unknownOutcomeText)
 	}
 	if code == codes.Unavailable {

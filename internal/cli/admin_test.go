@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,6 +19,53 @@ type disconnectingAdmin struct{ rebalancingAdmin }
 
 func (*disconnectingAdmin) Switchover(context.Context, *twinkvv1.SwitchoverRequest) (*twinkvv1.OperationResponse, error) {
 	return nil, status.Error(codes.Unavailable, "EOF")
+}
+
+// interruptedAdmin interrupts the command once it has received the switchover.
+type interruptedAdmin struct {
+	rebalancingAdmin
+	cancelCommand context.CancelFunc
+}
+
+func (a *interruptedAdmin) Switchover(ctx context.Context, _ *twinkvv1.SwitchoverRequest) (*twinkvv1.OperationResponse, error) {
+	a.cancelCommand()
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestInterruptedActionNamesSafeRepetition(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var stderr strings.Builder
+	arguments := []string{"dr", "switchover", "--endpoints", serveAdmin(t, &interruptedAdmin{cancelCommand: cancel})}
+	assert.Equal(t, exitFailure, RunCommand(ctx, arguments, nil, io.Discard, &stderr))
+	assert.Contains(t, stderr.String(), "; the action may still take effect\nRepeat it only with --to=west")
+}
+
+// failingAdmin loses the response to its first action, and fails the later ones.
+type failingAdmin struct {
+	rebalancingAdmin
+	isCalled atomic.Bool
+}
+
+func (a *failingAdmin) Rejoin(context.Context, *twinkvv1.RejoinRequest) (*twinkvv1.OperationResponse, error) {
+	if a.isCalled.Swap(true) {
+		return nil, status.Error(codes.Internal, "second attempt")
+	}
+	return nil, status.Error(codes.Unavailable, "EOF")
+}
+
+func (a *failingAdmin) PlaceShards(ctx context.Context, _ *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+	return a.Rejoin(ctx, nil)
+}
+
+func TestFailedRetryKeepsUnknownOutcome(t *testing.T) {
+	for _, commandLine := range []string{"dr rejoin --no-wait", "dr readmit west-1"} {
+		var stderr strings.Builder
+		arguments := strings.Fields(commandLine + " --endpoints " + serveAdmin(t, &failingAdmin{}))
+		assert.Equal(t, exitFailure, RunCommand(t.Context(), arguments, nil, io.Discard, &stderr), commandLine)
+		assert.Contains(t, stderr.String(), "second attempt; an earlier attempt may still take effect", commandLine)
+	}
 }
 
 func TestLostResponseNamesSafeRepetition(t *testing.T) {

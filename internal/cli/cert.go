@@ -45,11 +45,11 @@ func newCertCommand(globals *globalFlags) *cobra.Command {
 	addSubcommand("rotate [NAME...]", "Replace the keys and certificates of the named identities, or of all", cobra.ArbitraryArgs, rotateCertificates)
 	addSubcommand("rotate-ca", "Create a new authority, and keep trusting the earlier ones", cobra.NoArgs, rotateAuthority)
 	addSubcommand("retire-ca", "Stop trusting every authority but the newest", cobra.NoArgs, retireAuthorities)
-	addSubcommand("list", "List the certificates with their roles and expiry dates", cobra.NoArgs,
-		func(*config.Cluster, []string, time.Time) error { return nil })
+	addSubcommand("list", "List the certificates with their roles and expiry dates", cobra.NoArgs, nil)
 	return command
 }
 
+// runCertAction runs action, unless it is nil, and lists the certificates.
 func runCertAction(command *cobra.Command, globals *globalFlags, lifetime time.Duration, action certAction, arguments []string) error {
 	if lifetime <= 0 {
 		return newUsageError("--lifetime=%s: must be positive", lifetime)
@@ -61,10 +61,16 @@ func runCertAction(command *cobra.Command, globals *globalFlags, lifetime time.D
 	if cluster.Security.CertificateDirectory == "" {
 		return newUsageError("%s does not set security.certificate_directory", path)
 	}
-	if err := action(cluster, arguments, time.Now().Add(lifetime)); err != nil {
-		return err
+	if action != nil {
+		if err := action(cluster, arguments, time.Now().Add(lifetime)); err != nil {
+			return err
+		}
 	}
 	summaries, err := ca.ListCertificates(cluster.Security.CertificateDirectory)
+	if err != nil && action != nil { // The files have changed, so only the result is missing.
+		globals.outputError = err
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -173,15 +173,19 @@ func readStoppedStores(globals *globalFlags, command *cobra.Command, directories
 
 // placeShards repeats request while the controller is starting, or lacks the offer of a late node.
 func placeShards(globals *globalFlags, command *cobra.Command, request *twinkvv1.PlaceShardsRequest) (response *twinkvv1.OperationResponse, err error) {
+	var unknownOutcomeError error
 	err = retry.RunAttempts(command.Context(), offerTimeout, func() (isRetryable bool, err error) {
 		response, err = callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			response, err := admin.PlaceShards(ctx, request)
 			isRetryable = status.Code(err) == codes.Unavailable
 			return response, err
 		})
+		if hasUnknownOutcome(err) {
+			unknownOutcomeError = err
+		}
 		return isRetryable, err
 	})
-	return response, err
+	return response, keepUnknownOutcome(unknownOutcomeError, err)
 }
 
 func newReadmitCommand(globals *globalFlags) *cobra.Command {

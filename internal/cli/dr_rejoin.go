@@ -88,7 +88,8 @@ func requestRejoin(globals *globalFlags, command *cobra.Command, request *twinkv
 	}
 	response, err := callAdmin(globals, command, callRejoin)
 	if err != nil && getExitCode(err) == exitUnreachable {
-		return callAdmin(globals, command, callRejoin)
+		response, retryError := callAdmin(globals, command, callRejoin)
+		return response, keepUnknownOutcome(err, retryError)
 	}
 	return response, err
 }

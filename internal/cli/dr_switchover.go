@@ -34,7 +34,7 @@ func newSwitchoverCommand(globals *globalFlags) *cobra.Command {
 		}
 		condition := unlessNoWait(makeSwitchoverCondition(*site))
 		response, err := startSwitchover(globals, command, *site, condition != nil)
-		mayHaveStarted := err == nil || strings.Contains(err.Error(), unknownOutcomeText)
+		mayHaveStarted := err == nil || hasUnknownOutcome(err)
 		if err == nil {
 			err = finishOperation(globals, command, response, condition)
 		}

@@ -86,6 +86,8 @@ func explainRestoreError(err error, options *backup.RestoreOptions, hasStarted b
 	switch {
 	case errors.Is(err, backup.ErrNotInSync):
 		return fmt.Errorf("%w; no key was changed: wait for sync, or pass --allow-async", err)
+	case errors.Is(err, backup.ErrUnauditedStart):
+		return fmt.Errorf("%w; no key was changed", err)
 	case hasStarted:
 		return fmt.Errorf("%w; the restore is incomplete: stop the writers of its keys, and run it again with --overwrite", err)
 	case errors.Is(err, backup.ErrNotEmpty):

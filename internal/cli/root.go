@@ -23,7 +23,7 @@ type globalFlags struct {
 	dialTimeout time.Duration
 	security    securityFlags
 	environment Environment
-	// outputError is the first failure of stdout in printResult.
+	// outputError is the first failure to print the result of work that is done.
 	outputError error
 }
 

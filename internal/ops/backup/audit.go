@@ -2,10 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 )
+
+// ErrUnauditedStart ends an operation before its first write.
+var ErrUnauditedStart = errors.New("record the start in the audit log")
 
 // runAudited calls run only after the audit log has recorded the start of operation, and then records its end.
 // The operation has its outcome without that second event, so a failure to record it is only a warning.
@@ -21,7 +25,7 @@ func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func(
 		})
 	}
 	if err := recordEvent(controlpb.BackupStartPrefix + operation); err != nil {
-		return fmt.Errorf("record the start in the audit log: %w", err)
+		return fmt.Errorf("%w: %w", ErrUnauditedStart, err)
 	}
 	totals, err := run()
 	detail := controlpb.BackupSuccessPrefix + fmt.Sprintf("%s: %d keys, %d request IDs", operation, totals.KeyCount, totals.RequestCount)
