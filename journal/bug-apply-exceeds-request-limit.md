@@ -13,3 +13,6 @@
 **Test.** `TestMergedTransactionIsDividedByEncodedSize` and `TestLargestClientTransactionFitsOneCommand`.
 
 **Cost.** The command encodes each transaction once more.
+
+**Check.** The script's control stopped in 3 of 15 runs, because a surviving log let the export list the writes one by one. In an independent copy each such export had all 9,900 writes.
+With two nodes per site that copy fails on eb74a1b, and passed once with the fix and twice as the control.

@@ -22,3 +22,6 @@ One case has no witness: the secondary site never heard of a recovery, and only 
 **Test.** `TestExportIgnoresStoresFromBeforeForcedRecovery`, `TestExportHasWritesWithIndexesOfRetainedEntries`, `TestMergedExportKeepsKeysThatOnlyPromotedSiteRetained` and `TestExportFromReplacedVoterNamesShard`.
 
 **Cost.** A merged transaction after a branch is usually a `key_diverged` conflict, because a retained entry may have deleted one of its keys.
+
+**Check.** The script of the second way restarts the only surviving primary node behind a cut link, which now waits for `dr confirm-no-promotion`. With that confirmation, an independent copy
+still omits 60 of 60 writes on eb74a1b. With the fix all 60 were exported and restored, and the control passed, in one run each.

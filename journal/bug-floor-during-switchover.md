@@ -17,3 +17,6 @@ Stopping the floor during a switchover was rejected: a stalled switchover would 
 **Tests.** `TestConsistentPromotionDuringSwitchoverKeepsBothSitesWrite`, `TestFloorNeedsPrimaryNodesThatMissedEndOfSwitchover`.
 
 **Cost.** If the new primary site is behind the floor, `--consistent` refuses, and a plain promotion keeps the writes. No format changes.
+
+**Check.** The original script no longer finished: the switchover could end first, and the fence now asks for `--confirm-no-promotion`. An independent copy keeps the backlog growing and gives
+that confirmation; eb74a1b removed every both-sites write in both of its runs. In ten runs with the fix, `--consistent` was refused nine times and a plain promotion kept every write, once the puts were refused, and the control passed.

@@ -17,3 +17,7 @@ Writes can still be resumed within a transaction: with the confirmation, through
 **Test.** `TestResumeWritesRefusesPartOfTransaction`, `TestInterruptedTransactionIsListedUntilCompleted`, `TestSecondPromotionExportsPartsAsOneTransaction`, `TestMergedExportEndsWithLastPart` and `TestDroppedFirstPartsAreUnproven`.
 
 **Cost.** `dr resume-writes` appends up to three small entries to each shard, and needs a leader for each available one, or the confirmation. It checks nothing under cluster version 2. An export holds the parts of one transaction in memory.
+
+**Check.** The script that writes after `dr resume-writes` now stops at its refusal. In an independent copy the write fails as `writes_held` and a second apply restores all 30,000 transfers, or, after
+`--confirm-data-loss`, lists them as `partly_applied`; eb74a1b still fails, and the control passes (one run each). The script of the second promotion needs a merged export, which a surviving log often prevents
+with three nodes per site: its copy with two fails on eb74a1b, and passed once with the fix and twice as the control.

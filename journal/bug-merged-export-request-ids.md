@@ -13,3 +13,6 @@
 **Test.** `TestMergedExportHasReappliedRequestIDsWithoutPosition` and `TestRetainedImportDoesNotConflictWithMergedExport`.
 
 **Cost.** The mark needs cluster version 4. An unmarked record in the last retained epoch is exported, which can list a needless conflict but loses no request ID.
+
+**Check.** The script's control can cut the link before the restarted nodes are admitted, and they then wait for `dr confirm-no-promotion`. An independent copy gives that confirmation, and still
+applies the debit twice on eb74a1b. With the fix it passed once, and its control four times, three of them with the confirmation.

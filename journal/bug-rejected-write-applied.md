@@ -39,3 +39,6 @@ client: `TestRevivableRejectionHasUnknownOutcome`, `TestCallWithRequestIDEndsAtP
 **Cost.** If a shard's leader changes during an outage, its rejections of chosen IDs have an unknown outcome until the link returns. A call with a chosen ID fails as `unavailable` if it is
 waiting during a promotion or a forced recovery, and so do those of the first 100 ms on a connection that was idle throughout it. A recovered shard's calls need a second round trip for 10 minutes.
 An earlier release's writes with a short timeout fail for up to 9 s after either event. The stream uses spare bits of a request's tag, which earlier servers ignore.
+
+**Check.** The original script restarts both primary nodes behind a cut link, which now waits for `dr confirm-no-promotion`. An independent copy gives that confirmation, and still shows the fault on
+eb74a1b. With the fix the rejection is `outcome-unknown`, in one run with a debit and one with exclusive keys, and the control passes.

@@ -77,3 +77,12 @@ func TestLostResponseNamesSafeRepetition(t *testing.T) {
 		assert.Equal(t, "twinkv: EOF; the action may still take effect\n"+advice, stderr.String())
 	}
 }
+
+func TestInterruptedFenceDoesNotBlameNodes(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var stderr strings.Builder
+	arguments := strings.Fields("dr fence --confirm-primary-fenced test --no-evidence --endpoints " + serveAdmin(t, &rebalancingAdmin{}))
+	assert.Equal(t, exitUnreachable, RunCommand(ctx, arguments, nil, io.Discard, &stderr))
+	assert.Contains(t, stderr.String(), "The command was interrupted")
+}

@@ -63,7 +63,7 @@ func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*failover.Coo
 		return nil, err
 	}
 	coordinator := failoverclient.NewCoordinator(command.Context(), endpoints, cmp.Or(f.operator, describeLocalUser()))
-	coordinator.ProbeTimeout = f.probeTimeout
+	coordinator.ProbeTimeout, f.hasCoordinator = f.probeTimeout, true
 	return coordinator, nil
 }
 

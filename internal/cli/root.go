@@ -25,6 +25,8 @@ type globalFlags struct {
 	environment Environment
 	// outputError is the first failure to print the result of work that is done.
 	outputError error
+	// hasCoordinator is set once a failover.Coordinator exists. It takes a canceled call for an absent node.
+	hasCoordinator bool
 }
 
 // commandConstructor builds one top-level command.
@@ -53,6 +55,9 @@ func (e Environment) RunCommand(ctx context.Context, arguments []string, stdin i
 	started := false
 	trackExecution(root, &started)
 	command, err := root.ExecuteContextC(ctx)
+	if err != nil && ctx.Err() != nil && globals.hasCoordinator {
+		err = fmt.Errorf("%w\nThe command was interrupted: it may have taken effect, and nodes that did not answer may be healthy. Run it again unchanged", err)
+	}
 	if globals.outputError != nil && err == nil {
 		err = attachExitCode(exitOutputFailed, fmt.Errorf("the command succeeded, but its result was not printed: %w", globals.outputError))
 	} else if globals.outputError != nil {
