@@ -12,11 +12,12 @@ above 64 MiB, and the archive limit. Both runs on real processes then dropped no
 
 **Open.** The copy still needs a third of the disk to be free, because a full disk would refuse the puts of every shard on that node. It takes time, and a third voter that restarts
 before it ends waits for `repair_after` again. Pulling the earlier entries instead needs space too, and the replay of configurations that precede the member.
-Entries cannot be applied without those before them, so no recovery can use such a log.
+Entries cannot be applied without those before them, so no recovery can use such a log. `dr recover` [deletes it only after a confirmation](bug-recovery-deletes-third-voter-log-unconfirmed.md).
 
 **Elsewhere.** A third voter beside a secondary voter is unchanged, because that voter has the data and follows the log.
 
 **Tests.** `TestRecoveryKeepsOutageWritesAfterLogGap`, `TestThirdVoterWithoutLogGapCopiesNoData` and `TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy`.
 Three tests of a log-only replica at the archive limit, and `runWithUnassignedLeader` for its second third voter, now run with a quarter of the disk free, so that it stays log-only. Their checks are unchanged.
+`TestThirdVoterCopiesDataAtArchiveLimit` bounds the archive and the log with the copy.
 
 **Cost.** Those shards are copied within the primary site up to `repair_after` earlier. So are shards whose secondary learner lagged before the outage, although their voter may connect. No format changes.

@@ -115,6 +115,8 @@ func explainRecoveryError(err error) error {
 			"Otherwise pass --confirm-data-loss CLUSTER_NAME, which removes those writes without an export", err)
 	case errors.Is(err, failover.ErrUndoMissing):
 		return fmt.Errorf("%w\nStop that node, name it as dead, and run 'twinkv dr import' on the directories of other replicas", err)
+	case errors.Is(err, failover.ErrLogDisconnected):
+		return fmt.Errorf("%w\nStart a dead node or run 'twinkv dr import' on its disk, if either is possible. Otherwise pass --confirm-data-loss CLUSTER_NAME", err)
 	case errors.Is(err, failover.ErrCopiesIncomplete):
 		return fmt.Errorf("%w\nAdd the current data directories of the other voters, or start the stopped nodes. If they are lost, pass --confirm-data-loss CLUSTER_NAME", err)
 	default:

@@ -76,6 +76,7 @@ func newRecoverCommand(globals *globalFlags) *cobra.Command {
 	}
 	var options failover.RecoverOptions
 	flags := addRecoverFlags(command, globals, &options)
+	addDataLossFlag(command, &options.ConfirmDataLoss, "delete a running third voter's entries that connect to no surviving replica")
 	_ = command.MarkFlagRequired("dead-nodes") // It fails only for an unknown flag.
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		coordinator, err := flags.newCoordinator(command)

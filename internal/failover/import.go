@@ -48,9 +48,6 @@ type StoppedStore struct {
 type ImportOptions struct {
 	RecoverOptions
 	Stores []StoppedStore
-	// ConfirmDataLoss is the cluster's name, to import shards of which only a minority of the voters was read, or
-	// whose undo is held.
-	ConfirmDataLoss string
 	// ConfirmLoss is the token of an UnconfirmedLossError, to import its shards without the listed records.
 	ConfirmLoss string
 	// SurveyReplica returns the replica of a running node as a source for a salvage, or nil if it has no data.

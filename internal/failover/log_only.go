@@ -1,7 +1,10 @@
 package failover
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -10,6 +13,9 @@ import (
 
 // A log-only voter can hold acknowledged entries that no surviving replica with data has. If its entries connect to such a
 // replica, a forced recovery makes it the leader. It then sends them to that replica, and hands over as after any election.
+
+// ErrLogDisconnected refuses a recovery that would delete such entries from a running node without a confirmation (I11).
+var ErrLogDisconnected = errors.New("a third voter's log does not connect to any surviving replica with data")
 
 // listLongerLogs returns the log-only ones of the ranked logs that would rank above the first if they had data, best first.
 func listLongerLogs(ranked []ReplicaLog) []ReplicaLog {
@@ -39,6 +45,35 @@ func makeRecoveryChoice(ranked []ReplicaLog) Choice {
 		}
 	}
 	return choice
+}
+
+// listDisconnectedVoters returns the nodes of the log-only ones of the ranked logs that end after the chosen log.
+func (c *Choice) listDisconnectedVoters(ranked []ReplicaLog) (nodes []base.NodeID) {
+	for _, longer := range listLongerLogs(ranked) {
+		if c.Log.GetLastID().IsBehind(longer.GetLastID()) {
+			nodes = append(nodes, longer.ID.GetNode())
+		}
+	}
+	return nodes
+}
+
+// describeDisconnectedLogs returns a clause about the entries that choices delete from running nodes, or "" if there are none.
+func (v *clusterView) describeDisconnectedLogs(choices []Choice, logsByShard [][]ReplicaLog) string {
+	var names []string
+	shardCount := 0
+	for _, choice := range choices {
+		nodes := choice.listDisconnectedVoters(logsByShard[choice.Log.Shard])
+		for _, id := range nodes {
+			names = append(names, v.getNodeName(id))
+		}
+		shardCount += min(len(nodes), 1)
+	}
+	if shardCount == 0 {
+		return ""
+	}
+	slices.Sort(names)
+	return fmt.Sprintf("the recovery also deletes the later writes of %d shards from the third voters on %s, which lack the entries before them",
+		shardCount, strings.Join(slices.Compact(names), ", "))
 }
 
 // readLogStarts sets the previousTerm of the log-only logs.

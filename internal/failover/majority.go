@@ -19,6 +19,9 @@ type RecoverOptions struct {
 	// DeadNodes names storage nodes, or whole sites, whose disks never return.
 	DeadNodes []string
 	DryRun    bool
+	// ConfirmDataLoss is the cluster's name, to proceed despite ErrLogDisconnected, or to import shards of which only a minority
+	// of the voters was read, or whose undo is held.
+	ConfirmDataLoss string
 	// RetireNodes sends request to the controller, which then rejects the current disks of those nodes for good.
 	RetireNodes func(request *twinkvv1.RetireNodesRequest) error
 	// PlaceShards sends request to the controller, which refuses to place a shard that another node is importing.
@@ -30,6 +33,10 @@ type RecoverOptions struct {
 // may have forced some of the shards.
 func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardRecoveryReport, error) {
 	view, deadNodes, logsByShard, err := c.surveyShards(options)
+	if err != nil {
+		return nil, err
+	}
+	isConfirmed, err := view.parseConfirmation(options.ConfirmDataLoss)
 	if err != nil {
 		return nil, err
 	}
@@ -48,6 +55,12 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	}
 	if err := c.checkUndoEntries(view, logs); err != nil {
 		return nil, err
+	}
+	if loss := view.describeDisconnectedLogs(choices, logsByShard); loss != "" {
+		if !isConfirmed && !options.DryRun {
+			return nil, fmt.Errorf("%w, so nothing is forced: %s", ErrLogDisconnected, loss)
+		}
+		report.Summary += " The flag --confirm-data-loss is required, because " + loss + "."
 	}
 	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
 	if !options.DryRun && len(report.Shards) > 0 {
@@ -178,12 +191,7 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 			return nil, nil, err
 		}
 		deadVoters, _ := findDeadVoters(logs)
-		for _, longer := range listLongerLogs(logs) {
-			if choice.Log.GetLastID().IsBehind(longer.GetLastID()) {
-				deadVoters = append(deadVoters, longer.ID.GetNode())
-			}
-		}
-		for _, id := range deadVoters {
+		for _, id := range append(deadVoters, choice.listDisconnectedVoters(logs)...) {
 			affected.MissingMembers = append(affected.MissingMembers, view.getNodeName(id))
 		}
 		choices, report.Shards = append(choices, choice), append(report.Shards, affected)

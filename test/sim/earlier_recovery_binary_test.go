@@ -49,6 +49,43 @@ func TestEarlierCommandForcesShardAbovePublishedSnapshot(t *testing.T) {
 	})
 }
 
+// The node of a third voter is the one that is forced, with its log alone or after a copy of the data.
+func TestEarlierCommandForcesThirdVoterAbovePublishedSnapshot(t *testing.T) {
+	for name, hasCopy := range map[string]bool{"log only": false, "after its copy": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: version.Range{Min: version.V3, Max: version.V3}}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				layout, heal := c.GetLayout(0), c.Network.CutLink()
+				third := c.waitForThirdVoter()
+				if hasCopy {
+					replaceThirdVoter(c, third)
+					third = c.GetProcess(c.getLeaderConfig().Members[len(layout)].ID.GetNode())
+				}
+				c.runPuts(3)
+				c.RunFor(5 * time.Second)
+				require.Equal(t, !hasCopy, third.GetGroup(0).IsLogOnly())
+				healThird := c.Network.Block([]*Process{third}, c.Processes)
+				c.RunFor(2 * time.Second)
+				published := layout[0].GetNode().GetSnapshotCatalog().GetNewest()
+				require.Greater(t, published.Epoch, third.GetNode().GetSnapshotCatalog().GetNewest().Epoch)
+				deadNodes := holdDownNodes(layout[:2]...)
+				c.RunFor(2 * maxRetransmissionTime)
+				healThird()
+				heal()
+				c.RunFor(10 * time.Second)
+				_, err := c.NewCoordinator(removeMinEpoch).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+				require.NoError(t, err)
+				require.EqualValues(t, 1, third.GetGroup(0).GetLastID().Term.GetRecoveryNumber())
+				require.Greater(t, third.GetGroup(0).GetEpoch(), published.Epoch)
+				c.waitForRecoveryNumber(1)
+				require.Greater(t, c.FindLeader(0).GetGroup(0).GetEpoch(), published.Epoch)
+				c.RunOperations(30*time.Second, c.NewScan(0))
+			})
+		})
+	}
+}
+
 func TestNodeWithoutControllerRefusesForceOfEarlierCommand(t *testing.T) {
 	runAfterUnknownSnapshot(t, func(c *Cluster, layout shardLayout, published base.Snapshot, heal func()) {
 		options := c.MakeRecoverOptions(layout[0].Spec.Name, layout[1].Spec.Name)

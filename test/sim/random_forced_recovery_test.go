@@ -35,13 +35,15 @@ func TestRandomForcedRecoveries(t *testing.T) {
 		for _, operation := range c.Operations {
 			earlier[operation.Response] = true
 		}
+		options := c.MakeRecoverOptions(deadNodes...)
+		options.ConfirmDataLoss = ClusterName
 		var report *twinkvv1.ShardRecoveryReport
 		for err := errCommandKilled; err != nil; c.RunFor(time.Second) {
 			isKilled := false
 			report, err = c.NewCoordinator(func(*failoverpb.Request) bool {
 				isKilled = c.DrawChance(0.15)
 				return isKilled
-			}).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+			}).RecoverShards(options)
 			if err != nil && !isKilled {
 				c.Failf("recover: %v", err)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover"
 )
 
 // Both replicas with data in the primary site are lost behind a cut link. Some writes precede the third voter.
@@ -60,8 +61,8 @@ func replaceThirdVoter(c *Cluster, third *Process) {
 }
 
 // recoverAfterLogGap calls causeGap behind a cut link, which disconnects the third voter's log from the secondary's. It then
-// loses both primary replicas and forces the shard. The error is that of the simulation's checks, which include a final scan.
-func recoverAfterLogGap(t *testing.T, causeGap func(c *Cluster, third *Process)) error {
+// loses both primary replicas and calls forceShard. The error is that of the simulation's checks, which include a final scan.
+func recoverAfterLogGap(t *testing.T, causeGap func(c *Cluster, third *Process), forceShard func(c *Cluster, deadNodes []string)) error {
 	t.Parallel()
 	_, err := Run(Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 1, MaxArchiveSize: 32 << 10}, func(c *Cluster) {
 		c.AllowsRebuilds = true
@@ -77,7 +78,7 @@ func recoverAfterLogGap(t *testing.T, causeGap func(c *Cluster, third *Process))
 		c.RunFor(2 * maxRetransmissionTime)
 		heal()
 		c.RunFor(10 * time.Second)
-		c.recoverShards(t, deadNodes)
+		forceShard(c, deadNodes)
 		c.waitForRecoveryNumber(1)
 		c.RunOperations(30*time.Second, c.NewScan(0))
 		c.RestoreSite(east)
@@ -91,14 +92,53 @@ func TestRecoveryKeepsOutageWritesAfterLogGap(t *testing.T) {
 		"replaced third voter": replaceThirdVoter,
 		"archive limit":        func(c *Cluster, _ *Process) { c.runPuts(3000) },
 	} {
-		t.Run(name, func(t *testing.T) { require.NoError(t, recoverAfterLogGap(t, causeGap)) })
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, recoverAfterLogGap(t, causeGap, func(c *Cluster, deadNodes []string) { c.recoverShards(t, deadNodes) }))
+		})
 	}
 }
 
+func replaceThirdVoterWithoutCopy(c *Cluster, third *Process) {
+	c.preventOptionalCopies()
+	replaceThirdVoter(c, third)
+}
+
+// The refusal changes nothing, so the shard loses no write if the dead nodes return.
+func TestRecoveryRefusesToDeleteLogOfThirdVoter(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+		heal := c.Network.CutLink()
+		first := c.waitForThirdVoter()
+		c.runPuts(3)
+		replaceThirdVoterWithoutCopy(c, first)
+		third := c.waitForThirdVoter()
+		c.runPuts(3)
+		c.RunFor(time.Second)
+		options := c.MakeRecoverOptions(holdDownNodes(layout[:2]...)...)
+		c.RunFor(2 * maxRetransmissionTime)
+		heal()
+		c.RunFor(10 * time.Second)
+		_, err := c.NewCoordinator(nil).RecoverShards(options)
+		require.ErrorIs(t, err, failover.ErrLogDisconnected)
+		require.ErrorContains(t, err, third.Spec.Name)
+		options.ConfirmDataLoss = "other"
+		_, err = c.NewCoordinator(nil).RecoverShards(options)
+		require.ErrorContains(t, err, `names cluster "other"`)
+		options.ConfirmDataLoss, options.DryRun = "", true
+		report, err := c.NewCoordinator(nil).RecoverShards(options)
+		require.NoError(t, err)
+		require.Contains(t, report.Summary, "deletes the later writes of 1 shards from the third voters on "+third.Spec.Name)
+		require.Contains(t, report.Shards[0].MissingMembers, third.Spec.Name)
+		c.RestoreSite(east)
+		c.RunOperations(30*time.Second, c.NewScan(0))
+	})
+}
+
 func TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy(t *testing.T) {
-	err := recoverAfterLogGap(t, func(c *Cluster, third *Process) {
-		c.preventOptionalCopies()
-		replaceThirdVoter(c, third)
+	err := recoverAfterLogGap(t, replaceThirdVoterWithoutCopy, func(c *Cluster, deadNodes []string) {
+		options := c.MakeRecoverOptions(deadNodes...)
+		options.ConfirmDataLoss = ClusterName
+		_, err := c.NewCoordinator(nil).RecoverShards(options)
+		require.NoError(t, err)
 	})
 	if err != nil {
 		require.ErrorContains(t, err, "is not linearizable")
@@ -129,6 +169,26 @@ func TestThirdVoterFreesOutageEntriesAtArchiveLimit(t *testing.T) {
 		}
 		require.Greater(t, peakSize, int64(maxArchiveSize/2))
 		require.Less(t, third.getShardState(0).ArchiveSize, int64(maxArchiveSize/8))
+	})
+}
+
+// With free space, the voter copies the data at the limit. The archives stay bounded during and after that copy.
+func TestThirdVoterCopiesDataAtArchiveLimit(t *testing.T) {
+	const maxArchiveSize = 32 << 10
+	runThirdVoterTest(t, Options{MaxArchiveSize: maxArchiveSize}, func(c *Cluster, layout shardLayout) {
+		defer c.Network.CutLink()()
+		third := c.waitForThirdVoter()
+		var peakArchiveSize, peakLogSize int64
+		for range 200 {
+			c.runPuts(20)
+			peakArchiveSize = max(peakArchiveSize, third.getShardState(0).ArchiveSize)
+			peakLogSize = max(peakLogSize, int64(third.GetGroup(0).GetLogSize()))
+		}
+		require.False(t, third.GetGroup(0).IsLogOnly())
+		require.Less(t, peakArchiveSize, int64(maxArchiveSize+c.Options.CheckpointSize))
+		require.Less(t, peakLogSize, int64(maxArchiveSize))
+		c.RunFor(time.Second)
+		require.Equal(t, layout[0].computeChecksum(0).KeyCount, third.computeChecksum(0).KeyCount)
 	})
 }
 

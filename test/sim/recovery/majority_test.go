@@ -151,7 +151,7 @@ func (l *majorityLoss) listCommands() (commands [][]string) {
 	if l.hasReadableDisks {
 		commands = append(commands, slices.Concat([]string{"dr", "import"}, names, flags))
 	}
-	return append(commands, append([]string{"dr", "recover"}, flags...))
+	return append(commands, append([]string{"dr", "recover", "--confirm-data-loss=" + sim.ClusterName}, flags...))
 }
 
 func (s *scenario) listRunningNodes(site base.SiteID) []*sim.Process {
