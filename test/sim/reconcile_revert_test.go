@@ -233,3 +233,22 @@ func TestRevertReturnsAfterRestoreWithoutWriteInShard(t *testing.T) {
 		require.Len(t, s.readContents(), 2)
 	})
 }
+
+// The removal exports the second write of the revert with the later transaction, which has a higher version than the end.
+func TestRemovedRevertReturnsWithLaterWriteOfSameEpoch(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		rewind := s.startRewind("account", s.CreateSnapshot(time.Minute).Epoch)
+		s.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		s.RunFor(4 * time.Second)
+		s.WaitBetweenSnapshotRounds()
+		s.commitRewindWrites(s.makePut("account-credit0", 0), s.makePut("account-debit0", 0))
+		s.finishRewind(rewind)
+		s.commitTransaction(s.makeAddition("account-debit0", 1))
+		expected := s.readContents()
+		s.RunFor(100 * time.Millisecond)
+		file := s.exportRemoval()
+		require.Empty(t, s.readContents())
+		require.Empty(t, s.applyExport(file))
+		require.Equal(t, expected, s.readContents())
+	})
+}

@@ -99,6 +99,7 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 			})
 		}
 	}
+	keyItemCount := len(items)
 	for index := range requests {
 		request := &requests[index]
 		item := removalItem{request: request, unit: request.Result.Version}
@@ -113,9 +114,24 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		items = append(items, item)
 	}
 	if !u.isInexact {
+		orderRewindEnds(items[keyItemCount:])
 		slices.SortStableFunc(items, func(a, b removalItem) int { return cmp.Compare(a.unit, b.unit) })
 	}
 	return items
+}
+
+// orderRewindEnds keeps the end of a restore or a revert from preceding one of its writes, whose unit can include a later
+// command. The writes before such an end would count as the whole revert. requests is sorted by Result.Version.
+func orderRewindEnds(requests []removalItem) {
+	var lastUnit base.Version
+	for index := range requests {
+		switch item := &requests[index]; {
+		case item.request.IsRevertEnd() || item.request.IsRestoreEnd():
+			item.unit = max(item.unit, lastUnit)
+		case command.IsRewindRequestID(item.request.RequestID):
+			lastUnit = max(lastUnit, item.unit)
+		}
+	}
 }
 
 // maxWindowRequestCount bounds the memory of a requestWindow at about 60 MiB, unless one epoch has more request IDs.
