@@ -13,16 +13,17 @@ import (
 )
 
 // A dead learner keeps the shard's majority in the site that a switchover has made the secondary. That majority commits
-// in async, and completes the floor, without the only replica of the primary site.
+// in async, and completes the floor, without the only replica of the primary site. The switchover is still running, so the
+// floor also needs most nodes of the primary site.
 func TestFloorAloneDoesNotProveBothSites(t *testing.T) {
 	t.Parallel()
 	settings := topology.MakeDefaultSettings()
 	settings.MaxWriteStall = 10 * time.Second
-	runScenario(t, Options{Seed: 1, NodeCount: 3, ShardCount: 1, Settings: settings}, func(c *Cluster) {
+	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 1, Settings: settings}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		layout := c.GetLayout(0)
+		c.startSwitchoverToWest()
 		layout[topology.SlotLearner].holdDown()
-		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
 		c.RunFor(5 * time.Second)
 		layout[topology.SlotSecondaryVoter].holdDown()
 		c.RunFor(2 * time.Second)

@@ -40,6 +40,39 @@ func TestSwitchoverMovesMajorityDespiteDeadNode(t *testing.T) {
 	})
 }
 
+func TestFinishedSwitchoverSurvivesLossOfOldSite(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+		defer c.startAllExcept()
+		c.startSwitchoverToWest()
+		layout[topology.SlotLearner].Kill()
+		c.waitForSwitchoverEnd(west)
+		for _, p := range c.GetSite(east) {
+			p.Kill()
+		}
+		layout[topology.SlotLearner].Start()
+		c.RunOperations(10*time.Second, c.NewPut(0, 0))
+	})
+}
+
+// A site of two nodes has no host for a third voter, so the shard's majority stays in east.
+func TestSwitchoverWithoutMajorityInNewSitePermitsPromotion(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.runPuts(1)
+		learner := c.GetLayout(0)[topology.SlotLearner]
+		c.startSwitchoverToWest()
+		learner.Kill()
+		c.RunFor(30 * time.Second)
+		require.True(t, c.GetSummary().SwitchoverRunning)
+		evidence := c.DestroySite(east)
+		learner.Start()
+		c.RunFor(2 * time.Second)
+		require.Empty(t, c.CheckPromotion(c.promoteAfterRefusal(west, evidence)))
+		c.runPuts(1)
+	})
+}
+
 func TestSwitchoverFinishesWithSlowNode(t *testing.T) {
 	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
 		slowNode := layout[topology.SlotSecondaryVoter]

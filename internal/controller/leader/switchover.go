@@ -158,26 +158,41 @@ func (l *Leader) endSwitchover(detail string) *controlpb.Change {
 	return l.addEvent(&controlpb.Change{Roles: roles}, controlpb.EventOperator, "%s", detail)
 }
 
-// isExchangeComplete reports whether every shard is served from the new primary site. The shards of a node
-// that is down or removed cannot settle before its repair, so unsettledCount matters only if every node is up. A slow node
-// is never repaired, so after switchoverSettleTimeout it suffices that every shard is protected, which includes a
-// majority in the new primary site.
+// isExchangeComplete reports whether the new primary site serves every shard and has its majority. Only until the end of
+// the switchover can a promotion replace a majority that is lost with the old site.
+//
+// The shards of a node that is down or removed cannot settle before its repair, and those of a slow node never do. It then
+// suffices that every shard is protected, which includes that majority. Absent nodes of the old site can prevent
+// protection but not the majority, so they delay the end only by switchoverSettleTimeout.
 func (l *Leader) isExchangeComplete(unsettledCount int) bool {
-	awaitsRepair := func(node topology.Node) bool { return node.State == topology.NodeRemoved && l.isAssigned(node.ID) }
-	servingCount, protectedCount, isEveryNodeUp := 0, 0, !slices.ContainsFunc(l.state.Topology.Nodes, awaitsRepair)
-	for node, s := range l.iterateStorageNodes {
-		if !l.isUp(s) {
-			isEveryNodeUp = false
+	primarySite := l.state.Topology.PrimarySite
+	var hasAbsentNode [base.SiteCount]bool
+	servingCount, protectedCount := 0, 0
+	for _, node := range l.state.Topology.Nodes {
+		if node.Role != topology.RoleStorage {
+			continue
+		}
+		s := l.getSession(node.ID)
+		if node.State == topology.NodeRemoved || !l.isUp(s) {
+			hasAbsentNode[node.Site] = hasAbsentNode[node.Site] || l.isAssigned(node.ID)
 			continue
 		}
 		load := s.report.Load
 		protectedCount += int(load.GetServingCount()) - int(load.GetUnprotectedCount())
-		if node.Site == l.state.Topology.PrimarySite {
+		if node.Site == primarySite {
 			servingCount += int(load.GetServingCount())
 		}
 	}
 	shardCount, isStalled := len(l.state.Topology.Layouts), l.now.Sub(l.switchover.progressAt) >= switchoverSettleTimeout
-	return servingCount >= shardCount && (unsettledCount == 0 || !isEveryNodeUp) || isStalled && protectedCount >= shardCount
+	isServed, isProtected := servingCount >= shardCount, protectedCount >= shardCount
+	switch {
+	case isServed && unsettledCount == 0, isStalled && isProtected:
+		return true
+	case hasAbsentNode[primarySite]:
+		return isServed && isProtected
+	default:
+		return isServed && hasAbsentNode[primarySite.GetOther()] && (isProtected || isStalled)
+	}
 }
 
 // planExchange exchanges the sites in about batchSize layouts that still lead in the old primary site. It
