@@ -6,10 +6,13 @@
 
 **Cause.** The command ranked the offers that had arrived. A new controller leader has none at first either.
 
-**Fix.** It refuses, and names the node, while a running node that missed the promotion has a quarantined store and has made no offer.
+**Fix.** It refuses, and names the node, while a running node that missed the promotion has an earlier store and has made no offer.
 
-**Elsewhere.** The automatic resumption already waits for such a node. The log of a node that is down is what the command gives up, and the report names that node.
+The first fix covered only an admitted node. An independent model-run test started the second node just before the command, which dropped its writes in both of two runs on real processes,
+and in none of three with a delay of 0.3 s or more. The report named that node. Now the controller counts every node that it hears, and the command first probes the nodes itself.
 
-**Test.** `TestReadmissionWaitsForOfferOfRunningNode`.
+**Elsewhere.** The automatic resumption already waits for such a node. The log of a node that is down is what the command gives up, and the report names that node. A process that does not listen yet looks the same.
 
-**Cost.** A node that cannot read its earlier store at all must be stopped first.
+**Tests.** `TestReadmissionWaitsForOfferOfRunningNode` and `TestReadmissionWaitsForNodeBeforeItsAdmission`.
+
+**Cost.** A node that cannot read its earlier store at all must be stopped first. The probe takes up to 2 s if a node is silent.

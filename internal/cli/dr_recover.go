@@ -189,6 +189,22 @@ func placeShards(globals *globalFlags, command *cobra.Command, request *twinkvv1
 	return response, keepUnknownOutcome(unknownOutcomeError, err)
 }
 
+// waitForLateNodes covers the nodes that answer before a controller has heard them. Without an unavailable shard, none offers its store.
+func waitForLateNodes(globals *globalFlags, command *cobra.Command) error {
+	current, _, err := globals.fetchStatus(command.Context())
+	if err != nil || !current.Stale && current.GetUnavailableShardCount() == 0 {
+		return err
+	}
+	coordinator, err := (&coordinatorFlags{globalFlags: globals, probeTimeout: failover.DefaultProbeTimeout}).newCoordinator(command)
+	if err != nil {
+		return err
+	}
+	return explainRecoveryError(retry.RunAttempts(command.Context(), offerTimeout, func() (isRetryable bool, err error) {
+		err = coordinator.CheckLateNodes()
+		return errors.Is(err, failover.ErrOfferPending), err
+	}))
+}
+
 func newReadmitCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "readmit NODE...",
@@ -199,6 +215,9 @@ func newReadmitCommand(globals *globalFlags) *cobra.Command {
 	}
 	command.Flags().Bool("confirm-exported", false, "has no effect, because a readmitted node keeps its earlier store")
 	command.RunE = func(command *cobra.Command, names []string) error {
+		if err := waitForLateNodes(globals, command); err != nil {
+			return err
+		}
 		response, err := placeShards(globals, command, &twinkvv1.PlaceShardsRequest{LateNodes: names})
 		if err != nil {
 			return err

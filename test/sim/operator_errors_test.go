@@ -102,6 +102,27 @@ func TestReadmissionWaitsForOfferOfRunningNode(t *testing.T) {
 	}, 0)
 }
 
+// The voter runs with its earlier store. At first no controller hears it, and then it hears no controller.
+func TestReadmissionWaitsForNodeBeforeItsAdmission(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
+		controllers := c.GetControllers()
+		c.Network.Filter = func(frame *Frame) bool { return frame.From != voter || !slices.Contains(controllers, frame.To) }
+		voter.release()
+		c.RunFor(time.Second)
+		require.ErrorIs(t, c.NewCoordinator(nil).CheckLateNodes(), failover.ErrOfferPending)
+		c.Network.Filter = func(frame *Frame) bool { return frame.To != voter || !slices.Contains(controllers, frame.From) }
+		c.RunFor(3 * time.Second)
+		require.Empty(t, voter.Quarantined)
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}}), voter.Spec.Name+" is running")
+		c.Network.Filter = nil
+		c.RunResumers(10*time.Second, nil)
+		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
+	}, 0)
+}
+
 func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
 		voter.DamageValue(0, 0)

@@ -210,7 +210,9 @@ func (l *Leader) readmitNodes(names []string) (*controlpb.Change, string, error)
 		ids = append(ids, node.ID)
 	}
 	for node, s := range l.iterateStorageNodes {
-		if l.isLate(node) && l.isUp(s) && s.report.Disk.GetHasQuarantinedStore() && l.findOffer(node) == nil && l.hasUnplacedShards() {
+		// A node moves its earlier store aside only after its first report, and is admitted only after that.
+		hasEarlierStore := s.report.Disk.GetHasQuarantinedStore() || s.header.Generation != 0 && s.header.Generation < l.state.Topology.Generation
+		if l.isLate(node) && l.isFresh(s) && hasEarlierStore && l.findOffer(node) == nil && l.hasUnplacedShards() {
 			return nil, "", status.Errorf(codes.Unavailable,
 				"%s is running, and has yet to offer an earlier store that may have later writes; repeat the command, or stop that node", node.Name)
 		}
