@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -55,8 +56,8 @@ func TestCallWithRequestIDFollowsOnlyEarlierRecovery(t *testing.T) {
 	cluster, connected := startCluster(t, client.Options{})
 	putAfterRecovery := func(age time.Duration) error {
 		cluster.Nodes[0].Intercept(func(request *command.Request, execute executeFunc) *command.Response {
-			if !request.FollowsRecovery {
-				return &command.Response{Code: command.CodeNotServing, GenerationAge: age}
+			if request.RecoveryID != base.RecoveriesPerGeneration {
+				return &command.Response{Code: command.CodeNotServing, GenerationAge: age, RecoveryID: base.RecoveriesPerGeneration}
 			}
 			return execute()
 		})
@@ -79,8 +80,9 @@ func TestCallWithGeneratedIDNamesGenerationOfEachAttempt(t *testing.T) {
 		switch {
 		case request.Generation == 1:
 			hasRefusedGeneration.Store(true)
-		case request.Generation == 2 && !request.FollowsRecovery:
+		case request.Generation == 2 && request.RecoveryID != 2:
 			hasRefusedRecovery.Store(true)
+			return &command.Response{Code: command.CodeNotServing, GenerationAge: time.Nanosecond, RecoveryID: 2}
 		default:
 			return execute()
 		}

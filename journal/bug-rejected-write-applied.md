@@ -26,7 +26,7 @@ still forwarding the first call, or the secondary voter had stored a first attem
 
 - A paused proxy or node gave a call the generation in which it resumed. A forwarded call now counts as sent at the previous input of its connection, or when that was established.
 - An earlier release's client, proxy or node sends no generation. The leader derives the call's greatest possible age from its remaining timeout.
-- `dr recover` starts no generation. For 10 minutes after it, a leader reports its age, and only a younger call continues.
+- `dr recover` starts no generation. For 10 minutes after it, a leader reports its ID and age, and only a younger call continues.
 
 **Not fixed.** A load balancer can hold the first call, and open its connection after the promotion. The promoted site has never heard of the rejection, and receives what it would for a
 new call. The primary site also received the same with and without that held call. So either every such rejection says that it is not final, or the promoted site refuses new calls too. Both

@@ -25,8 +25,33 @@ func TestRecoveredShardRefusesEarlierCall(t *testing.T) {
 		require.Equal(t, command.CodeNotServing, refusal.Code)
 		require.Positive(t, refusal.GenerationAge)
 		require.Less(t, refusal.GenerationAge, c.now-startedAt)
-		write.request.FollowsRecovery = true
+		write.request.RecoveryID = refusal.RecoveryID
 		c.RunOperations(time.Minute, write)
+	})
+}
+
+func TestSecondRecoveryRefusesCallThatFollowedFirst(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, _ shardLayout) {
+		var recoveryID command.RecoveryID
+		sendPut := func() *command.Response {
+			write := c.NewPut(0, 1)
+			write.request.Generation, write.request.RecoveryID = 1, recoveryID
+			return c.runSingleAttempt(write).Response
+		}
+		for range 2 {
+			layout := c.GetLayout(0)
+			deadNodes := holdDownNodes(layout[:2]...)
+			c.RunFor(3 * time.Second)
+			c.recoverShards(t, deadNodes)
+			c.RunOperations(time.Minute, c.NewPut(0, 0))
+			refusal := sendPut()
+			require.Equal(t, command.CodeNotServing, refusal.Code, "recoveryID=%d", recoveryID)
+			require.Positive(t, refusal.GenerationAge)
+			recoveryID = refusal.RecoveryID
+			require.Equal(t, command.CodeOK, sendPut().Code)
+			c.RestoreSite(east)
+			c.WaitUntilSettled()
+		}
 	})
 }
 

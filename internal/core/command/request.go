@@ -21,9 +21,9 @@ type Request struct {
 	// Generation, unless zero, is the last one that may append Command. A later call with the same request ID
 	// may get a rejection, which a promotion can drop.
 	Generation base.Generation
-	// FollowsRecovery says that the call began after the shard's last forced recovery, according to a Response.GenerationAge.
-	FollowsRecovery bool
-	// IsFromEarlierRelease is set by the receiver if the sender knows neither Generation nor FollowsRecovery.
+	// RecoveryID, unless zero, is the forced recovery after which the call began, according to a Response.GenerationAge.
+	RecoveryID RecoveryID
+	// IsFromEarlierRelease is set by the receiver if the sender knows neither Generation nor RecoveryID.
 	IsFromEarlierRelease bool
 	// Timeout is capped by the cluster's MaxWriteStall, which is also the meaning of zero.
 	Timeout time.Duration
@@ -113,9 +113,11 @@ type Response struct {
 	// leader's log lacks. A promotion would keep that attempt, and drop the rejection.
 	MayBeRevived bool
 	// GenerationAge is positive if a leader refuses a Request of an earlier Generation. It is the time since the node
-	// entered its own, and so a lower bound of the time since the promotion. For a Request that lacks FollowsRecovery, it is the time
-	// since the forced recovery.
+	// entered its own, and so a lower bound of the time since the promotion. With a RecoveryID, it is the time
+	// since that forced recovery.
 	GenerationAge time.Duration
+	// RecoveryID is the shard's last forced recovery, if the Request is refused because it names another one or none.
+	RecoveryID RecoveryID
 	// IsEarlyExpiry is set with CodeSnapshotExpired if the cause is confined to this replica, such as a full disk.
 	IsEarlyExpiry bool
 	Result        Result
@@ -138,4 +140,12 @@ func MergeDeferrals(a, b *Deferral) *Deferral {
 		return b
 	}
 	return a
+}
+
+// RecoveryID distinguishes the forced recoveries of a shard within a generation. Zero means none.
+type RecoveryID uint8
+
+// MakeRecoveryID returns the ID, from 1 to base.RecoveriesPerGeneration, of the last forced recovery before term.
+func MakeRecoveryID(term base.Term) RecoveryID {
+	return RecoveryID(term.GetRecoveryNumber()%base.RecoveriesPerGeneration + 1)
 }

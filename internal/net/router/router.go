@@ -186,7 +186,7 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 	if call.bypassedPeer != nil {
 		r.observeBypass(call, source, response.Code)
 	}
-	if response.GenerationAge > 0 {
+	if isCurrent && response.GenerationAge > 0 {
 		r.handleGenerationRefusal(call, response)
 		return
 	}
@@ -259,8 +259,7 @@ func (r *Router) handleGenerationRefusal(call *Call, response *command.Response)
 		r.expireCall(call)
 		return
 	}
-	call.Request.FollowsRecovery = call.Request.Generation >= response.Generation
-	call.Request.Generation = max(call.Request.Generation, response.Generation)
+	call.Request.Generation, call.Request.RecoveryID = response.Generation, response.RecoveryID
 	r.dispatchCall(call, now)
 }
 

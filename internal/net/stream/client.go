@@ -32,9 +32,7 @@ func (c *Client) SendRequest(request *command.Request) {
 		// A server that does not know stallTagBit keeps it in the tag by which it finds the scan.
 		tagged.Query = command.MakeScanCancellation(scanTag | stallTagBit)
 	}
-	if request.FollowsRecovery {
-		tagged.Tag |= recoveryTagBit
-	}
+	tagged.Tag |= uint64(request.RecoveryID) << recoveryTagShift & recoveryTagBits
 	if request.AllowsDeferral {
 		tagged.Tag |= deferralTagBit
 	}

@@ -52,19 +52,20 @@ const expiryTagBit = 1 << 63
 const (
 	// deferralTagBit is Request.AllowsDeferral. A server that does not know it waits for the floor.
 	deferralTagBit = 1 << 62
+	// recoveryTagBits hold Request.RecoveryID.
+	recoveryTagShift = 57
+	recoveryTagBits  = deferralTagBit - 1<<recoveryTagShift
 	// generationTagBits hold Request.Generation. A client that sets them can decode revivalFlag and generationAgeFlag.
 	generationTagShift = 42
-	generationTagBits  = deferralTagBit - 1<<generationTagShift
+	generationTagBits  = 1<<recoveryTagShift - 1<<generationTagShift
 	// stallTagBit is set by a client that can decode kindMaxWriteStall.
-	stallTagBit = 1 << 41
-	// recoveryTagBit is Request.FollowsRecovery.
-	recoveryTagBit = 1 << 40
-	optionTagBits  = expiryTagBit | deferralTagBit | generationTagBits | stallTagBit | recoveryTagBit
+	stallTagBit   = 1 << 41
+	optionTagBits = expiryTagBit | deferralTagBit | generationTagBits | stallTagBit | recoveryTagBits
 	// deferralFlag replaces the encoded Response.BothSites, and precedes the Deferral.
 	deferralFlag = 2
 	// revivalFlag replaces it for Response.MayBeRevived.
 	revivalFlag = 3
-	// generationAgeFlag replaces it too, and precedes Response.GenerationAge.
+	// generationAgeFlag replaces it too, and precedes Response.GenerationAge and Response.RecoveryID.
 	generationAgeFlag = 4
 )
 
@@ -135,7 +136,8 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 	}
 	request.AllowsDeferral = header.tag&deferralTagBit != 0
 	request.Generation = base.Generation(header.tag & generationTagBits >> generationTagShift)
-	request.FollowsRecovery, request.IsFromEarlierRelease = header.tag&recoveryTagBit != 0, header.tag&stallTagBit == 0
+	request.RecoveryID = command.RecoveryID(header.tag & recoveryTagBits >> recoveryTagShift)
+	request.IsFromEarlierRelease = header.tag&stallTagBit == 0
 	if header.kind == kindCommand {
 		request.RequireBothSites = reader.ReadBool()
 		request.Command = reader.ReadFixed(reader.GetRemaining())
@@ -191,7 +193,7 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 	} else if response.MayBeRevived && tag&generationTagBits != 0 {
 		buffer = append(buffer, revivalFlag)
 	} else if response.GenerationAge > 0 && tag&generationTagBits != 0 {
-		buffer = codec.AppendUvarint(append(buffer, generationAgeFlag), response.GenerationAge)
+		buffer = append(codec.AppendUvarint(append(buffer, generationAgeFlag), response.GenerationAge), byte(response.RecoveryID))
 	} else {
 		buffer = codec.AppendBool(buffer, response.BothSites)
 	}
@@ -228,6 +230,7 @@ func decodeResponse(payload []byte, response *command.Response) error {
 		response.Deferral = &command.Deferral{Shard: base.ShardID(reader.ReadBounded(math.MaxUint32)), Epoch: base.ReadEpoch(&reader)}
 	} else if flag == generationAgeFlag {
 		response.GenerationAge = time.Duration(reader.ReadBounded(math.MaxInt64))
+		response.RecoveryID = command.RecoveryID(reader.ReadUint8())
 	} else {
 		response.BothSites, response.MayBeRevived = flag == 1, flag == revivalFlag
 	}

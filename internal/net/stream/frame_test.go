@@ -20,7 +20,8 @@ func TestRequestRoundTrip(t *testing.T) {
 		}
 		expected.AllowsDeferral = expected.Tag&deferralTagBit != 0
 		expected.Generation = base.Generation(expected.Tag & generationTagBits >> generationTagShift)
-		expected.FollowsRecovery, expected.IsFromEarlierRelease = expected.Tag&recoveryTagBit != 0, expected.Tag&stallTagBit == 0
+		expected.RecoveryID = command.RecoveryID(expected.Tag & recoveryTagBits >> recoveryTagShift)
+		expected.IsFromEarlierRelease = expected.Tag&stallTagBit == 0
 		if rapid.Bool().Draw(t, "isWrite") {
 			expected.Command, expected.RequireBothSites = data.Draw(t, "command"), rapid.Bool().Draw(t, "requireBothSites")
 		} else {
@@ -67,14 +68,14 @@ func TestResponseRoundTrip(t *testing.T) {
 		}
 		var decoded command.Response
 		expected.MayBeRevived = expected.MayBeRevived && !expected.BothSites && expected.Deferral == nil
-		if expected.GenerationAge < 0 || expected.MayBeRevived || expected.BothSites || expected.Deferral != nil {
-			expected.GenerationAge = 0
+		if expected.GenerationAge <= 0 || expected.MayBeRevived || expected.BothSites || expected.Deferral != nil {
+			expected.GenerationAge, expected.RecoveryID = 0, 0
 		}
 		require.NoError(t, decodeResponse(appendResponse(nil, optionTagBits, &expected)[headerSize:], &decoded))
 		require.Equal(t, expected, decoded)
 
 		forOldClient := appendResponse(nil, 1, &expected)
-		expected.MayBeRevived, expected.GenerationAge = false, 0
+		expected.MayBeRevived, expected.GenerationAge, expected.RecoveryID = false, 0, 0
 		for index := range items {
 			items[index].Expiry = command.Expiry{}
 		}

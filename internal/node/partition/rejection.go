@@ -80,7 +80,7 @@ func (p *Partition) findRecoveryAge(r *replica, request *command.Request) time.D
 			return age
 		}
 	case r.observedTerm.GetRecoveryNumber() == failover.ComputeFirstTerm(p.identity.Generation).GetRecoveryNumber():
-	case request.Generation != 0 && !request.FollowsRecovery && age < kv.DefaultDeduplicationWindow:
+	case request.Generation != 0 && request.RecoveryID != command.MakeRecoveryID(r.observedTerm) && age < kv.DefaultDeduplicationWindow:
 		if !r.isOpenedAfterRecovery || !r.isRecoveryBeyondWindow() {
 			return age
 		}
@@ -89,10 +89,14 @@ func (p *Partition) findRecoveryAge(r *replica, request *command.Request) time.D
 }
 
 // refuseEarlierCall answers a request with the result of findRecoveryAge.
-func (p *Partition) refuseEarlierCall(shard base.ShardID, w waiter, age time.Duration) {
-	p.runSerially(shard, func() {
+func (p *Partition) refuseEarlierCall(r *replica, w waiter, request *command.Request, age time.Duration) {
+	var recoveryID command.RecoveryID
+	if request.Generation >= p.identity.Generation { // Otherwise age is that of the promotion.
+		recoveryID = command.MakeRecoveryID(r.observedTerm)
+	}
+	p.runSerially(r.shard, func() {
 		response := p.makeResponse(command.CodeNotServing)
-		response.GenerationAge = age
+		response.GenerationAge, response.RecoveryID = age, recoveryID
 		p.respond(&w, response)
 	})
 }

@@ -87,7 +87,7 @@ func (p *Partition) startRequest(request *command.Request) {
 		return
 	}
 	if age := p.findRecoveryAge(r, request); age > 0 && p.checkLeader(r) == command.CodeOK {
-		p.refuseEarlierCall(request.Shard, w, age)
+		p.refuseEarlierCall(r, w, request, age)
 		return
 	}
 	code := p.checkRequest(r, request)
