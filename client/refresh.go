@@ -27,6 +27,8 @@ const (
 	// refreshInterval is the least time between two fetches of the shard map.
 	refreshInterval = 250 * time.Millisecond
 	refreshTimeout  = 2 * time.Second
+	// finalRefreshTimeout bounds the fetch of a client that closes.
+	finalRefreshTimeout = 500 * time.Millisecond
 	// maxRefreshBackoff bounds the delay of a speculative fetch: one after a failed request, when no node has announced
 	// a newer map. Each fetch costs a handshake, and during an outage every client has failed requests.
 	maxRefreshBackoff = 8 * time.Second
@@ -114,9 +116,17 @@ func clearSignal(signal <-chan struct{}) {
 	}
 }
 
+// stop ends with a last fetch if the secondary site may have nodes that the latest state report has not been sent to.
 func (r *refresher) stop() {
 	r.cancel()
 	r.goroutines.Wait()
+	if r.router.IsReportIncomplete() {
+		ctx, cancel := context.WithTimeout(context.Background(), finalRefreshTimeout)
+		defer cancel()
+		if !r.fetchOverStream(ctx) {
+			_ = r.fetchShardMap(ctx) // Without the map, only the known nodes get the report.
+		}
+	}
 }
 
 func (r *refresher) requestRefresh(source base.NodeID) {

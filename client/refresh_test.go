@@ -3,10 +3,12 @@ package client_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
@@ -26,4 +28,32 @@ func TestAnnouncedShardMapNeedsNoGRPCConnection(t *testing.T) {
 	cluster.Nodes[0].Topology.Store(&complete)
 	cluster.Leader.Store(4)
 	require.NoError(t, <-submitPut(connected, 0))
+}
+
+func TestCloseReportsStateToNodeThatOutdatedMapLacks(t *testing.T) {
+	t.Parallel()
+	const asyncStateID = 2
+	cluster := servertest.Start(t)
+	leader, added := cluster.Nodes[0], cluster.Nodes[3]
+	leader.Intercept(func(_ *command.Request, execute executeFunc) *command.Response {
+		response := execute()
+		response.StateID = asyncStateID
+		return response
+	})
+	outdated, current := *leader.GetTopology(), *leader.GetTopology()
+	outdated.Nodes = outdated.Nodes[:2]
+	current.Version++
+	// A loaded machine can exceed the timeouts of one Close, and the background fetch can precede one.
+	const expectedCount = 10
+	for consecutiveCount, deadline := 0, time.Now().Add(time.Minute); consecutiveCount < expectedCount; {
+		require.True(t, time.Now().Before(deadline), "no %d consecutive clients have informed the added node", expectedCount)
+		leader.Topology.Store(&outdated)
+		connected := cluster.Connect(client.Options{})
+		leader.Topology.Store(&current)
+		require.NoError(t, <-submitPut(connected, 0))
+		connected.Close()
+		if consecutiveCount++; added.ReportedStateID.Swap(0) != asyncStateID {
+			consecutiveCount = 0
+		}
+	}
 }

@@ -12,4 +12,4 @@
 
 **Test.** `TestStateReportReachesNodesThatOutdatedMapLacks`.
 
-**Cost.** No connection unless the map was outdated. A client that is closed, or loses every node that it knows, before the new map arrives cannot inform the new nodes. Go clients and proxies of earlier releases keep the fault until they are upgraded.
+**Cost.** No connection unless the map was outdated. A client that loses every node that it knows before the new map arrives cannot inform the new nodes. Go clients and proxies of earlier releases keep the fault until they are upgraded.

@@ -59,6 +59,13 @@ func (r *Router) reportState(source base.NodeID, response *command.Response) {
 	}
 }
 
+// IsReportIncomplete reports whether an open Router needs a newer topology to know all targets of its latest state report.
+func (r *Router) IsReportIncomplete() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.closed.Load() && IsNewer(r.latestState.report.Generation, r.latestState.topologyVersion, r.GetTopology())
+}
+
 // repeatReport sends the latest report to the nodes that only next has, if its response showed that previous was outdated.
 // The caller holds mutex.
 func (r *Router) repeatReport(previous, next *topology.Topology) {

@@ -67,6 +67,8 @@ type Node struct {
 	Topology  atomic.Pointer[topology.Topology]
 	// RequestCount counts the attempts that reached the node.
 	RequestCount atomic.Int64
+	// ReportedStateID is that of the latest state report.
+	ReportedStateID atomic.Uint64
 
 	cluster     *Cluster
 	interceptor atomic.Pointer[Interceptor]
@@ -160,6 +162,12 @@ func (c *Cluster) executeRequest(request *command.Request) *command.Response {
 	assert.NoError(c.scope, batch.Apply(request.Shard, []raft.Entry{entry}, results))
 	assert.NoError(c.scope, batch.Commit())
 	return &command.Response{Result: results[0], BothSites: true}
+}
+
+// StoreStateReport implements stream.StateReportStore.
+func (n *Node) StoreStateReport(_ context.Context, report command.StateReport) error {
+	n.ReportedStateID.Store(uint64(report.StateID))
+	return nil
 }
 
 // GetTopology implements server.Backend.
