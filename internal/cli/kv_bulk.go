@@ -198,7 +198,7 @@ func printImportResult(session *clientSession, summary bulk.Summary, err error) 
 		err = attachExitCode(exitUsage, err)
 	}
 	if err != nil {
-		return fmt.Errorf("%w; the first %d lines were processed", err, summary.LastLine)
+		return fmt.Errorf("%w; the first %d lines were processed, highest_state_id=%d", err, summary.LastLine, summary.HighestStateID)
 	}
 	err = session.printResult(session.command, summary, func(rows *table) {
 		rows.addRow("WRITTEN", "UNCHANGED", "CONFLICTS", "DATA")

@@ -55,7 +55,7 @@ func newRestoreCommand(globals *globalFlags) *cobra.Command {
 		defer cluster.Client.Close()
 		report, err := backup.Restore(ctx, backups, cluster, restore)
 		if err != nil {
-			return explainRestoreError(err, &restore, report != nil)
+			return explainRestoreError(err, &restore, report)
 		}
 		return printRestoreReport(globals, command, report, restore.DeleteExtraKeys)
 	})
@@ -81,15 +81,16 @@ func (g *globalFlags) connectRewoundCluster(command *cobra.Command) (backup.Clus
 	return cluster, err
 }
 
-// explainRestoreError adds the next step to err.
-func explainRestoreError(err error, options *backup.RestoreOptions, hasStarted bool) error {
+// explainRestoreError adds the next step to err. report is nil unless the restore has started.
+func explainRestoreError(err error, options *backup.RestoreOptions, report *backup.RestoreReport) error {
 	switch {
 	case errors.Is(err, backup.ErrNotInSync):
 		return fmt.Errorf("%w; no key was changed: wait for sync, or pass --allow-async", err)
 	case errors.Is(err, backup.ErrUnauditedStart):
 		return fmt.Errorf("%w; no key was changed", err)
-	case hasStarted:
-		return fmt.Errorf("%w; the restore is incomplete: stop the writers of its keys, and run it again with --overwrite", err)
+	case report != nil:
+		return fmt.Errorf("%w; the restore is incomplete: stop the writers of its keys, and run it again with --overwrite; "+
+			"its writes have highest_state_id=%d", err, report.HighestStateID)
 	case errors.Is(err, backup.ErrNotEmpty):
 		return fmt.Errorf("%w; --overwrite replaces existing keys", err)
 	case errors.Is(err, backup.ErrUnrecordedRestore):

@@ -59,8 +59,8 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 				"which also finishes a revert that the disaster interrupted", err)
 		}
 		if err != nil && report != nil && !report.IsDryRun {
-			return fmt.Errorf("%w; the revert is incomplete: run it again, or undo it with --as-of=%s",
-				err, report.ComparedAt.Format(time.RFC3339Nano))
+			return fmt.Errorf("%w; the revert is incomplete: its writes have highest_state_id=%d; run it again, or undo it with --as-of=%s",
+				err, report.HighestStateID, report.ComparedAt.Format(time.RFC3339Nano))
 		}
 		if err != nil {
 			return explainPartialTransactions(err)

@@ -2,6 +2,7 @@ package snapshots_test
 
 import (
 	"fmt"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -89,4 +90,13 @@ func TestBulkCommandsIgnoreFencedNodes(t *testing.T) {
 	options := bulk.Options{RetryTimeout: time.Minute, ReportProgress: func(bulk.Summary) {}}
 	_, err = bulk.Import(f.Context, fenced, strings.NewReader(`{"key": "key", "value": ""}`), options)
 	require.NoError(t, err)
+}
+
+func TestFailedImportNamesItsStateID(t *testing.T) {
+	f := startSmallFixture(t, 1)
+	importer := exec.CommandContext(f.Context, f.Cluster.GetBinaryPath(), "import", "--config", f.Cluster.GetClientConfigPath())
+	importer.Stdin = strings.NewReader(`{"key": "a", "value": "1"}` + "\ninvalid\n")
+	output, err := importer.CombinedOutput()
+	require.EqualError(t, err, "exit status 2")
+	require.Regexp(t, `the first 1 lines were processed, highest_state_id=[1-9]`, string(output))
 }

@@ -28,6 +28,7 @@ func TestInterruptedRevertNamesItsUndo(t *testing.T) {
 	require.EqualError(t, revert.Wait(), "exit status 1")
 	match := regexp.MustCompile(`the revert is incomplete: .* (--as-of=\S+)`).FindStringSubmatch(stderr.String())
 	require.NotNil(t, match, stderr.String())
+	require.Contains(t, stderr.String(), "highest_state_id=")
 	f.waitUntil(func() bool { // The last call of the interrupted command may still apply.
 		return f.TryCommand("revert", "--all-keys", confirmFlag, match[1]).ExitCode == 0 && len(f.readKeys(f.store, "")) == 0
 	})
