@@ -259,6 +259,6 @@ func encodeError(failure *client.Error) *twinkvv1.Error {
 	return &twinkvv1.Error{
 		Code: string(failure.Code), Outcome: string(failure.Outcome), Message: strings.ToValidUTF8(failure.Message, "?"),
 		RequestId: failure.RequestID, FailedCondition: uint32(failure.FailedCondition), CurrentVersion: failure.CurrentVersion,
-		FailedWrite: uint32(failure.FailedWrite), CurrentValue: failure.CurrentValue,
+		FailedWrite: uint32(failure.FailedWrite), CurrentValue: failure.CurrentValue, Replayed: failure.Replayed,
 	}
 }

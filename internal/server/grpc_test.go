@@ -65,6 +65,16 @@ func TestGRPCErrorsHaveTrailers(t *testing.T) {
 	require.Equal(t, int64(1), node.RequestCount.Load())
 }
 
+func TestReplayedGRPCRejectionIsMarked(t *testing.T) {
+	_, connection := startAndDial(t)
+	put := &twinkvv1.PutRequest{Key: []byte("a"), IfVersion: new(uint64(5)), RequestId: []byte("payment")}
+	for _, expected := range []bool{false, true} {
+		_, err := twinkvv1.NewKVClient(connection).Put(t.Context(), put)
+		require.Equal(t, codes.FailedPrecondition, status.Code(err))
+		require.Equal(t, expected, status.Convert(err).Details()[0].(*twinkvv1.Error).Replayed)
+	}
+}
+
 func TestGRPCCallWithoutRequestTimesOut(t *testing.T) {
 	_, connection := startAndDial(t)
 	ctx, cancel := context.WithTimeout(t.Context(), responseTimeout)

@@ -1316,8 +1316,10 @@ type Error struct {
 	FailedCondition uint32 `protobuf:"varint,5,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
 	CurrentVersion  uint64 `protobuf:"varint,6,opt,name=current_version,json=currentVersion,proto3" json:"current_version,omitempty"`
 	// For out_of_bounds, overflow and not_integer: the index of the write. For the first two: the value of its key.
-	FailedWrite   uint32 `protobuf:"varint,7,opt,name=failed_write,json=failedWrite,proto3" json:"failed_write,omitempty"`
-	CurrentValue  int64  `protobuf:"zigzag64,8,opt,name=current_value,json=currentValue,proto3" json:"current_value,omitempty"`
+	FailedWrite  uint32 `protobuf:"varint,7,opt,name=failed_write,json=failedWrite,proto3" json:"failed_write,omitempty"`
+	CurrentValue int64  `protobuf:"zigzag64,8,opt,name=current_value,json=currentValue,proto3" json:"current_value,omitempty"`
+	// Set if an earlier attempt with the same request ID produced this rejection.
+	Replayed      bool `protobuf:"varint,9,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1408,13 @@ func (x *Error) GetCurrentValue() int64 {
 		return x.CurrentValue
 	}
 	return 0
+}
+
+func (x *Error) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
 }
 
 // GetShardMapRequest names the map that the caller holds, if any.
@@ -1762,7 +1771,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\x8a\x02\n" +
+	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\xa6\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x18\n" +
@@ -1772,7 +1781,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x10failed_condition\x18\x05 \x01(\rR\x0ffailedCondition\x12'\n" +
 	"\x0fcurrent_version\x18\x06 \x01(\x04R\x0ecurrentVersion\x12!\n" +
 	"\ffailed_write\x18\a \x01(\rR\vfailedWrite\x12#\n" +
-	"\rcurrent_value\x18\b \x01(\x12R\fcurrentValue\"m\n" +
+	"\rcurrent_value\x18\b \x01(\x12R\fcurrentValue\x12\x1a\n" +
+	"\breplayed\x18\t \x01(\bR\breplayed\"m\n" +
 	"\x12GetShardMapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
