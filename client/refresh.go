@@ -120,7 +120,8 @@ func clearSignal(signal <-chan struct{}) {
 func (r *refresher) stop() {
 	r.cancel()
 	r.goroutines.Wait()
-	if r.router.IsReportIncomplete() {
+	if source := r.router.FindReportTopologySource(); source != 0 {
+		r.source.Store(uint32(source))
 		ctx, cancel := context.WithTimeout(context.Background(), finalRefreshTimeout)
 		defer cancel()
 		if !r.fetchOverStream(ctx) {

@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
@@ -32,12 +34,13 @@ func TestAnnouncedShardMapNeedsNoGRPCConnection(t *testing.T) {
 
 func TestCloseReportsStateToNodeThatOutdatedMapLacks(t *testing.T) {
 	t.Parallel()
-	const asyncStateID = 2
+	var asyncStateID atomic.Uint64 // Each client gets a new one, because a node discards a duplicate report.
+	asyncStateID.Store(2)
 	cluster := servertest.Start(t)
 	leader, added := cluster.Nodes[0], cluster.Nodes[3]
 	leader.Intercept(func(_ *command.Request, execute executeFunc) *command.Response {
 		response := execute()
-		response.StateID = asyncStateID
+		response.StateID = base.StateID(asyncStateID.Load())
 		return response
 	})
 	outdated, current := *leader.GetTopology(), *leader.GetTopology()
@@ -47,12 +50,13 @@ func TestCloseReportsStateToNodeThatOutdatedMapLacks(t *testing.T) {
 	const expectedCount = 10
 	for consecutiveCount, deadline := 0, time.Now().Add(time.Minute); consecutiveCount < expectedCount; {
 		require.True(t, time.Now().Before(deadline), "no %d consecutive clients have informed the added node", expectedCount)
+		stateID := asyncStateID.Add(3)
 		leader.Topology.Store(&outdated)
 		connected := cluster.Connect(client.Options{})
 		leader.Topology.Store(&current)
 		require.NoError(t, <-submitPut(connected, 0))
 		connected.Close()
-		if consecutiveCount++; added.ReportedStateID.Swap(0) != asyncStateID {
+		if consecutiveCount++; added.ReportedStateID.Load() != stateID {
 			consecutiveCount = 0
 		}
 	}

@@ -37,6 +37,7 @@ func (r *Router) observeStateID(source base.NodeID, response *command.Response) 
 // observedState is a state report, with what the Router knew of the response that caused it.
 type observedState struct {
 	report          command.StateReport
+	source          base.NodeID
 	sourceSite      base.SiteID
 	topologyVersion uint64
 }
@@ -47,8 +48,8 @@ func (r *Router) reportState(source base.NodeID, response *command.Response) {
 	defer r.mutex.Unlock()
 	known := r.GetTopology()
 	state := observedState{
-		report:     command.StateReport{ClusterID: known.ClusterID, Generation: response.Generation, StateID: response.StateID},
-		sourceSite: known.PrimarySite, topologyVersion: response.TopologyVersion,
+		report: command.StateReport{ClusterID: known.ClusterID, Generation: response.Generation, StateID: response.StateID},
+		source: source, sourceSite: known.PrimarySite, topologyVersion: response.TopologyVersion,
 	}
 	if node := known.FindNode(source); node != nil {
 		state.sourceSite = node.Site
@@ -59,11 +60,15 @@ func (r *Router) reportState(source base.NodeID, response *command.Response) {
 	}
 }
 
-// IsReportIncomplete reports whether an open Router needs a newer topology to know all targets of its latest state report.
-func (r *Router) IsReportIncomplete() bool {
+// FindReportTopologySource returns a node with the newer topology that an open Router needs to know all targets of its
+// latest state report, or zero if it needs none.
+func (r *Router) FindReportTopologySource() base.NodeID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return !r.closed.Load() && IsNewer(r.latestState.report.Generation, r.latestState.topologyVersion, r.GetTopology())
+	if r.closed.Load() || !IsNewer(r.latestState.report.Generation, r.latestState.topologyVersion, r.GetTopology()) {
+		return 0
+	}
+	return r.latestState.source
 }
 
 // repeatReport sends the latest report to the nodes that only next has, if its response showed that previous was outdated.
