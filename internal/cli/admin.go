@@ -76,6 +76,9 @@ func callAdminWithContext[T any](ctx context.Context, globals *globalFlags, call
 	if code == codes.InvalidArgument || code == codes.NotFound {
 		return result, attachExitCode(exitUsage, cause)
 	}
+	if controlpb.IsTemporaryRefusal(err) {
+		return result, cause
+	}
 	_, isAction := any(result).(*twinkvv1.OperationResponse)
 	if isAction && (code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled) && !hasUnknownOutcome(cause) {
 		cause = fmt.Errorf("%w; the action %s", cause, unknownOutcomeText)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 )
 
 // disconnectingAdmin loses the response to a switchover.
@@ -57,6 +58,27 @@ func (a *failingAdmin) Rejoin(context.Context, *twinkvv1.RejoinRequest) (*twinkv
 
 func (a *failingAdmin) PlaceShards(ctx context.Context, _ *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
 	return a.Rejoin(ctx, nil)
+}
+
+// refusingAdmin refuses a readmission temporarily, and fails the later ones.
+type refusingAdmin struct {
+	rebalancingAdmin
+	isCalled atomic.Bool
+}
+
+func (a *refusingAdmin) PlaceShards(context.Context, *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+	if a.isCalled.Swap(true) {
+		return nil, status.Error(codes.FailedPrecondition, "second attempt")
+	}
+	return nil, controlpb.NewTemporaryRefusal("no offer")
+}
+
+func TestTemporaryRefusalHasKnownOutcome(t *testing.T) {
+	var stderr strings.Builder
+	arguments := []string{"dr", "readmit", "west-1", "--endpoints", serveAdmin(t, &refusingAdmin{})}
+	assert.Equal(t, exitFailure, RunCommand(t.Context(), arguments, nil, io.Discard, &stderr))
+	assert.Contains(t, stderr.String(), "second attempt")
+	assert.NotContains(t, stderr.String(), unknownOutcomeText)
 }
 
 func TestFailedRetryKeepsUnknownOutcome(t *testing.T) {

@@ -116,7 +116,9 @@ func TestReadmissionWaitsForNodeBeforeItsAdmission(t *testing.T) {
 		c.Network.Filter = func(frame *Frame) bool { return frame.To != voter || !slices.Contains(controllers, frame.From) }
 		c.RunFor(3 * time.Second)
 		require.Empty(t, voter.Quarantined)
-		require.ErrorContains(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}}), voter.Spec.Name+" is running")
+		err := c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}})
+		require.ErrorContains(t, err, voter.Spec.Name+" is running")
+		require.True(t, controlpb.IsTemporaryRefusal(err))
 		c.Network.Filter = nil
 		c.RunResumers(10*time.Second, nil)
 		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())

@@ -204,8 +204,7 @@ func (l *Leader) readmitNodes(names []string) (*controlpb.Change, string, error)
 			return nil, "", status.Errorf(codes.FailedPrecondition,
 				"%s is not a node of the promoted site that missed the promotion; `twinkv dr import` reads any other store", name)
 		case l.findOffer(node) == nil && l.hasUnplacedShards():
-			return nil, "", status.Errorf(codes.Unavailable,
-				"%s has not offered the store that it had before the promotion", name)
+			return nil, "", controlpb.NewTemporaryRefusal("%s has not offered the store that it had before the promotion", name)
 		}
 		ids = append(ids, node.ID)
 	}
@@ -213,7 +212,7 @@ func (l *Leader) readmitNodes(names []string) (*controlpb.Change, string, error)
 		// A node moves its earlier store aside only after its first report, and is admitted only after that.
 		hasEarlierStore := s.report.Disk.GetHasQuarantinedStore() || s.header.Generation != 0 && s.header.Generation < l.state.Topology.Generation
 		if l.isLate(node) && l.isFresh(s) && hasEarlierStore && l.findOffer(node) == nil && l.hasUnplacedShards() {
-			return nil, "", status.Errorf(codes.Unavailable,
+			return nil, "", controlpb.NewTemporaryRefusal(
 				"%s is running, and has yet to offer an earlier store that may have later writes; repeat the command, or stop that node", node.Name)
 		}
 	}
