@@ -6,7 +6,7 @@
   layout's nodes too, and from whether one of them led any shard with a third voter.
 - **Fix.** The planner takes the shards that the leaders report as served, and that inference is deleted. While both primary nodes of a layout are suspected, the router also
   asks the other nodes of that site, any of which can host a third voter, for the leader and for snapshot reads. It connects to them in the background, so no call waits for one after the loss of the site.
-- **Elsewhere.** A backup asks only the layout's nodes, and so retries such a shard until its repair, 35 s after the first failure. The same delay applies to a client if other
+- **Elsewhere.** [Backups had the same mistake](bug-restore-misses-leader-outside-layout.md). A client retries until the repair, 35 s after the first failure, if other
   moves have changed the list of hosts entirely.
 - **Tests.** `TestRouterFindsLeaderOutsideLayout`, `TestRouterFindsSnapshotOutsideLayout`, `TestShardWithLeaderOutsideLayoutIsRepaired`.
 - **Cost.** Up to six more connections for each such layout. The controller leader reads the lists of served shards four times a second.

@@ -35,6 +35,8 @@ const (
 	maxReadsPerNode = 4
 	// minMapAge limits how often failures refresh the shard map.
 	minMapAge = time.Second
+	// layoutTimeout is how long a call tries only the nodes of the shard's layout. It covers an election.
+	layoutTimeout = 2 * time.Second
 )
 
 // Cluster gives access to the source of a backup, or to the target of a restore.
@@ -111,9 +113,16 @@ func (f *nodeCaller) callLeader(ctx context.Context, shard int, call func(*nodeA
 		f.leaders[shard] = attempt.node
 		return nil
 	}
+	return f.tryNodesInRounds(ctx, shard, false, callAndRecordLeader)
+}
+
+// tryNodesInRounds repeats tryNodes. After layoutTimeout it includes the rest of the primary site: a layout changes before
+// its new nodes have copied the shard, so it may name neither the leader nor any replica with data.
+func (f *nodeCaller) tryNodesInRounds(ctx context.Context, shard int, prefersSecondary bool, call func(*nodeAttempt) error) error {
+	startedAt := time.Now()
 	return f.options.retryAttempts(ctx, func() (bool, error) {
-		current, candidates := f.listCandidates(shard, false)
-		return f.tryNodes(ctx, current, shard, candidates, callAndRecordLeader)
+		current, candidates := f.listCandidates(shard, prefersSecondary, time.Since(startedAt) >= layoutTimeout)
+		return f.tryNodes(ctx, current, shard, candidates, call)
 	})
 }
 
@@ -129,7 +138,7 @@ func (f *nodeCaller) callReplica(ctx context.Context, shard int, createdAt time.
 		return err
 	}
 	for time.Since(createdAt) < snapshotPropagationTimeout {
-		current, candidates := f.listCandidates(shard, true)
+		current, candidates := f.listCandidates(shard, true, false)
 		candidates = slices.DeleteFunc(candidates, func(node *topology.Node) bool {
 			return node.Site == current.PrimarySite
 		})
@@ -140,10 +149,7 @@ func (f *nodeCaller) callReplica(ctx context.Context, shard int, createdAt time.
 		}
 		time.Sleep(minRetryDelay)
 	}
-	return f.options.retryAttempts(ctx, func() (bool, error) {
-		current, candidates := f.listCandidates(shard, true)
-		return f.tryNodes(ctx, current, shard, candidates, call)
-	})
+	return f.tryNodesInRounds(ctx, shard, true, call)
 }
 
 // runRead calls read once the node runs fewer than maxReadsPerNode others.
@@ -282,16 +288,24 @@ func (f *nodeCaller) refreshTopology(ctx context.Context) error {
 
 // listCandidates returns the shard's nodes, with those that were silent recently last. The others are in layout
 // order after the last known leader, or else in the opposite order, which starts with the secondary site's learner:
-// no write waits for that replica.
-func (f *nodeCaller) listCandidates(shard int, prefersSecondary bool) (*topology.Topology, []*topology.Node) {
+// no write waits for that replica. includesPrimarySite adds the other nodes of the primary site, except the silent ones.
+// They are also added if a node of the layout is silent, so that they precede the wait for it.
+func (f *nodeCaller) listCandidates(shard int, prefersSecondary, includesPrimarySite bool) (*topology.Topology, []*topology.Node) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	ids := slices.Clone(f.topology.Layouts[shard][:])
 	if prefersSecondary {
 		slices.Reverse(ids)
-	} else if leader, isKnown := f.leaders[shard]; isKnown && slices.Contains(ids, leader) {
-		index := slices.Index(ids, leader)
-		ids[0], ids[index] = leader, ids[0]
+	} else if leader, isKnown := f.leaders[shard]; isKnown {
+		ids = slices.Insert(slices.DeleteFunc(ids, func(id base.NodeID) bool { return id == leader }), 0, leader)
+	}
+	isSilent := func(id base.NodeID) bool { return f.failedAt[id].After(f.succeededAt[id]) }
+	includesPrimarySite = includesPrimarySite || slices.ContainsFunc(ids, isSilent)
+	for _, node := range f.topology.Nodes {
+		if includesPrimarySite && node.Site == f.topology.PrimarySite && node.Role == topology.RoleStorage &&
+			node.State != topology.NodeRemoved && !slices.Contains(ids, node.ID) && !isSilent(node.ID) {
+			ids = append(ids, node.ID)
+		}
 	}
 	var healthy, failed []*topology.Node
 	for _, id := range ids {

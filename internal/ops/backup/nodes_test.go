@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -38,6 +40,39 @@ func TestCallerFollowsNewAddressOfNode(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, node.Addresses.GRPC, connection.Target())
 	}
+}
+
+func TestCallerFindsShardOutsideLayout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const layoutNode, removedNode, secondaryNode, silentNode, leader base.NodeID = 1, 2, 3, 4, 5
+		caller := newOfflineCaller(t)
+		caller.topology.Nodes = []topology.Node{
+			{ID: layoutNode, Role: topology.RoleStorage},
+			{ID: removedNode, Role: topology.RoleStorage, State: topology.NodeRemoved},
+			{ID: secondaryNode, Role: topology.RoleStorage, Site: 1},
+			{ID: silentNode, Role: topology.RoleStorage},
+			{ID: leader, Role: topology.RoleStorage},
+		}
+		caller.failedAt[silentNode] = time.Now()
+		var calledNodes []base.NodeID
+		call := func(attempt *nodeAttempt) error {
+			if calledNodes = append(calledNodes, attempt.node); attempt.node != leader {
+				return status.Error(codes.Unavailable, "node has no replica")
+			}
+			return nil
+		}
+		require.NoError(t, caller.callReplica(t.Context(), 0, time.Time{}, call))
+		require.NoError(t, caller.callLeader(t.Context(), 0, call))
+		require.Subset(t, []base.NodeID{layoutNode, leader}, calledNodes)
+
+		calledNodes = nil
+		require.NoError(t, caller.callLeader(t.Context(), 0, call))
+		require.Equal(t, []base.NodeID{leader}, calledNodes)
+
+		calledNodes, caller.topology.Layouts[0][0] = nil, silentNode
+		require.NoError(t, caller.callReplica(t.Context(), 0, time.Time{}, call))
+		require.NotContains(t, calledNodes, silentNode)
+	})
 }
 
 func TestSlowReadGetsLongerTimeout(t *testing.T) {
