@@ -41,7 +41,8 @@ func newBackupVerifyCommand(globals *globalFlags) *cobra.Command {
 		}
 		summary, err := backup.Verify(ctx, append(bases, backups...), options)
 		if errors.Is(err, backup.ErrPartialTransactions) {
-			return fmt.Errorf("%w; a restore needs an earlier time or --allow-partial-transactions", err)
+			return fmt.Errorf("%w; the files are intact, but a restore needs an earlier time or --allow-partial-transactions; "+
+				"if that command was interrupted, later backups can fail this check until you run it again to its end, or revert to a time before it", err)
 		} else if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func Open(path string, directory disk.FS) (*Backup, error) {
 func (b *Backup) Close() error { return b.directory.Close() }
 
 // Verify makes every check of Restore that needs no cluster, for a full backup and its incremental backups. It returns
-// the summary of the newest.
+// the summary of the newest. It returns ErrPartialTransactions only if all files are intact.
 func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, error) {
 	whole, err := makeChain(backups)
 	if err != nil {
@@ -43,8 +44,11 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 	if _, err := readSourceVersion(whole.backups[0].path, whole.getNewest().ClusterID); err != nil {
 		return nil, err
 	}
+	partialErrors := make([]error, whole.getNewest().ShardCount)
 	_, err = options.runShards(ctx, "verified", whole.getNewest().ShardCount, func(ctx context.Context, shard int) (Totals, error) {
-		if err := whole.checkRewinds(shard, nil); err != nil {
+		if err := whole.checkRewinds(shard, nil); errors.Is(err, ErrPartialTransactions) {
+			partialErrors[shard] = err
+		} else if err != nil {
 			return Totals{}, err
 		}
 		// A whole copy of the shard hides the earlier files from the newest snapshot, but not from earlier ones.
@@ -57,7 +61,7 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 		}
 		return whole.getNewest().Shards[shard].Totals, nil
 	})
-	return &whole.getNewest().Summary, err
+	return &whole.getNewest().Summary, cmp.Or(err, cmp.Or(partialErrors...))
 }
 
 // iterateItems yields the items of a shard, and then an error if its file differs from the manifest.

@@ -190,6 +190,17 @@ func TestUnchangedKeyMustBeInTheBase(t *testing.T) {
 	}
 }
 
+func TestPartialSnapshotDoesNotHideDamage(t *testing.T) {
+	summary := &adminpb.CopySummary{Content: contentFull, FirstPartialEpoch: 1, LastPartialEpoch: 1}
+	backup := writeLayer(t, 0, 1, summary, &adminpb.Item{Key: []byte("key"), Version: 1})
+	_, err := Verify(t.Context(), []*Backup{backup}, testOptions)
+	require.ErrorIs(t, err, ErrPartialTransactions)
+
+	require.NoError(t, backup.directory.RemoveFile(makeShardFileName(0)))
+	_, err = Verify(t.Context(), []*Backup{backup}, testOptions)
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
 func TestSnapshotWithinReapplicationIsRefused(t *testing.T) {
 	backups := []*Backup{
 		writeLayer(t, 0, 1, &adminpb.CopySummary{Content: contentFull}),

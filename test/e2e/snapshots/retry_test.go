@@ -153,6 +153,7 @@ func TestInterruptedRevertAndRestoreFinishWhenRepeated(t *testing.T) {
 	require.Equal(t, []string{refused}, f.sendPayments(f.store, payment))
 	middle := f.takeBackup()
 	f.RequireRefusal(1, "unfinished restore or revert", "backup", "verify", f.paths[1])
+	f.RequireRefusal(1, "until you run it again to its end", "backup", "verify", f.paths[1])
 	f.target.RequireRefusal(1, "unfinished restore or revert", "restore", f.paths[0], f.paths[1])
 
 	f.RunCommand("revert", "--all-keys", asOf, confirmFlag)
