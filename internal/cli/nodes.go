@@ -82,7 +82,8 @@ func newNodeDrainCommand(globals *globalFlags) *cobra.Command {
 }
 
 func makeDrainCondition(name string) waitCondition {
-	return waitCondition{findBlocker: findMoveBlocker, isMet: func(current *twinkvv1.Status) (bool, error) {
+	findBlocker := func(current *twinkvv1.Status) string { return findDrainBlocker(current, name) }
+	return waitCondition{findBlocker: findBlocker, isMet: func(current *twinkvv1.Status) (bool, error) {
 		index := slices.IndexFunc(current.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.Name == name && node.State == "draining" })
 		if index < 0 {
 			return false, fmt.Errorf("%s is no longer draining; see 'twinkv history'", name)

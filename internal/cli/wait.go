@@ -135,11 +135,40 @@ func describeUnavailableShards(current *twinkvv1.Status) string {
 // findMoveBlocker is the findBlocker of work that moves replicas. A failed node need not stop that work, so the text
 // has figures that change while it advances.
 func findMoveBlocker(current *twinkvv1.Status) string {
-	var blocker string
 	var remedies []string
 	if names := listUnhealthyNames(current, controlpb.RoleStorage); len(names) > 0 {
 		remedies = append(remedies, "start or remove "+formatList(names))
 	}
+	return describeMoveBlocker(current, remedies)
+}
+
+// findDrainBlocker is findMoveBlocker for the drain of the node name, which keeps the third votes that no other node can take.
+func findDrainBlocker(current *twinkvv1.Status, name string) string {
+	const voterCount = 3
+	isInPrimarySite, areAllUp, activeCount := false, true, 0
+	for _, node := range current.Nodes {
+		if node.Site == current.PrimarySite && node.Role == controlpb.RoleStorage && node.State != "removed" {
+			isInPrimarySite, areAllUp = isInPrimarySite || node.Name == name, areAllUp && node.Health == controlpb.HealthUp
+			if node.State == "active" {
+				activeCount++
+			}
+		}
+	}
+	if !isInPrimarySite || !areAllUp || activeCount >= voterCount || current.ThirdVoterShardCount == 0 {
+		return findMoveBlocker(current)
+	}
+	remedy := "wait until site " + current.SecondarySite + " is back"
+	if current.AwaitingRejoin {
+		remedy = "run 'twinkv dr rejoin'"
+	}
+	return describeMoveBlocker(current, []string{fmt.Sprintf(
+		"site %s has %d active storage nodes, so none can take the third vote from %s: add a node to it, or %s",
+		current.PrimarySite, activeCount, name, remedy)})
+}
+
+// describeMoveBlocker adds the remedy for a lack of disk space to remedies.
+func describeMoveBlocker(current *twinkvv1.Status, remedies []string) string {
+	var blocker string
 	if names := listAlarmedNames(current, alarm.KindCatchUpBlocked); len(names) > 0 {
 		remedies = append(remedies, fmt.Sprintf("free disk space on %s (%s)", formatList(names), alarm.KindCatchUpBlocked))
 	}

@@ -63,6 +63,16 @@ func TestWaitEndsWithTheCauseIfOnlyAnOperatorCanHelp(t *testing.T) {
 		"no switch is pending":   {asyncCondition, func(*twinkvv1.Status) {}},
 		"no longer draining":     {makeDrainCondition("east-1"), func(*twinkvv1.Status) {}},
 		"start or remove east-2": {makeDrainCondition("east-1"), func(s *twinkvv1.Status) { s.Nodes[0].State, s.Nodes[1].Health = "draining", down }},
+		"none can take the third vote from east-1: add a node to it, or run 'twinkv dr rejoin'": {makeDrainCondition("east-1"), func(s *twinkvv1.Status) {
+			s.Nodes[0].State, s.ThirdVoterShardCount, s.AwaitingRejoin = "draining", 8, true
+			s.Nodes[3].Health, s.Nodes[4].Health, s.Nodes[5].Health = down, down, down
+		}},
+		"none can take the third vote from east-1: add a node to it, or wait until site west is back": {makeDrainCondition("east-1"), func(s *twinkvv1.Status) {
+			s.Nodes[0].State, s.ThirdVoterShardCount = "draining", 8
+		}},
+		"start or remove east-3": {makeDrainCondition("east-1"), func(s *twinkvv1.Status) {
+			s.Nodes[0].State, s.ThirdVoterShardCount, s.Nodes[2].Health = "draining", 8, down
+		}},
 		"free disk space on west-3": {makeDrainCondition("west-1"), func(s *twinkvv1.Status) {
 			s.Nodes[3].State, s.Alarms = "draining", []*twinkvv1.Alarm{{Kind: "catch-up-blocked", Node: "west-3"}}
 		}},
