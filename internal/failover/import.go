@@ -127,7 +127,9 @@ func (v *clusterView) listImportTargets(deadNodes []string) ([]nodeResponse, err
 	}
 	targets := v.listIntact(v.PrimarySite)
 	if len(targets) == 0 {
-		return nil, fmt.Errorf("no storage node of the primary site %s answers", v.SiteNames[v.PrimarySite])
+		return nil, fmt.Errorf("no storage node of the primary site %s can receive the shards: each is down, or waits on an empty data directory; "+
+			"add a new node to that site with `twinkv node add`, start it, and repeat the import; "+
+			"`twinkv dr recover` would drop the writes that only the given stores hold", v.SiteNames[v.PrimarySite])
 	}
 	return targets, nil
 }

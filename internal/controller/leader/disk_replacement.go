@@ -84,5 +84,5 @@ func (l *Leader) updateMissingDiskAlarm(names []string) {
 		fmt.Sprintf("%[1]s started on an empty data directory, and some shards may be "+
 			"blocked without the earlier disks; mount those, or start the shards' other nodes; if the disks are lost, "+
 			"first resolve any disk-unverified alarm or blocked switch to async, and only if this one persists run "+
-			"`twinkv dr recover --dead-nodes %[1]s`", strings.Join(names, ",")))
+			"`twinkv dr recover --dead-nodes %[1]s`, after `twinkv dr import` of any disk that is still readable", strings.Join(names, ",")))
 }

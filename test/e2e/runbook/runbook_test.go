@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -198,6 +199,35 @@ func TestMajorityLossWithReadableDisks(t *testing.T) {
 	}
 	f.runSection("If a disk is readable", "DEAD_NODES="+shard.Leader+","+shard.PrimaryVoter,
 		"DATA_DIRECTORIES=("+f.listDataDirectories(shard.Leader, shard.PrimaryVoter)+")")
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return isServingAllShards(status) && status.Mode == "sync" })
+	f.load.VerifyHistory()
+}
+
+func TestImportBesideEmptyPrimaryNodesNeedsNewNode(t *testing.T) {
+	f := newFixture(t, majorityLossPage, 4)
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.GetUnreplicatedWriteCount() > 100 })
+	names, storeDirectory := []string{"east-1", "east-2"}, t.TempDir()
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, names...))
+	for _, name := range names {
+		require.NoError(t, os.Rename(f.FindServer(name).DataDirectory, filepath.Join(storeDirectory, name)))
+	}
+	require.NoError(t, f.Cluster.HealLink(f.Context))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, names...))
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return status.Mode == "sync-recover" && strings.Contains(strings.Join(status.DegradedReasons, "\n"), "after `twinkv dr import`")
+	})
+	deadNodes := strings.Join(names, ",")
+	f.RequireRefusal(1, "add a new node to that site", "dr", "import", storeDirectory, "--dead-nodes", deadNodes, "--confirm-nodes-dead", "dev")
+
+	addErrors := make(chan error, 1)
+	go func() { // AddNode waits for /readyz, which fails until the import.
+		_, err := f.Cluster.AddNode(f.Context, east)
+		addErrors <- err
+	}()
+	f.WaitForNode("east-3", func(node *twinkvv1.NodeStatus) bool { return node.Health == "up" })
+	f.runSection("If a disk is readable", "DEAD_NODES="+deadNodes, "DATA_DIRECTORIES=('"+storeDirectory+"')")
+	require.NoError(t, <-addErrors)
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return isServingAllShards(status) && status.Mode == "sync" })
 	f.load.VerifyHistory()
 }
