@@ -73,6 +73,27 @@ func TestSwitchoverWithoutMajorityInNewSitePermitsPromotion(t *testing.T) {
 	})
 }
 
+// West can be promoted until the switchover ends, so its node set must prepare the return to sync.
+func TestKnownIssueStalledSwitchoverStaysInAsync(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		learner := c.GetLayout(0)[topology.SlotLearner]
+		c.startSwitchoverToWest()
+		learner.Kill()
+		c.RunFor(10 * time.Second)
+		heal := c.Network.CutLink()
+		c.RunFor(10 * time.Second)
+		heal()
+		c.RunFor(time.Minute)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, base.ModeSync.String(), c.GetSummary().Mode) })
+		require.Contains(t, c.GetSummary().WaitingFor, "a majority of each site's storage nodes")
+		learner.Start()
+		c.waitForSwitchoverEnd(west)
+		c.WaitUntilSettled()
+	})
+}
+
 func TestSwitchoverFinishesWithSlowNode(t *testing.T) {
 	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
 		slowNode := layout[topology.SlotSecondaryVoter]

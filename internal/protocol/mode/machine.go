@@ -311,6 +311,9 @@ func (m *Machine) decideRecovery(input *Input) (*State, string) {
 	}
 	if !m.isSecondaryStable(input) {
 		m.waitingFor = "a majority of the secondary site's storage nodes to be reachable"
+		if len(state.Sets[m.site].Nodes) > 0 {
+			m.waitingFor = "a majority of each site's storage nodes to be reachable, because a switchover is running"
+		}
 		return nil, ""
 	}
 	// A report still counts for timing.ReportTimeout after an outage begins.
