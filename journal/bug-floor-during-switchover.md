@@ -20,3 +20,5 @@ Stopping the floor during a switchover was rejected: a stalled switchover would 
 
 **Check.** The original script no longer finished: the switchover could end first, and the fence now asks for `--confirm-no-promotion`. An independent copy keeps the backlog growing and gives
 that confirmation; eb74a1b removed every both-sites write in both of its runs. In ten runs with the fix, `--consistent` was refused nine times and a plain promotion kept every write, once the puts were refused, and the control passed.
+The script in which two nodes of west crash stops at the same question of the fence, which is right: the switchover still runs and east is down, so its promotion cannot be ruled out.
+With the confirmation added, eb74a1b removed all 283 writes in both runs; with the fix, `--consistent` was refused and a plain promotion kept them in both runs, and two plain runs and two controls passed.
