@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -179,6 +180,24 @@ func TestConfirmationRightAfterRestartAdmitsNodes(t *testing.T) {
 
 func isAnyNodeServing(nodes []*Process) bool {
 	return slices.ContainsFunc(nodes, func(p *Process) bool { return p.GetNode().IsServing() })
+}
+
+func TestRestartedSiteMarksItsStatusStale(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		defer c.Network.CutLink()()
+		for _, p := range c.GetSite(east) {
+			p.Kill()
+		}
+		c.Promote(noEvidence)
+		makeGroupStart(c.GetSite(east))()
+		c.RunFor(10 * time.Second)
+		var status *twinkvv1.Status
+		c.GetSiteNodes(east)[0].SubmitAdmin(&twinkvv1.GetStatusRequest{}, func(response proto.Message, _ error) { status, _ = response.(*twinkvv1.Status) })
+		c.RunFor(2 * time.Second)
+		require.True(t, status.GetStale(), "status=%v", status)
+		require.Zero(t, status.StateId)
+		require.Contains(t, status.DegradedReasons[0], "dr confirm-no-promotion")
+	})
 }
 
 func TestConfirmationCoversNoMuchLaterStart(t *testing.T) {

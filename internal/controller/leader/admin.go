@@ -77,7 +77,7 @@ func (l *Leader) receiveRequest(received *operation, isForThisTerm bool) {
 	}
 	switch request := received.request.(type) {
 	case *twinkvv1.GetStatusRequest:
-		l.sendAdminResponse(received.from, received.id, l.buildStatus(), nil)
+		l.sendAdminResponse(received.from, received.id, l.buildStatusResponse(), nil)
 	case *controlpb.PromotionRecord:
 		l.sendAdminResponse(received.from, received.id, l.exchangePromotionRecord(request), nil)
 	case *controlpb.ShardOffer:

@@ -26,6 +26,19 @@ func (l *Leader) buildStatus() *twinkvv1.Status {
 	return status
 }
 
+// buildStatusResponse marks the status stale while a stopped site waits for admission: the other site may have been
+// promoted, and then the mode and the state ID are outdated.
+func (l *Leader) buildStatusResponse() *twinkvv1.Status {
+	status := l.buildStatus()
+	if status.ServingShardCount == 0 && !l.isPromotionRuledOut() {
+		controlpb.RedactStatus(status)
+		status.DegradedReasons, status.ArbiterHealth = []string{coldStartRefusal}, l.describeArbiterHealth()
+		status.Headline = "The mode is unknown: " + status.SecondarySite + " may have been promoted"
+		status.Advice = "Ask a node of " + status.SecondarySite + ", and check the link. See \"Cold start\" in docs/operating/operations.md."
+	}
+	return status
+}
+
 func (l *Leader) collectStatusInput() *clusterstatus.Input {
 	input := &clusterstatus.Input{
 		ClusterName: l.options.ClusterName, Self: l.options.Self, WallTime: l.environment.GetWallTime(), State: l.state,
