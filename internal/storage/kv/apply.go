@@ -132,6 +132,7 @@ func (b *Batch) executeRequest(handle *shardHandle, fingerprint uint64, version 
 	result, err := b.executeCommand(handle, version)
 	if err == nil {
 		b.recordRequest(handle, requestID, requestHash, requestRecord{fingerprint: fingerprint, result: result, epoch: b.epoch})
+		b.recordRewindRequest(handle, &command.RequestRecord{RequestID: requestID, Fingerprint: fingerprint, Result: result})
 	}
 	return result, err
 }

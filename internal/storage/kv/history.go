@@ -120,7 +120,11 @@ const (
 	changeExpiration
 	// changeCondition changes nothing: the preceding command had a condition on the key. Only exports read it.
 	changeCondition
+	// changeRewind changes nothing: its key is an encoded request of a restore or a revert; see recordRewindRequest.
+	changeRewind
 )
+
+func (k changeKind) isOnlyExported() bool { return k == changeCondition || k == changeRewind }
 
 // change says that key was written or deleted in epoch. One without a key starts the epoch, or names the version
 // of the next key; see listedCommand.
@@ -152,7 +156,7 @@ func appendChange(buffer []byte, c change) []byte {
 func readChange(reader *codec.Reader) change {
 	epoch, flaggedKind, key := base.ReadEpoch(reader), reader.ReadUint8(), reader.ReadBytes()
 	flag, kind := flaggedKind&1 != 0, changeKind(flaggedKind>>1)
-	if kind > changeCondition {
+	if kind > changeRewind {
 		reader.Fail()
 	}
 	if len(key) == 0 {
@@ -180,14 +184,14 @@ func visitChanges(data []byte, visit func(change)) error {
 	})
 }
 
-// visitAllChanges decodes a sequence of changes, whose keys alias data. It omits the conditions.
+// visitAllChanges decodes a sequence of changes, whose keys alias data. It omits those that only exports read.
 func visitAllChanges(data []byte, visit func(change)) error {
 	for reader := codec.MakeReader(data); reader.GetRemaining() > 0; {
 		next := readChange(&reader)
 		if reader.GetError() != nil {
 			return makeRecordError([]byte{byte(kindChanges)})
 		}
-		if next.kind != changeCondition {
+		if !next.kind.isOnlyExported() {
 			visit(next)
 		}
 	}

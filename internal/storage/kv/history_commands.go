@@ -4,6 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -12,6 +15,27 @@ func (b *Batch) recordCondition(handle *shardHandle, key []byte) {
 	if b.needsHistory(handle) && b.store.hasVersion4.Load() {
 		handle.recordChange(change{epoch: b.epoch, key: key, kind: changeCondition})
 	}
+}
+
+// recordRewindRequest copies request to the history if it is a successful write or the end of a restore or a revert.
+// A removal must recognize those for as long as it can remove them, which is longer than their request IDs last.
+func (b *Batch) recordRewindRequest(handle *shardHandle, request *command.RequestRecord) {
+	isRewind := command.IsRewindRequestID(request.RequestID) && request.Result.Status == command.StatusApplied
+	if isRewind && b.needsHistory(handle) && b.store.hasVersion4.Load() {
+		key := codec.AppendUvarint(codec.AppendUvarint(nil, request.Result.Version), request.Fingerprint)
+		handle.recordChange(change{epoch: b.epoch, key: codec.AppendBytes(key, request.RequestID), kind: changeRewind})
+	}
+}
+
+// decodeRewindRequest takes the key of a changeRewind, which the result aliases.
+func decodeRewindRequest(key []byte) (command.RequestRecord, error) {
+	reader := codec.MakeReader(key)
+	request := command.RequestRecord{Result: command.Result{Status: command.StatusApplied, Version: base.Version(reader.ReadUvarint())}}
+	request.Fingerprint, request.RequestID = reader.ReadUvarint(), reader.ReadBytes()
+	if reader.Finish() != nil {
+		return command.RequestRecord{}, makeRecordError([]byte{byte(kindChanges)})
+	}
+	return request, nil
 }
 
 // commandTracker finds the command of each change in a list that it reads from the start of an epoch.
@@ -27,7 +51,7 @@ type commandTracker struct {
 func (t *commandTracker) trackChange(c change) (isNew bool) {
 	version := t.version
 	switch {
-	case c.kind == changeCondition:
+	case c.kind.isOnlyExported():
 		return false
 	case len(c.key) == 0:
 		t.isInexact, version = t.isInexact || !c.listsAllWrites || c.version < version, c.version
@@ -60,7 +84,7 @@ func (s *Image) ListKeysUsedAfter(start raft.ImageMeta) (writtenKeys, conditionK
 		}
 		tracker.trackChange(next)
 		isLater := tracker.isInexact || next.epoch > start.Epoch || IsWrittenAfter(start, tracker.version, next.epoch)
-		if isLater && len(next.key) > 0 && next.kind != changeExpiration {
+		if isLater && len(next.key) > 0 && next.kind != changeExpiration && next.kind != changeRewind {
 			isWritten[string(next.key)] = isWritten[string(next.key)] || next.kind == changeWrite
 		}
 	}

@@ -19,7 +19,7 @@ type changeScanner struct {
 	unread        engine.KeyRange
 	recentChanges []byte
 	buffer        []byte
-	// includesConditions is set only by an export.
+	// includesConditions is set only by an export. It also includes each changeRewind.
 	includesConditions bool
 }
 
@@ -45,7 +45,7 @@ func (s *changeScanner) readNext() (next change, found bool, err error) {
 			return change{}, false, makeRecordError([]byte{byte(kindChanges)})
 		}
 		s.buffer = s.buffer[len(s.buffer)-reader.GetRemaining():]
-		if next.epoch >= s.firstEpoch && (next.kind != changeCondition || s.includesConditions) {
+		if next.epoch >= s.firstEpoch && (!next.kind.isOnlyExported() || s.includesConditions) {
 			return next, true, nil
 		}
 	}

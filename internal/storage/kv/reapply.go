@@ -137,6 +137,7 @@ func (r reapplier) performWrites(isLaterPart bool) error {
 	for _, request := range r.Requests {
 		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: r.batch.epoch}
 		r.batch.recordRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID), record)
+		r.batch.recordRewindRequest(r.handle, &request)
 	}
 	return nil
 }

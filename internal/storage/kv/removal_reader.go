@@ -154,14 +154,23 @@ func (r *RemovalReader) readEpoch() (items []removalItem, err error) {
 		return nil, makeRecordError([]byte{byte(kindChanges)})
 	}
 	epoch, builder := r.next.epoch, unitBuilder{lastWriters: map[string]int{}, expiredKeys: map[string]bool{}}
+	var rewindRequests []command.RequestRecord
 	for r.next.epoch == epoch {
-		builder.addChange(r.next)
+		if r.next.kind == changeRewind {
+			request, err := decodeRewindRequest(r.next.key)
+			if err != nil {
+				return nil, err
+			}
+			rewindRequests = append(rewindRequests, request)
+		} else {
+			builder.addChange(r.next)
+		}
 		if r.next, _, err = r.changes.readNext(); err != nil {
 			return nil, err
 		}
 	}
 	requests, err := r.requests.takeRequests(epoch)
-	items = builder.listItems(requests)
+	items = builder.listItems(addExpiredRequests(requests, rewindRequests))
 	lastVersion := r.lastVersion
 	if r.next.epoch != 0 {
 		lastVersion = r.next.version - 1

@@ -106,6 +106,7 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		switch writer, found := slices.BinarySearch(u.versions, item.unit); {
 		case request.IsRewindEnd():
 			*request = command.MakeRewindEnd(request.Rewind, item.unit)
+		case !request.IsImported && (request.IsRevertEnd() || request.IsRestoreEnd()):
 		case request.Rewind != nil || request.IsImported || request.IsRestricted() || !found && !u.isInexact:
 			continue // A restore has imported the record. Its write may be absent, so only another restore may bring it back.
 		case !u.isInexact:
@@ -118,6 +119,24 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		slices.SortStableFunc(items, func(a, b removalItem) int { return cmp.Compare(a.unit, b.unit) })
 	}
 	return items
+}
+
+// addExpiredRequests adds the elements of rewindRequests that remembered lacks. Both are of one epoch. Like remembered,
+// the result is sorted by Result.Version.
+func addExpiredRequests(remembered, rewindRequests []command.RequestRecord) []command.RequestRecord {
+	if len(rewindRequests) == 0 {
+		return remembered
+	}
+	isRemembered := map[base.Version]bool{}
+	for index := range remembered {
+		if request := &remembered[index]; request.IsRewindEnd() || !request.IsImported && command.IsRewindRequestID(request.RequestID) {
+			isRemembered[request.Result.Version] = true
+		}
+	}
+	expired := slices.DeleteFunc(rewindRequests, func(request command.RequestRecord) bool { return isRemembered[request.Result.Version] })
+	requests := append(remembered, expired...)
+	slices.SortStableFunc(requests, func(a, b command.RequestRecord) int { return cmp.Compare(a.Result.Version, b.Result.Version) })
+	return requests
 }
 
 // orderRewindEnds keeps the end of a restore or a revert from preceding one of its writes, whose unit can include a later

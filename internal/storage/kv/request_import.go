@@ -152,6 +152,9 @@ func (b *Batch) importRequests(handle *shardHandle, version base.Version) (comma
 		}
 		if !slices.ContainsFunc(existing, isDuplicate) {
 			b.storeSlot(handle, freeSlot, &imported)
+			if imported.IsRewindEnd() {
+				b.recordRewindRequest(handle, new(command.MakeRewindEnd(imported.Rewind, version)))
+			}
 		}
 	}
 	return command.Result{Status: command.StatusApplied, Version: version}, nil

@@ -1,0 +1,63 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// listRemovedRequests removes a revert of two commands, a payment that follows it in the same epoch, and then one command
+// for each of laterMinuteCount minutes. It returns the request IDs of each unit that has any.
+func listRemovedRequests(t *testing.T, clusterVersion version.Version, laterMinuteCount int) (units [][]string) {
+	var entries []raft.Entry
+	addEntry := func(minute int, data []byte) {
+		entries = append(entries, raft.Entry{
+			Index: base.LogIndex(len(entries) + 1), Term: 1, Epoch: base.Epoch(2 + minute), Time: uint32(1000 + 60*minute), Data: data,
+		})
+	}
+	addPut := func(minute int, key string, requestID []byte) {
+		addEntry(minute, command.AppendCommand(nil, &command.Command{RequestID: requestID, Writes: []command.Write{{Key: []byte(key)}}}))
+	}
+	addPut(0, "credit", command.MakeRewindRequestID("1"))
+	addPut(0, "debit", command.MakeRewindRequestID("2"))
+	end := command.RequestRecord{Result: command.Result{Status: command.StatusApplied}, Rewind: &command.Rewind{First: 1, End: 2, IsFinished: true}}
+	addEntry(0, command.AppendRestoration(nil, []command.RequestRecord{end}))
+	addPut(0, "debit", []byte("payment"))
+	for minute := range laterMinuteCount {
+		addPut(minute+1, "clock", nil)
+	}
+	store := buildStore(t, newTestEngine(), Options{}, 0, nil)
+	store.RaiseVersion(clusterVersion)
+	page, err := openRemoval(t, store, entries, 2).ReadPage(1 << 20)
+	require.NoError(t, err)
+	for _, piece := range page.Pieces {
+		var requestIDs []string
+		for _, request := range piece.Requests {
+			requestIDs = append(requestIDs, string(request.RequestID))
+		}
+		if requestIDs != nil {
+			units = append(units, requestIDs)
+		}
+	}
+	return units
+}
+
+const removedRevertEndID = "twinkv-rewind-revert-end-0000000000000001"
+
+func TestRemovalIdentifiesRevertAfterRequestIDsExpire(t *testing.T) {
+	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID, "payment"}}, listRemovedRequests(t, version.V4, 1))
+	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID}}, listRemovedRequests(t, version.V4, 40))
+}
+
+func TestKnownIssueVersion3RemovalForgetsOldRevert(t *testing.T) {
+	require.NotEmpty(t, listRemovedRequests(t, version.V3, 1))
+	units := listRemovedRequests(t, version.V3, 40)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, units) })
+}
