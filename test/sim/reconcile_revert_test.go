@@ -49,15 +49,25 @@ func (s *reconciledShard) finishRewind(rewind command.Rewind) {
 func runDroppedRevertTest(t *testing.T, commitEntries func(s *reconciledShard, first base.Epoch), script func(s *reconciledShard, file []byte)) {
 	runReconcileTest(t, Options{CheckpointSize: 64 << 20}, func(s *reconciledShard) {
 		first := s.CreateSnapshot(time.Minute).Epoch
-		s.cutLinkUntilAsync()
+		restoreLink := s.cutLinkUntilAsync()
 		commitEntries(s, first)
 		s.promoteAfterLoss(east, heldPromotion)
+		restoreLink()
 		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
 		script(s, file)
 	})
 }
 
 func TestInterruptedApplyOfRevertIsListedUntilCompleted(t *testing.T) {
+	interruptApplyOfRevert(t, func(*reconciledShard) {})
+}
+
+func TestInterruptedApplyOfRevertIsCompletedAfterSecondPromotion(t *testing.T) {
+	interruptApplyOfRevert(t, func(s *reconciledShard) { s.promoteAgain(true) })
+}
+
+// interruptApplyOfRevert calls afterInterruption before it checks and completes the revert.
+func interruptApplyOfRevert(t *testing.T, afterInterruption func(*reconciledShard)) {
 	commitEntries := func(s *reconciledShard, first base.Epoch) {
 		var writes []command.Write
 		for index := range largeKeyCount {
@@ -75,6 +85,7 @@ func TestInterruptedApplyOfRevertIsListedUntilCompleted(t *testing.T) {
 		_, err := s.tryApply(file, false)
 		require.Error(t, err)
 		s.beforeStep = nil
+		afterInterruption(s)
 		require.Less(t, len(s.readContents()), largeKeyCount)
 		require.Equal(t, []base.ShardID{0}, s.listPartlyAppliedShards())
 		s.requireLargeTransaction(file)

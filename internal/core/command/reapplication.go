@@ -80,7 +80,8 @@ func (c *Command) ListUnwrittenConditions() (conditions []Condition) {
 type HoldAction uint8
 
 const (
-	// HoldQuery returns StatusRefused if a client would be refused.
+	// HoldQuery returns StatusRefused if a client would be refused. For the Generation of an earlier promotion, it does so if
+	// the shard has only the first parts of a transaction or a revert, and no client's command since.
 	HoldQuery HoldAction = iota + 1
 	// HoldRelease lets clients write, although the current transaction lacks its last parts.
 	HoldRelease

@@ -72,6 +72,9 @@ func ApplyTransactions(
 		w.reverts, err = indexReverts(transactions)
 	}
 	if err == nil {
+		err = w.findInterruptedReverts()
+	}
+	if err == nil {
 		err = visitWholeTransactions(transactions, w.addTransaction)
 	}
 	if err == nil {
@@ -250,7 +253,8 @@ func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transac
 		outcome.withheldReason, transaction.After = ReasonUnproven, 0
 	case transaction.FollowsRestore || firstVersion != 0 && transaction.Version >= firstVersion:
 		outcome.withheldReason, transaction.After = ReasonRestoreDropped, 0
-	case transaction.Generation != w.lastGeneration && (affected != nil || w.lacksShards):
+	case transaction.Generation != w.lastGeneration && (affected != nil || w.lacksShards) &&
+		transaction.Version > w.reverts[transaction.Shard].interruptedEnd:
 		outcome.withheldReason, transaction.After = ReasonLaterPromotion, 0
 	case transaction.Version > removedVersion:
 		transaction.After = max(transaction.After, removedVersion)

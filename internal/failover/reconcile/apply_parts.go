@@ -180,13 +180,24 @@ func listAvailableShards(plan *failoverpb.Plan) (shards []base.ShardID) {
 
 // RunHoldAction sends action to every available shard, and returns those that still refuse clients within a transaction.
 func RunHoldAction(reapplier *failover.Reapplier, plan *failoverpb.Plan, action command.HoldAction) (held []base.ShardID, _ error) {
+	return sendHoldAction(reapplier, listAvailableShards(plan), base.Generation(plan.Report.Generation-1), action)
+}
+
+func makeHoldCommand(generation base.Generation, action command.HoldAction) command.Reapplication {
+	rules := command.ReapplicationRules{Generation: generation, HasVersion4: true}
+	return command.Reapplication{HoldAction: action, IsDryRun: true, ReapplicationRules: rules}
+}
+
+// sendHoldAction returns the shards that answer with command.StatusRefused.
+func sendHoldAction(
+	reapplier *failover.Reapplier, shards []base.ShardID, generation base.Generation, action command.HoldAction,
+) (held []base.ShardID, _ error) {
 	if reapplier.GetClusterVersion() < version.V4 {
 		return nil, nil
 	}
-	rules := command.ReapplicationRules{Generation: base.Generation(plan.Report.Generation - 1), HasVersion4: true}
-	commands := []command.Reapplication{{HoldAction: action, IsDryRun: true, ReapplicationRules: rules}}
+	commands := []command.Reapplication{makeHoldCommand(generation, action)}
 	var queues []*failover.ReapplicationQueue
-	for _, shard := range listAvailableShards(plan) {
+	for _, shard := range shards {
 		queues = append(queues, &failover.ReapplicationQueue{Shard: shard, Commands: commands})
 	}
 	if err := reapplier.RunQueues(queues); err != nil {
@@ -205,14 +216,16 @@ func ListPartlyAppliedShards(reapplier *failover.Reapplier, plan *failoverpb.Pla
 	if reapplier.GetClusterVersion() < version.V3 { // Its shards do not report their position.
 		return nil, nil
 	}
-	shards, err := RunHoldAction(reapplier, plan, command.HoldQuery) // No position shows a revert in part.
-	if err != nil {
-		return nil, err
-	}
+	var shards []base.ShardID
 	unread := listAvailableShards(plan)
 	// An export of the last promotion starts with any parts that it has dropped, so only the latest position counts.
 	last := base.Generation(plan.Report.Generation - 1)
 	for generation := last; generation >= max(last-1, 1); generation-- {
+		held, err := sendHoldAction(reapplier, unread, generation, command.HoldQuery) // No position shows a revert in part.
+		if err != nil {
+			return nil, err
+		}
+		shards = append(shards, held...)
 		var positions, starts []*failover.ReapplicationQueue
 		for _, shard := range unread {
 			positions = append(positions, failover.NewPositionQueue(shard, generation))

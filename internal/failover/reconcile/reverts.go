@@ -3,10 +3,12 @@ package reconcile
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
 )
 
 // rewindMarker is the request ID of a write or of the end of a restore or a revert, in the exported transaction with a version.
@@ -23,13 +25,18 @@ type rewindMarker struct {
 // writes of the interrupted reverts that this one has completed or undone.
 type revertRange struct {
 	first, last base.Version
+	// end is the transaction with the end of the revert.
+	end base.Version
 	// mayConflict and hasLargeTransaction describe the transactions after the first, through the last.
 	mayConflict, hasLargeTransaction bool
 }
 
 // shardReverts describes the exported reverts of one shard. It is empty below version.V4, whose shards cannot reapply one.
 type shardReverts struct {
-	ranges []*revertRange
+	generation base.Generation
+	ranges     []*revertRange
+	// interruptedEnd is set by findInterruptedReverts.
+	interruptedEnd base.Version
 	// finishedWrites is indexed by the version of the request ID of each write in ranges.
 	finishedWrites map[base.Version]bool
 	// lastUnchecked is the last transaction that can have a conflict without an earlier one or a client's write, and
@@ -47,6 +54,7 @@ func indexReverts(transactions TransactionSequence) (map[base.ShardID]shardRever
 			return nil
 		}
 		reverts := shards[transaction.Shard]
+		reverts.generation = transaction.Generation
 		if transaction.LastDiverged != 0 || transaction.ComparedAt != 0 {
 			reverts.lastUnchecked = transaction.Version
 		}
@@ -120,12 +128,12 @@ func (r *shardReverts) addMarker(marker rewindMarker) {
 			return write.keyPrefix == nil || bytes.HasPrefix(write.keyPrefix, marker.DecodeRevertEnd().Prefix)
 		})
 		if len(r.uncovered) == 0 {
-			r.addRange()
+			r.addRange(marker.transaction)
 		}
 	}
 }
 
-func (r *shardReverts) addRange() {
+func (r *shardReverts) addRange(end base.Version) {
 	if r.finishedWrites == nil {
 		r.finishedWrites = map[base.Version]bool{}
 	}
@@ -138,7 +146,35 @@ func (r *shardReverts) addRange() {
 		added.last, r.finishedWrites[write.Result.Version] = write.transaction, true
 		added.mayConflict, added.hasLargeTransaction = write.lastUnchecked > added.first, write.lastLarge > added.first
 	}
-	r.pending = nil
+	added.end, r.pending = end, nil
+}
+
+// findInterruptedReverts notes the end of each revert of which a later promotion has retained only the first commands. Like
+// the parts of a transaction, the others may follow, unless a client has written or the export of that promotion has been applied.
+func (w *applyWindow) findInterruptedReverts() error {
+	var queues []*failover.ReapplicationQueue
+	for _, shard := range slices.Sorted(maps.Keys(w.reverts)) {
+		generation := cmp.Or(w.reverts[shard].generation, w.lastGeneration)
+		if generation != w.lastGeneration && len(w.reverts[shard].ranges) > 0 && !w.affectedShards[shard].GetUnavailable() {
+			queue := failover.NewPositionQueue(shard, generation)
+			queue.Commands = append(queue.Commands,
+				failover.NewPositionQueue(shard, w.lastGeneration).Commands[0], makeHoldCommand(generation, command.HoldQuery))
+			queues = append(queues, queue)
+		}
+	}
+	if err := w.reapplier.RunQueues(queues); err != nil {
+		return err
+	}
+	for _, queue := range queues {
+		position, laterPosition, isPartial := queue.Results[0].Version, queue.Results[1].Version, queue.Results[2].Status == command.StatusRefused
+		reverts := w.reverts[queue.Shard]
+		// The position of a transaction in part is just before that transaction.
+		if revert := cmp.Or(reverts.findUnfinishedRange(position), reverts.findUnfinishedRange(position+1)); revert != nil && isPartial && laterPosition == 0 {
+			reverts.interruptedEnd = revert.end
+			w.reverts[queue.Shard] = reverts
+		}
+	}
+	return nil
 }
 
 // findUnfinishedRange returns the range that is applied in part once transaction is, or nil.

@@ -64,7 +64,7 @@ func (r reapplier) runHoldAction() (command.Result, error) {
 	switch transaction, isHeld, err := r.findPartialTransaction(); {
 	case err != nil:
 		return command.Result{}, err
-	case isHeld && r.HoldAction == command.HoldQuery:
+	case r.HoldAction == command.HoldQuery && (isHeld || transaction != 0 && r.promotionCount != countPromotions(r.term)):
 		return command.Result{Status: command.StatusRefused}, nil
 	case isHeld:
 		r.saveRelease(transaction, 0)
