@@ -24,7 +24,7 @@ still forwarding the first call, or the secondary voter had stored a first attem
 
 **The same mistake elsewhere.** `dr reconcile apply` already remembers rejected retries.
 
-- A paused proxy or node gave a call the generation in which it resumed. A forwarded call now counts as sent at the previous input of its connection, or when that was established.
+- A paused proxy or node gave a call the generation in which it resumed. A forwarded call now counts as sent at the last round trip of its connection, or when that was established.
 - An earlier release's client, proxy or node sends no generation. The leader derives the call's greatest possible age from its remaining timeout.
 - `dr recover` starts no generation. For 10 minutes after it, a leader reports its ID and age, and only a younger call continues.
 

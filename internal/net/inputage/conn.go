@@ -33,7 +33,9 @@ type Conn struct {
 	maxAge        time.Duration
 	// readAt is the time of the latest input, measured from establishedAt. It does not change after the expiry.
 	readAt atomic.Int64
-	// sentAfter is a lower bound of the time at which the latest input was sent, on the same scale.
+	// writtenAt is the start of the latest Write, on the same scale.
+	writtenAt atomic.Int64
+	// sentAfter is a lower bound of the time at which the latest input was sent, if the client awaits each response.
 	sentAfter atomic.Int64
 	// blockedDuration is the time spent in Read since the last silence or change of sentAfter. It belongs to the caller of Read.
 	blockedDuration time.Duration
@@ -55,13 +57,18 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		}
 		elapsed := now.Sub(c.establishedAt)
 		if previous := c.readAt.Swap(int64(elapsed)); c.blockedDuration >= backlogInterval {
-			c.sentAfter.Store(previous)
+			c.sentAfter.Store(min(previous, c.writtenAt.Load())) // The previous input can be a part of the same request.
 			c.blockedDuration = 0
 		} else if elapsed-time.Duration(previous) >= backlogInterval {
 			c.blockedDuration = 0 // The process may have been paused between two calls of Read.
 		}
 	}
 	return size, err
+}
+
+func (c *Conn) Write(buffer []byte) (int, error) {
+	c.writtenAt.Store(int64(time.Since(c.establishedAt)))
+	return c.Conn.Write(buffer)
 }
 
 // GetExpiry returns the time after which no request that has been read may be forwarded.
@@ -96,8 +103,17 @@ type sentAfterKey struct{}
 // LimitContext ends the context of a request at the expiry of the Conn whose LocalAddr is address, and records its age for GetAge.
 func LimitContext(ctx context.Context, address net.Addr) (context.Context, context.CancelFunc) {
 	c := address.(localAddress).connection
-	ctx = context.WithValue(ctx, sentAfterKey{}, c.establishedAt.Add(time.Duration(c.sentAfter.Load())))
-	return context.WithDeadline(ctx, c.GetExpiry())
+	return LimitMultiplexedContext(ctx, address, c.establishedAt.Add(time.Duration(c.sentAfter.Load())))
+}
+
+// LimitMultiplexedContext is LimitContext for a connection with concurrent requests, whose protocol must bound the time
+// at which each was sent. A zero sentAfter stands for the establishment of the connection.
+func LimitMultiplexedContext(ctx context.Context, address net.Addr, sentAfter time.Time) (context.Context, context.CancelFunc) {
+	c := address.(localAddress).connection
+	if sentAfter.IsZero() {
+		sentAfter = c.establishedAt
+	}
+	return context.WithDeadline(context.WithValue(ctx, sentAfterKey{}, sentAfter), c.GetExpiry())
 }
 
 // GetAge returns an upper bound of the time since the request of ctx was sent, or zero without LimitContext.

@@ -20,10 +20,20 @@ func (c *delayedConn) Read(buffer []byte) (int, error) {
 	return len(buffer), nil
 }
 
+func (*delayedConn) Write(buffer []byte) (int, error) { return len(buffer), nil }
+
 func (*delayedConn) LocalAddr() net.Addr { return nil }
 
-// readAge returns the age of a request for which Read blocks for delay.
+// readAge answers a request for which Read blocks for delay, and returns its age.
 func readAge(t *testing.T, c *Conn, delay time.Duration) time.Duration {
+	age := readPartAge(t, c, delay)
+	_, err := c.Write(nil)
+	require.NoError(t, err)
+	return age
+}
+
+// readPartAge is readAge without the response.
+func readPartAge(t *testing.T, c *Conn, delay time.Duration) time.Duration {
 	c.Conn = &delayedConn{delay: delay}
 	_, err := c.Read(make([]byte, 4096))
 	require.NoError(t, err)
@@ -56,5 +66,15 @@ func TestBacklogKeepsAgeOfPause(t *testing.T) {
 				require.GreaterOrEqual(t, readAge(t, c, time.Millisecond), pause)
 			}
 		}
+	})
+}
+
+func TestRequestKeepsAgeAcrossSecondPacketLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := WrapConnection(nil, time.Now(), MaxAge)
+		readAge(t, c, time.Second)
+		readPartAge(t, c, time.Minute)
+		require.Equal(t, time.Minute+time.Second, readAge(t, c, time.Second))
+		require.Equal(t, time.Second, readAge(t, c, time.Second))
 	})
 }
