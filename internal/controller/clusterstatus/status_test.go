@@ -98,6 +98,23 @@ func TestAdviceAfterPromotionAssumesNoLostDiskDuringElections(t *testing.T) {
 	require.Contains(t, builder.BuildStatus(input).Advice, "Restart or reconnect")
 }
 
+func TestAdviceAtColdStartNamesConfirmation(t *testing.T) {
+	var builder Builder
+	input := makeHealthyInput(t)
+	for _, process := range input.Processes[4:] {
+		process.IsLive, process.IsUp, process.ContactAge = false, false, time.Minute
+	}
+	require.Contains(t, builder.BuildStatus(input).Advice, "Restart or reconnect")
+
+	input.ClusterName, input.AdmissionRefusal = "payments", "this site has stopped"
+	advice := builder.BuildStatus(input).Advice
+	require.Contains(t, advice, "nobody has run `twinkv dr fence`, run `twinkv dr confirm-no-promotion payments`")
+	require.NotContains(t, advice, "runbook-majority-loss.md")
+
+	input.ArbiterHealth = controlpb.HealthFenced
+	require.NotContains(t, builder.BuildStatus(input).Advice, "confirm-no-promotion")
+}
+
 func TestShardListOfResumedNodeHidesNoUnavailableShard(t *testing.T) {
 	var builder Builder
 	input := makeHealthyInput(t)
