@@ -19,4 +19,7 @@ A second such test ran each command with a failing stdout, a lost response and a
 | `cert issue` and `cert rotate-ca` changed their files, and exited with 1 | Another certificate was unreadable when they listed the directory | They exit with 7, and name that file | `TestCertActionSucceedsBesideUnreadableCertificate` |
 | A restore that could not record its start called itself incomplete, and advised `--overwrite` | Any error after the checks counted as one after the first write | It says that no key was changed | `TestRestoreWithoutFirstAuditEventReportsNoChange` |
 
+A third such test interrupted `dr coverage` while one node was paused. It exited with 0, and said that neither site had a replica, because its later calls were canceled.
+It now fails and prints no table (`TestInterruptedCoveragePrintsNoResult`).
+
 **Elsewhere.** The messages of an interrupted `dr recover`, `dr import` and `dr rejoin` matched the cluster's state.

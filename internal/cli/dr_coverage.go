@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,7 @@ func newCoverageCommand(globals *globalFlags) *cobra.Command {
 			return err
 		}
 		coverages, err := coordinator.MeasureCoverage()
-		if err != nil {
+		if err := cmp.Or(err, command.Context().Err()); err != nil { // A canceled call counts as a missing node.
 			return explainRecoveryError(err)
 		}
 		current, _, _ := globals.fetchStatus(command.Context()) // Without a status, no fence is offered.
