@@ -11,7 +11,7 @@ said that any later state may be lost, and retained no version of the lost write
 the promoted site was lost between the rejoin and sync, the report for 4 shards listed 1,000,006 IDs in 33 MB. At 20,000 shards no node could store that plan.
 
 **Fix.** After the 99 states, the promotion skips 999,999 more, and records that gap in the topology and in its report. Verdicts, amendments and consistent promotions omit the gaps from
-their lists. No write is hidden by that: only the fenced site can have used such an ID, and `later_states_possibly_missing` already names all of its higher ones.
+their lists, and [name them as ranges](bug-later-report-omits-skipped-state-ids.md).
 
 **Why not a larger gap.** An epoch has 26 bits for the number of async states, so there are about 200 million state IDs. A cluster gets 100 gaps, which take half of them. A gap is
 too small only after 333,333 forgotten outages, or 38 days with one every 10 s.

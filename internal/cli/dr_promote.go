@@ -155,7 +155,7 @@ func fillPromotionTable(t *table, report *twinkvv1.PromotionReport) {
 	}
 	addSentenceRows(t, "Evidence:", report.Evidence)
 	addConsistencyRows(t, report)
-	missingIDs := formatList(report.PossiblyMissingStateIds)
+	missingIDs := formatList(report.PossiblyMissingStateIds) + failover.DescribeMissingGaps(report, report.PossiblyMissingStateIds)
 	if report.LaterStatesPossiblyMissing {
 		missingIDs += ", and any higher one of the fenced site"
 	}

@@ -145,10 +145,22 @@ func describeStateIDs(ids []uint64) string {
 
 // describeMissingStates completes "state ID ..." for ids, the possibly missing ones of report with any amendments.
 func describeMissingStates(report *twinkvv1.PromotionReport, ids []uint64) string {
+	text := describeStateIDs(ids) + DescribeMissingGaps(report, ids)
 	if report.LaterStatesPossiblyMissing {
-		return describeStateIDs(ids) + " or any higher one of the fenced site"
+		return text + " or any higher one of the fenced site"
 	}
-	return describeStateIDs(ids)
+	return text
+}
+
+// DescribeMissingGaps continues a list of ids with each skipped range of report that adjoins one of them. A fenced
+// site can have used such a range, and an import can have brought those writes into a later generation.
+func DescribeMissingGaps(report *twinkvv1.PromotionReport, ids []uint64) (text string) {
+	for _, gap := range report.SkippedStateIds {
+		if slices.Contains(ids, gap.First-1) || slices.Contains(ids, gap.Last+1) {
+			text += fmt.Sprintf(", %d through %d (skipped)", gap.First, gap.Last)
+		}
+	}
+	return text
 }
 
 // DescribePromotion returns the amended verdict of record, or nil if record is nil.

@@ -98,7 +98,10 @@ type stateBounds struct {
 	highestUsed base.StateID
 	// highestAcked is the highest ID that an acknowledgment can carry.
 	highestAcked base.StateID
-	// isUnbounded is set if both of those are only estimates: old disks can have forgotten any number of states.
+	// isHighestUsedEstimated is set if old disks can have forgotten any number of states. A stated ID does not
+	// limit them, because idle clients miss states.
+	isHighestUsedEstimated bool
+	// isUnbounded is set if highestAcked is only an estimate too.
 	isUnbounded bool
 	// isAttested is set if highestAcked would be higher without the operator's statements.
 	isAttested  bool
@@ -141,10 +144,13 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 	// A survivor can lead a shard, so no limit rules out a state that a survivor has activated.
 	bounds.highestAcked = max(bounds.active, min(proven, attested))
 	bounds.isAttested = bounds.highestAcked < proven
-	bounds.isUnbounded = e.mayLackPreparedState && proven == bounds.highestUsed && attested == noBound
+	bounds.isHighestUsedEstimated = e.mayLackPreparedState && proven == bounds.highestUsed
+	bounds.isUnbounded = bounds.isHighestUsedEstimated && attested == noBound
 	conclusion := fmt.Sprintf("Therefore no write was acknowledged with a state ID above %d.", bounds.highestAcked)
 	if bounds.isUnbounded {
 		conclusion = "Most disks may be old copies, so nothing limits the state IDs that the primary site used."
+	}
+	if bounds.isHighestUsedEstimated {
 		// The new generation starts above highestUsed, and amendments can name only the IDs below its start.
 		bounds.highestUsed = (bounds.highestUsed + maxForgottenStateCount).GetNextAsync()
 	}

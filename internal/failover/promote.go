@@ -286,7 +286,7 @@ func (c *Coordinator) buildPlan(
 	report.ClusterName, report.PromotedSite, report.Generation = view.name, view.SiteNames[facts.site], uint32(next.Generation)
 	// highestUsed bounds every state ID of the old generation, so none of them is reused (I5).
 	firstStateID := (bounds.highestUsed + 1).GetNextAsync()
-	if bounds.isUnbounded && view.ClusterVersion >= version.V4 { // An earlier binary would list each ID of the gap.
+	if bounds.isHighestUsedEstimated && view.ClusterVersion >= version.V4 { // An earlier binary would list each ID of the gap.
 		next.StateIDGaps, firstStateID = view.StateIDGaps.SkipStateIDs(firstStateID)
 	}
 	report.StateId, report.SkippedStateIds = uint64(firstStateID), controlpb.EncodeStateIDGaps(next.StateIDGaps)

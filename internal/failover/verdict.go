@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
 )
@@ -127,7 +128,7 @@ func (f *siteFacts) computeVerdict(
 		Evidence: f.explanation + f.explainDisks(), ShardCount: uint32(len(logsByShard)),
 		Basis: BasisProven, HighestAckedStateId: uint64(f.highestAcked), Assumption: f.assumption,
 		RestartedNodes: f.unverifiedNodes, RolledBackNodes: f.rolledBackNodes,
-		LaterStatesPossiblyMissing: f.isUnbounded,
+		LaterStatesPossiblyMissing: f.isUnbounded, SkippedStateIds: controlpb.EncodeStateIDGaps(f.stateIDGaps),
 	}
 	if f.isAttested || f.areDisksAttested && len(f.unverifiedNodes) > 0 {
 		report.Basis = BasisAttested

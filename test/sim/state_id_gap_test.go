@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,16 +16,23 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 )
 
-// promoteOldDisks promotes west from disks that have forgotten 37 outages. It returns the state ID of a lost write.
-func (c *Cluster) promoteOldDisks(t *testing.T) (report *twinkvv1.PromotionReport, lostStateID uint64) {
-	c.WaitUntilSettled()
-	rollBack := c.scheduleRollback(0)
-	for outage := range base.StateID(37) {
+// forgottenOutageCount takes more states than a promotion of cluster version 3 skips.
+const forgottenOutageCount = 37
+
+func (c *Cluster) runMaintenanceOutages(count base.StateID) {
+	for outage := range count {
 		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
 		c.waitForState(3*outage + 2)
 		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
 		c.WaitUntilSettled()
 	}
+}
+
+// promoteOldDisks promotes west from disks that have forgotten 37 outages. It returns the state ID of a lost write.
+func (c *Cluster) promoteOldDisks(t *testing.T) (report *twinkvv1.PromotionReport, lostStateID uint64) {
+	c.WaitUntilSettled()
+	rollBack := c.scheduleRollback(0)
+	c.runMaintenanceOutages(forgottenOutageCount)
 	write := c.NewPut(0, 0)
 	c.RunOperations(time.Second, write)
 	c.DestroySite(east)
@@ -91,8 +99,35 @@ func TestLaterReportOmitsSkippedStateIDs(t *testing.T) {
 		require.NoError(t, err)
 		require.Subset(t, second.PossiblyMissingStateIds, []uint64{1, first.SkippedStateIds[0].First - 1, first.StateId})
 		require.Less(t, len(second.PossiblyMissingStateIds), 200)
+		require.Contains(t, second.Summary, fmt.Sprintf("%d through %d (skipped)", first.SkippedStateIds[0].First, first.StateId-1))
 		c.Network.Filter = nil
 		c.CheckPromotion(second)
+	})
+}
+
+// No client writes during the forgotten outages, so the highest acknowledged state ID is below those in use.
+func TestStatedStateIDDoesNotLimitSkip(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		write := c.NewPut(0, 0)
+		c.RunOperations(time.Second, write)
+		rollBack := c.scheduleRollback(0)
+		c.runMaintenanceOutages(forgottenOutageCount)
+		c.DestroySite(east)
+		cutPowerOfAll(c.GetControllers())
+		c.RunFor(2 * maxRetransmissionTime)
+		rollBack(west)
+		evidence := noEvidence
+		evidence.HighestAckedStateID = write.Response.StateID
+		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		require.NoError(t, err)
+		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.NoError(t, err)
+		require.False(t, report.LaterStatesPossiblyMissing)
+		require.Greater(t, report.StateId, uint64(3*forgottenOutageCount+1), "I5")
+		c.RestoreSite(west)
+		c.CheckPromotion(report)
 	})
 }
 

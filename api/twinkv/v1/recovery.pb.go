@@ -334,7 +334,8 @@ type PromotionReport struct {
 	// Unless zero, the retained writes are the surviving ones that were accepted before this async state, and they
 	// include every write that was acknowledged or read before it. snapshot is then empty.
 	ConsistentBeforeStateId uint64 `protobuf:"varint,130,opt,name=consistent_before_state_id,json=consistentBeforeStateId,proto3" json:"consistent_before_state_id,omitempty"`
-	// The state IDs that this and earlier promotions with later_states_possibly_missing have skipped. No list names them.
+	// The state IDs that this and earlier promotions of old disks have skipped. No list names them: a range is
+	// possibly missing if a list has the ID just below or just above it.
 	SkippedStateIds []*StateIdRange `protobuf:"bytes,210,rep,name=skipped_state_ids,json=skippedStateIds,proto3" json:"skipped_state_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

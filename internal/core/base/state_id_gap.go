@@ -6,7 +6,7 @@ import "iter"
 type StateIDRange struct{ First, Last StateID }
 
 // StateIDGaps are the ascending ranges that promotions of old disks have skipped. Only the fenced site of such a promotion
-// can have used those IDs, and that promotion's report covers them all without listing them.
+// can have used those IDs. In a report, a gap is possibly missing as a whole if an ID next to it is listed.
 type StateIDGaps []StateIDRange
 
 const (
