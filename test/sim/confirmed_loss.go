@@ -47,14 +47,19 @@ func (c *Cluster) isInConfirmedLoss(operation *Operation, affected *twinkvv1.Aff
 	})
 }
 
+// isRequestIDLost reports whether some salvage of shard has lost a range with id.
+func (c *Cluster) isRequestIDLost(shard base.ShardID, id []byte) bool {
+	return slices.ContainsFunc(slices.Concat(c.earlierLosses, c.confirmedLosses), func(loss confirmedLoss) bool {
+		return loss.shard == shard && loss.containsRequestID(id)
+	})
+}
+
 // makeRequestID returns the ID of the next operation. A shard refuses even a new ID in a range that a salvage has lost,
 // so such an ID gets a prefix that sorts after every number.
 func (c *Cluster) makeRequestID(shard base.ShardID) []byte {
 	id := fmt.Append(nil, len(c.Operations))
-	for _, loss := range slices.Concat(c.earlierLosses, c.confirmedLosses) {
-		if loss.shard == shard && loss.containsRequestID(id) {
-			return append([]byte("salvaged-"), id...)
-		}
+	if c.isRequestIDLost(shard, id) {
+		return append([]byte("salvaged-"), id...)
 	}
 	return id
 }
