@@ -3,6 +3,7 @@ package failover
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 )
@@ -10,14 +11,23 @@ import (
 // ErrOfferPending reports a node that answers, but that the controllers may not have heard yet.
 var ErrOfferPending = errors.New("is running, and has yet to offer an earlier store that may have later writes")
 
-// CheckLateNodes must precede a readmission. It fails if a node of the primary site answers with a store from before the promotion.
+// CheckLateNodes must precede a readmission. It fails if a node of the primary site answers with a store from before the promotion,
+// or has missed the promotion and is not admitted: it may have restarted after it moved that store aside.
 func (c *Coordinator) CheckLateNodes() error {
 	view, err := c.probeCluster()
 	if err != nil {
 		return err
 	}
+	var lateNames []string
+	for _, node := range view.listIntact(view.PrimarySite) {
+		lateNames = append(lateNames, node.State.GetPromotion().GetReport().GetMissingNodes()...)
+	}
 	for _, node := range view.listNodes() {
-		if generation := base.Generation(view.states[node.ID].GetGeneration()); node.Site == view.PrimarySite && generation != 0 && generation < view.Generation {
+		state := view.states[node.ID]
+		if node.Site != view.PrimarySite || state.GetGeneration() == 0 {
+			continue
+		}
+		if base.Generation(state.Generation) < view.Generation || !state.Admitted && slices.Contains(lateNames, node.Name) {
 			return fmt.Errorf("%s %w; repeat the command, or stop that node", node.Name, ErrOfferPending)
 		}
 	}

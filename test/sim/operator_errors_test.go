@@ -125,6 +125,29 @@ func TestReadmissionWaitsForNodeBeforeItsAdmission(t *testing.T) {
 	}, 0)
 }
 
+// The voter restarts after it has moved its earlier store aside, and no controller hears the new process.
+func TestReadmissionWaitsForRestartedLateNode(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		voter.release()
+		c.RunResumers(10*time.Second, nil)
+		require.NotEmpty(t, voter.Quarantined)
+		voter.holdDown()
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
+		controllers := c.GetControllers()
+		c.Network.Filter = func(frame *Frame) bool { return frame.From != voter || !slices.Contains(controllers, frame.To) }
+		voter.release()
+		c.RunFor(time.Second)
+		err := c.NewCoordinator(nil).CheckLateNodes()
+		require.ErrorIs(t, err, failover.ErrOfferPending)
+		require.ErrorContains(t, err, voter.Spec.Name)
+		c.Network.Filter = nil
+		c.RunResumers(10*time.Second, nil)
+		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
+	}, 0)
+}
+
 func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
 		voter.DamageValue(0, 0)
