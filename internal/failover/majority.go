@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -128,6 +129,7 @@ func (c *Coordinator) retireDeadNodes(options RecoverOptions, names []string, re
 	if len(names) == 0 {
 		return nil
 	}
+	reason = strings.ToValidUTF8(reason[:min(len(reason), controlpb.MaxReasonLength)], "")
 	err := options.RetireNodes(&twinkvv1.RetireNodesRequest{Names: names, ConfirmDataLoss: options.ClusterName, Reason: reason})
 	if err != nil {
 		return fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)

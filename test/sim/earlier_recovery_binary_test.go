@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -104,5 +105,25 @@ func TestNodeWithoutControllerRefusesForceOfEarlierCommand(t *testing.T) {
 		_, err = c.NewCoordinator(nil).RecoverShards(options)
 		require.NoError(t, err)
 		require.Greater(t, layout[2].GetGroup(0).GetEpoch(), published.Epoch)
+	})
+}
+
+// Below cluster version 4, the retirement's reason includes the summary, which names any number of third voters.
+func TestLongReasonDoesNotBlockRecovery(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: version.Range{Min: version.V3, Max: version.V3}}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.runPuts(3)
+		c.RunFor(time.Second)
+		layout := c.GetLayout(0)
+		options := c.MakeRecoverOptions(holdDownNodes(layout[:2]...)...)
+		c.RunFor(10 * time.Second)
+		coordinator := c.NewCoordinator(nil)
+		coordinator.Operator = strings.Repeat("o", 900)
+		report, err := coordinator.RecoverShards(options)
+		require.NoError(t, err)
+		require.Len(t, report.Shards, 1)
+		c.waitForRecoveryNumber(1)
+		c.RunOperations(30*time.Second, c.NewScan(0))
 	})
 }

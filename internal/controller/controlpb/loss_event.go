@@ -15,6 +15,9 @@ const (
 	ImportPrefix     = "started to import "
 )
 
+// MaxReasonLength is the size in bytes above which controllers refuse the reason of a retirement.
+const MaxReasonLength = 1024
+
 // IsLossEvent reports whether event records a forced recovery, an import or a salvage, which may drop acknowledged writes.
 func IsLossEvent(event *twinkvv1.AuditEvent) bool {
 	return slices.ContainsFunc([]string{RetirementPrefix, SalvagePrefix, ForcePrefix, ImportPrefix}, func(prefix string) bool {

@@ -43,7 +43,7 @@ func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*cont
 	if len(moves) > 0 {
 		change.Layouts = encodeMoves(moves)
 	}
-	return change, fmt.Sprintf(controlpb.ForcePrefix+"%d shards: %.*s", len(logs), maxReasonLength, request.Reason), nil
+	return change, fmt.Sprintf(controlpb.ForcePrefix+"%d shards: %.*s", len(logs), controlpb.MaxReasonLength, request.Reason), nil
 }
 
 // reserveRecoveryNumber notes in next that target is to continue a shard from log.

@@ -18,10 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-const (
-	maxNameLength   = 63
-	maxReasonLength = 1024
-)
+const maxNameLength = 63
 
 // findNamedNode returns a node and a copy of its record.
 func (l *Leader) findNamedNode(name string) (*topology.Node, *controlpb.NodeRecord, error) {
@@ -216,9 +213,9 @@ func (l *Leader) checkStorageRemoval(node *topology.Node, confirmation string) e
 }
 
 func (l *Leader) retireNodes(names []string, reason, confirmation string) (*controlpb.Change, string, error) {
-	if len(names) == 0 || len(reason) > maxReasonLength {
+	if len(names) == 0 || len(reason) > controlpb.MaxReasonLength {
 		return nil, "", status.Errorf(codes.InvalidArgument,
-			"expected at least one name and a reason of at most %d bytes", maxReasonLength)
+			"expected at least one name and a reason of at most %d bytes", controlpb.MaxReasonLength)
 	}
 	change := &controlpb.Change{}
 	var retired []*topology.Node
