@@ -137,8 +137,10 @@ func TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy(t *testing.T) {
 	err := recoverAfterLogGap(t, replaceThirdVoterWithoutCopy, func(c *Cluster, deadNodes []string) {
 		options := c.MakeRecoverOptions(deadNodes...)
 		options.ConfirmDataLoss = ClusterName
-		_, err := c.NewCoordinator(nil).RecoverShards(options)
+		report, err := c.NewCoordinator(nil).RecoverShards(options)
 		require.NoError(t, err)
+		require.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict)
+		require.Len(t, report.Shards, 1)
 	})
 	if err != nil {
 		require.ErrorContains(t, err, "is not linearizable")
