@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -17,6 +18,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/inputage"
 )
@@ -69,14 +71,24 @@ func (c *backlogConn) sendBacklog(t *testing.T, size int) {
 	c.backlog = c.backlog[size:]
 }
 
-func TestGRPCCallKeepsAgeAcrossSecondPacketLoss(t *testing.T) {
-	t.Parallel()
+// queuedPuts is a connection whose backlog holds two puts.
+type queuedPuts struct {
+	socket *backlogConn
+	// firstSize is the part of the backlog that ends with the first put.
+	firstSize int
+	queuedAt  time.Time
+	sendTimes <-chan time.Time
+	results   <-chan error
+	sendPut   func()
+}
+
+func queueTwoPuts(t *testing.T) queuedPuts {
 	recorder := &sendTimeRecorder{sendTimes: make(chan time.Time, 2)}
 	node := &frontend{memory: semaphore.NewWeighted(maxBufferMemory), logger: slog.New(slog.DiscardHandler)}
 	addresses, err := node.startServers(topology.Addresses{GRPC: "127.0.0.1:0", HTTP: "127.0.0.1:0"}, connlimit.New(10),
 		func(grpcServer *grpc.Server) { node.registerKVService(grpcServer, recorder) }, http.NotFoundHandler())
 	require.NoError(t, err)
-	defer node.stopServers(time.Second)
+	t.Cleanup(func() { node.stopServers(time.Second) })
 	socket := &backlogConn{}
 	connection, err := grpc.NewClient(addresses.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(_ context.Context, address string) (_ net.Conn, err error) {
@@ -84,7 +96,7 @@ func TestGRPCCallKeepsAgeAcrossSecondPacketLoss(t *testing.T) {
 			return socket, err
 		}))
 	require.NoError(t, err)
-	defer connection.Close()
+	t.Cleanup(func() { _ = connection.Close() })
 	const valueSize = 1000
 	results := make(chan error, 2)
 	sendPut := func() {
@@ -104,19 +116,45 @@ func TestGRPCCallKeepsAgeAcrossSecondPacketLoss(t *testing.T) {
 	}
 	firstSize := queuePut()
 	queuePut()
-	queuedAt := time.Now()
-	for _, size := range []int{firstSize, -1} {
-		time.Sleep(2 * minPingInterval)
-		socket.sendBacklog(t, size)
-		require.Less(t, <-recorder.sendTimes, queuedAt, "size=%d", size)
-		require.NoError(t, <-results)
+	return queuedPuts{socket, firstSize, time.Now(), recorder.sendTimes, results, sendPut}
+}
+
+// deliverPut sends size bytes of the backlog after a delay, and returns the time at which their put counts as sent.
+func (p queuedPuts) deliverPut(t *testing.T, size int) time.Time {
+	time.Sleep(2 * minPingInterval)
+	p.socket.sendBacklog(t, size)
+	require.NoError(t, <-p.results)
+	return <-p.sendTimes
+}
+
+func TestGRPCCallKeepsAgeAcrossSecondPacketLoss(t *testing.T) {
+	t.Parallel()
+	puts := queueTwoPuts(t)
+	for _, size := range []int{puts.firstSize, -1} {
+		require.Less(t, puts.deliverPut(t, size), puts.queuedAt, "size=%d", size)
 	}
 
-	for deadline, sendTime := time.Now().Add(time.Minute), queuedAt; !sendTime.After(queuedAt); sendTime = <-recorder.sendTimes {
+	for deadline, sendTime := time.Now().Add(time.Minute), puts.queuedAt; !sendTime.After(puts.queuedAt); sendTime = <-puts.sendTimes {
 		require.Less(t, time.Now(), deadline, "new calls must become younger than the backlog")
-		sendPut()
-		require.NoError(t, <-results)
+		puts.sendPut()
+		require.NoError(t, <-puts.results)
 	}
+}
+
+// Python's library sends the acknowledgment of a ping ahead of the calls that wait behind a full socket.
+func TestKnownIssueAcknowledgmentOvertakesDelayedCall(t *testing.T) {
+	t.Parallel()
+	acknowledgment := pingFrame
+	acknowledgment[4] = http2AckFlag
+	hasKeptAge := true
+	for deadline := time.Now().Add(time.Minute); hasKeptAge && time.Now().Before(deadline); { // Load can increase an age.
+		puts := queueTwoPuts(t)
+		puts.deliverPut(t, puts.firstSize)
+		_, err := puts.socket.Conn.Write(acknowledgment[:])
+		require.NoError(t, err)
+		hasKeptAge = puts.deliverPut(t, -1).Before(puts.queuedAt)
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, hasKeptAge) })
 }
 
 func TestPingInterruptsNoFrameOrHeaderBlock(t *testing.T) {

@@ -102,17 +102,15 @@ type sentAfterKey struct{}
 
 // LimitContext ends the context of a request at the expiry of the Conn whose LocalAddr is address, and records its age for GetAge.
 func LimitContext(ctx context.Context, address net.Addr) (context.Context, context.CancelFunc) {
-	c := address.(localAddress).connection
-	return LimitMultiplexedContext(ctx, address, c.establishedAt.Add(time.Duration(c.sentAfter.Load())))
+	return LimitMultiplexedContext(ctx, address, time.Now())
 }
 
 // LimitMultiplexedContext is LimitContext for a connection with concurrent requests, whose protocol must bound the time
-// at which each was sent. A zero sentAfter stands for the establishment of the connection.
+// at which each was sent. A zero sentAfter stands for the establishment of the connection. The earlier of sentAfter and
+// the Conn's own bound applies, because a client can send an acknowledgment ahead of requests that wait behind a full socket.
 func LimitMultiplexedContext(ctx context.Context, address net.Addr, sentAfter time.Time) (context.Context, context.CancelFunc) {
 	c := address.(localAddress).connection
-	if sentAfter.IsZero() {
-		sentAfter = c.establishedAt
-	}
+	sentAfter = c.establishedAt.Add(min(max(sentAfter.Sub(c.establishedAt), 0), time.Duration(c.sentAfter.Load())))
 	return context.WithDeadline(context.WithValue(ctx, sentAfterKey{}, sentAfter), c.GetExpiry())
 }
 

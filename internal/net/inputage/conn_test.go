@@ -78,3 +78,22 @@ func TestRequestKeepsAgeAcrossSecondPacketLoss(t *testing.T) {
 		require.Equal(t, time.Second, readAge(t, c, time.Second))
 	})
 }
+
+func TestMultiplexedRequestHasGreaterOfBothAges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := WrapConnection(nil, time.Now(), MaxAge)
+		getMultiplexedAge := func(sentAfter time.Time) time.Duration {
+			ctx, cancel := LimitMultiplexedContext(t.Context(), c.LocalAddr(), sentAfter)
+			defer cancel()
+			return GetAge(ctx)
+		}
+		readAge(t, c, 2*time.Second)
+		readAge(t, c, time.Minute)
+		pingSentAt := time.Now()
+		readPartAge(t, c, time.Millisecond) // The acknowledgment precedes the rest of the backlog.
+		const backlogAge = time.Minute + time.Millisecond
+		require.Equal(t, backlogAge, getMultiplexedAge(pingSentAt))
+		require.Equal(t, backlogAge+time.Second, getMultiplexedAge(c.establishedAt.Add(time.Second)))
+		require.Equal(t, backlogAge+2*time.Second, getMultiplexedAge(time.Time{}))
+	})
+}
