@@ -263,3 +263,43 @@ func TestRemovedRevertReturnsWithLaterWriteOfSameEpoch(t *testing.T) {
 		require.Equal(t, expected, s.readContents())
 	})
 }
+
+// The second promotion retains the first write of the revert, and its export has the next transactions, but not the last write.
+func TestSecondExportWithinRevertChangesNothing(t *testing.T) {
+	commitEntries := func(s *reconciledShard, first base.Epoch) {
+		rewind := s.startRewind("large", first)
+		for index := range largeKeyCount {
+			s.commitRewindWrites(s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
+			s.commitTransaction(s.makePut(fmt.Sprintf("job%d/0", index), 0))
+		}
+		for index := range largeKeyCount {
+			s.commitTransaction(command.Write{Key: s.makeKey(fmt.Sprintf("job%d/0", index)), Delete: true})
+		}
+		s.finishRewind(rewind)
+	}
+	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
+		interruptApply := func(writeCount int) {
+			sentSize := 0
+			s.beforeStep = func(request *failoverpb.Request) bool {
+				isKilled := sentSize > writeCount*command.MaxValueSize-command.MaxValueSize/2
+				sentSize += proto.Size(request)
+				return isKilled
+			}
+			_, err := s.tryApply(file, false)
+			require.Error(t, err)
+			s.beforeStep = nil
+		}
+		interruptApply(1)
+		retainedCount := len(s.readContents())
+		s.rejoinAndCutLink()
+		interruptApply(3)
+		require.Greater(t, len(s.readContents()), retainedCount)
+		s.promoteAfterLoss(west, heldPromotion)
+		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
+		require.NotEmpty(t, s.applyExport(secondFile))
+		require.Equal(t, []base.ShardID{0}, s.listPartlyAppliedShards())
+		s.requireLargeTransaction(file)
+		s.applyExport(secondFile)
+		require.Len(t, s.readContents(), largeKeyCount)
+	})
+}

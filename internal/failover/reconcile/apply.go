@@ -253,6 +253,8 @@ func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transac
 		outcome.withheldReason, transaction.After = ReasonUnproven, 0
 	case transaction.FollowsRestore || firstVersion != 0 && transaction.Version >= firstVersion:
 		outcome.withheldReason, transaction.After = ReasonRestoreDropped, 0
+	case w.reverts[transaction.Shard].isFragment:
+		outcome.withheldReason, transaction.After = ReasonRestoreDropped, 0
 	case transaction.Generation != w.lastGeneration && (affected != nil || w.lacksShards) &&
 		transaction.Version > w.reverts[transaction.Shard].interruptedEnd:
 		outcome.withheldReason, transaction.After = ReasonLaterPromotion, 0

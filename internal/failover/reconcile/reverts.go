@@ -35,8 +35,13 @@ type revertRange struct {
 type shardReverts struct {
 	generation base.Generation
 	ranges     []*revertRange
-	// interruptedEnd is set by findInterruptedReverts.
+	// interruptedEnd and isFragment are set by findInterruptedReverts.
 	interruptedEnd base.Version
+	isFragment     bool
+	// firstVersion is that of the first transaction. hasOriginalWrite is set if a write has that version or a higher one,
+	// which a reapplied write has not.
+	firstVersion     base.Version
+	hasOriginalWrite bool
 	// finishedWrites is indexed by the version of the request ID of each write in ranges.
 	finishedWrites map[base.Version]bool
 	// lastUnchecked is the last transaction that can have a conflict without an earlier one or a client's write, and
@@ -54,7 +59,10 @@ func indexReverts(transactions TransactionSequence) (map[base.ShardID]shardRever
 			return nil
 		}
 		reverts := shards[transaction.Shard]
-		reverts.generation = transaction.Generation
+		reverts.generation, reverts.firstVersion = transaction.Generation, cmp.Or(reverts.firstVersion, transaction.Version)
+		if err := reverts.findOriginalWrite(transaction); err != nil {
+			return err
+		}
 		if transaction.LastDiverged != 0 || transaction.ComparedAt != 0 {
 			reverts.lastUnchecked = transaction.Version
 		}
@@ -69,6 +77,16 @@ func indexReverts(transactions TransactionSequence) (map[base.ShardID]shardRever
 		shards[transaction.Shard] = reverts
 		return err
 	})
+}
+
+func (r *shardReverts) findOriginalWrite(transaction *Transaction) error {
+	for piece, err := range transaction.iteratePieces {
+		if err != nil || r.hasOriginalWrite {
+			return err
+		}
+		r.hasOriginalWrite = slices.ContainsFunc(piece.Writes, func(write command.ExportedWrite) bool { return write.Version >= r.firstVersion })
+	}
+	return nil
 }
 
 // listRewindMarkers sorts by version. The end of a restore precedes the other records of its entry.
@@ -154,8 +172,12 @@ func (r *shardReverts) addRange(end base.Version) {
 func (w *applyWindow) findInterruptedReverts() error {
 	var queues []*failover.ReapplicationQueue
 	for _, shard := range slices.Sorted(maps.Keys(w.reverts)) {
-		generation := cmp.Or(w.reverts[shard].generation, w.lastGeneration)
-		if generation != w.lastGeneration && len(w.reverts[shard].ranges) > 0 && !w.affectedShards[shard].GetUnavailable() {
+		generation, hasRange := cmp.Or(w.reverts[shard].generation, w.lastGeneration), len(w.reverts[shard].ranges) > 0
+		needsQuery := generation != w.lastGeneration && hasRange
+		if generation == w.lastGeneration && generation > 1 && !hasRange && !w.reverts[shard].hasOriginalWrite {
+			generation, needsQuery = generation-1, true
+		}
+		if needsQuery && !w.affectedShards[shard].GetUnavailable() {
 			queue := failover.NewPositionQueue(shard, generation)
 			queue.Commands = append(queue.Commands,
 				failover.NewPositionQueue(shard, w.lastGeneration).Commands[0], makeHoldCommand(generation, command.HoldQuery))
@@ -171,10 +193,30 @@ func (w *applyWindow) findInterruptedReverts() error {
 		// The position of a transaction in part is just before that transaction.
 		if revert := cmp.Or(reverts.findUnfinishedRange(position), reverts.findUnfinishedRange(position+1)); revert != nil && isPartial && laterPosition == 0 {
 			reverts.interruptedEnd = revert.end
-			w.reverts[queue.Shard] = reverts
 		}
+		if len(reverts.ranges) == 0 && laterPosition == 0 {
+			var err error
+			if reverts.isFragment, err = w.isRevertFragment(queue.Shard, position, isPartial); err != nil {
+				return err
+			}
+		}
+		w.reverts[queue.Shard] = reverts
 	}
 	return nil
+}
+
+// isRevertFragment reports whether the export of shard, which has only reapplied transactions and no finished revert, is from the
+// middle of a revert. The export of the promotion before, of which the shard has reached position, has those and the rest.
+// Processing them would hide the partial revert, or repeat them after its end.
+func (w *applyWindow) isRevertFragment(shard base.ShardID, position base.Version, isPartial bool) (bool, error) {
+	if pending := w.reverts[shard].pending; !isPartial {
+		return len(pending) > 0 && pending[0].Result.Version <= position, nil
+	}
+	start := &failover.ReapplicationQueue{Shard: shard, Commands: []command.Reapplication{makeStartQuery(w.lastGeneration-1, position+1)}}
+	if err := w.reapplier.RunQueues([]*failover.ReapplicationQueue{start}); err != nil {
+		return false, err
+	}
+	return !start.Results[0].Replayed, nil // The export completes a large transaction by itself.
 }
 
 // findUnfinishedRange returns the range that is applied in part once transaction is, or nil.
