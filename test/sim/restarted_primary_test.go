@@ -197,6 +197,7 @@ func TestRestartedSiteMarksItsStatusStale(t *testing.T) {
 		require.True(t, status.GetStale(), "status=%v", status)
 		require.Zero(t, status.StateId)
 		require.Contains(t, status.DegradedReasons[0], "dr confirm-no-promotion")
+		require.Contains(t, status.Advice, "nobody has run `twinkv dr fence`, run `twinkv dr confirm-no-promotion")
 	})
 }
 

@@ -51,7 +51,7 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 	result.Alarms = controlpb.EncodeAlarms("", in.Alarms)
 	controlpb.CollectAlarms(result)
 	controlpb.SetHeadline(result)
-	if in.isConfirmationAdvised(result) {
+	if in.IsConfirmationAdvised(result) {
 		result.Advice = fmt.Sprintf("Restore the link, and start the nodes that do not run: %[1]s must rule out a promotion of %[2]s. "+
 			"If %[2]s is lost and nobody has run `twinkv dr fence`, run `twinkv dr confirm-no-promotion %[3]s`.",
 			result.PrimarySite, result.SecondarySite, result.ClusterName)
@@ -59,9 +59,9 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 	return result
 }
 
-// isConfirmationAdvised reports whether `dr confirm-no-promotion` would end the AdmissionRefusal, which no restart does.
+// IsConfirmationAdvised reports whether `dr confirm-no-promotion` would end the AdmissionRefusal, which no restart does.
 // That command overrides no fence, and a site that is lost during a switchover needs a promotion instead.
-func (in *Input) isConfirmationAdvised(result *twinkvv1.Status) bool {
+func (in *Input) IsConfirmationAdvised(result *twinkvv1.Status) bool {
 	return in.AdmissionRefusal != "" && !in.State.IsFenced() && in.ArbiterHealth != controlpb.HealthFenced && !result.SwitchoverRunning
 }
 

@@ -31,10 +31,14 @@ func (l *Leader) buildStatus() *twinkvv1.Status {
 func (l *Leader) buildStatusResponse() *twinkvv1.Status {
 	status := l.buildStatus()
 	if status.ServingShardCount == 0 && !l.isPromotionRuledOut() {
+		advice := status.Advice
+		if !l.collectStatusInput().IsConfirmationAdvised(status) {
+			advice = "Ask a node of " + status.SecondarySite + ", and check the link. See \"Cold start\" in docs/operating/operations.md."
+		}
 		controlpb.RedactStatus(status)
 		status.DegradedReasons, status.ArbiterHealth = []string{coldStartRefusal}, l.describeArbiterHealth()
 		status.Headline = "The mode is unknown: " + status.SecondarySite + " may have been promoted"
-		status.Advice = "Ask a node of " + status.SecondarySite + ", and check the link. See \"Cold start\" in docs/operating/operations.md."
+		status.Advice = advice
 	}
 	return status
 }
