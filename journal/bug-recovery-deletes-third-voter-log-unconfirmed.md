@@ -15,3 +15,4 @@ After a refusal, the shard still continues without a loss if the dead nodes retu
 **Tests.** `TestRecoveryRefusesToDeleteLogOfThirdVoter`. The random forced recoveries pass the flag, and their checks are unchanged.
 
 **Cost.** A script that runs `dr recover` stops in this case, and forces no other shard until it has the flag.
+The command does not read those entries, so it also asks for the flag if the shard had no write during the outage.

@@ -72,7 +72,7 @@ func (v *clusterView) describeDisconnectedLogs(choices []Choice, logsByShard [][
 		return ""
 	}
 	slices.Sort(names)
-	return fmt.Sprintf("the recovery also deletes the later writes of %d shards from the third voters on %s, which lack the entries before them",
+	return fmt.Sprintf("the recovery also deletes any later writes of %d shards from the third voters on %s, which lack the entries before them",
 		shardCount, strings.Join(slices.Compact(names), ", "))
 }
 

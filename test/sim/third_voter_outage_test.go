@@ -126,7 +126,7 @@ func TestRecoveryRefusesToDeleteLogOfThirdVoter(t *testing.T) {
 		options.ConfirmDataLoss, options.DryRun = "", true
 		report, err := c.NewCoordinator(nil).RecoverShards(options)
 		require.NoError(t, err)
-		require.Contains(t, report.Summary, "deletes the later writes of 1 shards from the third voters on "+third.Spec.Name)
+		require.Contains(t, report.Summary, "deletes any later writes of 1 shards from the third voters on "+third.Spec.Name)
 		require.Contains(t, report.Shards[0].MissingMembers, third.Spec.Name)
 		c.RestoreSite(east)
 		c.RunOperations(30*time.Second, c.NewScan(0))
