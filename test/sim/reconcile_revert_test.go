@@ -264,6 +264,19 @@ func TestRemovedRevertReturnsWithLaterWriteOfSameEpoch(t *testing.T) {
 	})
 }
 
+// applyFirstRevertWrites interrupts an apply of file once it has sent at least writeCount values of command.MaxValueSize.
+func (s *reconciledShard) applyFirstRevertWrites(file []byte, writeCount int) {
+	sentSize := 0
+	s.beforeStep = func(request *failoverpb.Request) bool {
+		isKilled := sentSize > writeCount*command.MaxValueSize-command.MaxValueSize/2
+		sentSize += proto.Size(request)
+		return isKilled
+	}
+	_, err := s.tryApply(file, false)
+	require.Error(s.t, err)
+	s.beforeStep = nil
+}
+
 // The second promotion retains the first write of the revert, and its export has the next transactions, but not the last write.
 func TestSecondExportWithinRevertChangesNothing(t *testing.T) {
 	commitEntries := func(s *reconciledShard, first base.Epoch) {
@@ -278,21 +291,10 @@ func TestSecondExportWithinRevertChangesNothing(t *testing.T) {
 		s.finishRewind(rewind)
 	}
 	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
-		interruptApply := func(writeCount int) {
-			sentSize := 0
-			s.beforeStep = func(request *failoverpb.Request) bool {
-				isKilled := sentSize > writeCount*command.MaxValueSize-command.MaxValueSize/2
-				sentSize += proto.Size(request)
-				return isKilled
-			}
-			_, err := s.tryApply(file, false)
-			require.Error(t, err)
-			s.beforeStep = nil
-		}
-		interruptApply(1)
+		s.applyFirstRevertWrites(file, 1)
 		retainedCount := len(s.readContents())
 		s.rejoinAndCutLink()
-		interruptApply(3)
+		s.applyFirstRevertWrites(file, 3)
 		require.Greater(t, len(s.readContents()), retainedCount)
 		s.promoteAfterLoss(west, heldPromotion)
 		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
@@ -301,5 +303,29 @@ func TestSecondExportWithinRevertChangesNothing(t *testing.T) {
 		s.requireLargeTransaction(file)
 		s.applyExport(secondFile)
 		require.Len(t, s.readContents(), largeKeyCount)
+	})
+}
+
+// The first export completes the revert, and leaves the counter newer than the first transactions of the second export.
+func TestKnownIssueEarlierExportBlocksSecondExport(t *testing.T) {
+	commitEntries := func(s *reconciledShard, first base.Epoch) {
+		rewind := s.startRewind("large", first)
+		for index := range largeKeyCount {
+			s.commitRewindWrites(s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
+			s.commitTransaction(s.makeAddition("counter0", 1))
+		}
+		s.finishRewind(rewind)
+	}
+	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
+		s.applyFirstRevertWrites(file, 1)
+		s.rejoinAndCutLink()
+		require.Empty(t, s.applyExport(file))
+		s.ResumeWrites()
+		s.commitTransaction(s.makeAddition("counter0", 1))
+		s.promoteAfterLoss(west, heldPromotion)
+		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
+		require.Empty(t, s.applyExport(file))
+		reasons := s.applyExport(secondFile)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
 	})
 }
