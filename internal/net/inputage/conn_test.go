@@ -97,3 +97,14 @@ func TestMultiplexedRequestHasGreaterOfBothAges(t *testing.T) {
 		require.Equal(t, backlogAge+2*time.Second, getMultiplexedAge(time.Time{}))
 	})
 }
+
+func TestOutputDuringSilenceKeepsAgeOfInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := WrapConnection(nil, time.Now(), MaxAge)
+		readAge(t, c, time.Second)
+		time.Sleep(time.Minute)
+		_, err := c.Write(nil)
+		require.NoError(t, err)
+		require.Equal(t, time.Minute+time.Second, readAge(t, c, time.Second))
+	})
+}
