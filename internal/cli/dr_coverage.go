@@ -28,7 +28,7 @@ func newCoverageCommand(globals *globalFlags) *cobra.Command {
 			return explainRecoveryError(err)
 		}
 		current, _, _ := globals.fetchStatus(command.Context()) // Without a status, no fence is offered.
-		return globals.printResultAndSteps(command, coverages, listStepsAfterCoverage(command, current), func(t *table) {
+		return globals.printResultAndSteps(command, coverages, listStepsAfterCoverage(command, current, coverages), func(t *table) {
 			t.addRow("SITE", "PROMOTION TARGET", "SHARDS WITH A REPLICA", "OUTDATED", "MISSING NODES")
 			for _, site := range coverages {
 				t.addRow(site.Site, site.IsPromotionTarget, fmt.Sprintf("%d of %d", site.CoveredCount, site.ShardCount), site.OutdatedCount, formatList(site.MissingNodes))

@@ -26,9 +26,10 @@ func (g *globalFlags) printResultAndSteps(command *cobra.Command, value any, ste
 	return nil
 }
 
-// listStepsAfterCoverage offers a fence only if the primary site's controller does not answer.
-func listStepsAfterCoverage(command *cobra.Command, current *twinkvv1.Status) []nextStep {
-	if !current.GetStale() {
+// listStepsAfterCoverage offers a fence only if the primary site's controller does not answer, and the other site has a replica.
+func listStepsAfterCoverage(command *cobra.Command, current *twinkvv1.Status, coverages []failover.SiteCoverage) []nextStep {
+	isPromotable := func(site failover.SiteCoverage) bool { return site.IsPromotionTarget && site.CoveredCount > 0 }
+	if !current.GetStale() || !slices.ContainsFunc(coverages, isPromotable) {
 		return []nextStep{makeStatusStep(command)}
 	}
 	return []nextStep{{

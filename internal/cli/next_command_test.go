@@ -55,3 +55,13 @@ func TestDryRunOffersOnlyPossiblePromotions(t *testing.T) {
 		require.Equal(t, expected, strings.Join(listStepArguments(t, steps[0]), " "))
 	}
 }
+
+// A primary site that restarts without the secondary site has a stale status too.
+func TestCoverageOffersFenceOnlyIfTargetHasReplica(t *testing.T) {
+	for coveredCount, expectedCommand := range map[int]string{0: "status", 1: "dr fence --confirm-primary-fenced dev --no-evidence"} {
+		steps := listStepsAfterCoverage(parseCommand(t, "dr", "coverage"), &twinkvv1.Status{ClusterName: "dev", Stale: true},
+			[]failover.SiteCoverage{{CoveredCount: 4}, {IsPromotionTarget: true, CoveredCount: coveredCount}})
+		require.Len(t, steps, 1)
+		require.Equal(t, expectedCommand, strings.Join(listStepArguments(t, steps[0]), " "))
+	}
+}
