@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
@@ -146,6 +148,26 @@ func TestReadmissionWaitsForRestartedLateNode(t *testing.T) {
 		c.RunResumers(10*time.Second, nil)
 		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
 	}, 0)
+}
+
+// The voter is admitted and has offered the last write. It still answers the command, but no controller hears it.
+func TestKnownIssueReadmissionIgnoresDisconnectedNode(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		voter.release()
+		c.RunResumers(10*time.Second, nil)
+		controllers := c.GetControllers()
+		c.Network.Filter = func(frame *Frame) bool { return frame.From != voter || !slices.Contains(controllers, frame.To) }
+		c.RunFor(3 * time.Second)
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+		err := c.NewCoordinator(nil).CheckLateNodes()
+		if err == nil {
+			err = c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}})
+		}
+		c.Network.Filter = nil
+		c.RunResumers(10*time.Second, nil)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorContains(t, err, voter.Spec.Name) })
+	}, 1)
 }
 
 func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {

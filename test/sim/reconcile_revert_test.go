@@ -329,3 +329,33 @@ func TestKnownIssueEarlierExportBlocksSecondExport(t *testing.T) {
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
 	})
 }
+
+// The second export has only transactions of clients from between the two writes of the revert, which the first export completes.
+func TestKnownIssueSecondExportRepeatsTransactionsWithinRevert(t *testing.T) {
+	commitEntries := func(s *reconciledShard, first base.Epoch) {
+		rewind := s.startRewind("reverted", first)
+		s.commitRewindWrites(s.makePut("reverted-first0", 0))
+		for index := range largeKeyCount {
+			s.commitTransaction(s.makePut(fmt.Sprintf("job%d/0", index), command.MaxValueSize-16))
+		}
+		for index := range largeKeyCount {
+			s.commitTransaction(command.Write{Key: s.makeKey(fmt.Sprintf("job%d/0", index)), Delete: true})
+		}
+		s.commitRewindWrites(s.makePut("reverted-last0", 0))
+		s.finishRewind(rewind)
+	}
+	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
+		s.applyFirstRevertWrites(file, 1)
+		retainedCount := len(s.readContents())
+		s.rejoinAndCutLink()
+		s.applyFirstRevertWrites(file, 3)
+		require.Greater(t, len(s.readContents()), retainedCount)
+		s.promoteAfterLoss(west, heldPromotion)
+		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
+		require.Empty(t, s.applyExport(file))
+		require.Len(t, s.readContents(), 2)
+		s.applyExport(secondFile)
+		keyCount := len(s.readContents())
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 2, keyCount) })
+	})
+}
