@@ -44,7 +44,7 @@ func addRecoverFlags(command *cobra.Command, globals *globalFlags, options *fail
 		return err
 	}
 	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
-		return placeShards(globals, command, request)
+		return placeShards(globals, command, func() (*twinkvv1.PlaceShardsRequest, error) { return request, nil })
 	}
 	return flags
 }
@@ -172,10 +172,16 @@ func readStoppedStores(globals *globalFlags, command *cobra.Command, directories
 	return stores, nil
 }
 
-// placeShards repeats request while the controller is starting, or lacks the offer of a late node.
-func placeShards(globals *globalFlags, command *cobra.Command, request *twinkvv1.PlaceShardsRequest) (response *twinkvv1.OperationResponse, err error) {
+// placeShards sends a new result of buildRequest while the controller is starting, or the offer of a late node is pending.
+func placeShards(
+	globals *globalFlags, command *cobra.Command, buildRequest func() (*twinkvv1.PlaceShardsRequest, error),
+) (response *twinkvv1.OperationResponse, err error) {
 	var unknownOutcomeError error
 	err = retry.RunAttempts(command.Context(), offerTimeout, func() (isRetryable bool, err error) {
+		request, err := buildRequest()
+		if err != nil {
+			return errors.Is(err, failover.ErrOfferPending), err
+		}
 		response, err = callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			response, err := admin.PlaceShards(ctx, request)
 			isRetryable = status.Code(err) == codes.Unavailable
@@ -189,20 +195,18 @@ func placeShards(globals *globalFlags, command *cobra.Command, request *twinkvv1
 	return response, keepUnknownOutcome(unknownOutcomeError, err)
 }
 
-// waitForLateNodes covers the nodes that answer before a controller has heard them. Without an unavailable shard, none offers its store.
-func waitForLateNodes(globals *globalFlags, command *cobra.Command) error {
+// probeLateNodes covers the nodes that answer although no controller hears them. Without an unavailable shard, none offers its store.
+func probeLateNodes(globals *globalFlags, command *cobra.Command) (runningNodes []uint32, err error) {
 	current, _, err := globals.fetchStatus(command.Context())
 	if err != nil || !current.Stale && current.GetUnavailableShardCount() == 0 {
-		return err
+		return nil, err
 	}
 	coordinator, err := (&coordinatorFlags{globalFlags: globals, probeTimeout: failover.DefaultProbeTimeout}).newCoordinator(command)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return explainRecoveryError(retry.RunAttempts(command.Context(), offerTimeout, func() (isRetryable bool, err error) {
-		err = coordinator.CheckLateNodes()
-		return errors.Is(err, failover.ErrOfferPending), err
-	}))
+	runningNodes, err = coordinator.CheckLateNodes()
+	return runningNodes, explainRecoveryError(err)
 }
 
 func newReadmitCommand(globals *globalFlags) *cobra.Command {
@@ -215,10 +219,10 @@ func newReadmitCommand(globals *globalFlags) *cobra.Command {
 	}
 	command.Flags().Bool("confirm-exported", false, "has no effect, because a readmitted node keeps its earlier store")
 	command.RunE = func(command *cobra.Command, names []string) error {
-		if err := waitForLateNodes(globals, command); err != nil {
-			return err
-		}
-		response, err := placeShards(globals, command, &twinkvv1.PlaceShardsRequest{LateNodes: names})
+		response, err := placeShards(globals, command, func() (*twinkvv1.PlaceShardsRequest, error) {
+			runningNodes, err := probeLateNodes(globals, command)
+			return &twinkvv1.PlaceShardsRequest{LateNodes: names, RunningNodes: runningNodes}, err
+		})
 		if err != nil {
 			return err
 		}

@@ -13,10 +13,11 @@ var ErrOfferPending = errors.New("is running, and has yet to offer an earlier st
 
 // CheckLateNodes must precede a readmission. It fails if a node of the primary site answers with a store from before the promotion,
 // or has missed the promotion and is not admitted: it may have restarted after it moved that store aside.
-func (c *Coordinator) CheckLateNodes() error {
+// Otherwise it returns the twinkvv1.PlaceShardsRequest.RunningNodes.
+func (c *Coordinator) CheckLateNodes() (runningNodes []uint32, err error) {
 	view, err := c.probeCluster()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var lateNames []string
 	for _, node := range view.listIntact(view.PrimarySite) {
@@ -24,12 +25,15 @@ func (c *Coordinator) CheckLateNodes() error {
 	}
 	for _, node := range view.listNodes() {
 		state := view.states[node.ID]
+		if state != nil || view.rolledBack[node.ID] != nil {
+			runningNodes = append(runningNodes, uint32(node.ID))
+		}
 		if node.Site != view.PrimarySite || state.GetGeneration() == 0 {
 			continue
 		}
 		if base.Generation(state.Generation) < view.Generation || !state.Admitted && slices.Contains(lateNames, node.Name) {
-			return fmt.Errorf("%s %w; repeat the command, or stop that node", node.Name, ErrOfferPending)
+			return nil, fmt.Errorf("%s %w; repeat the command, or stop that node", node.Name, ErrOfferPending)
 		}
 	}
-	return nil
+	return runningNodes, nil
 }

@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
@@ -109,12 +107,12 @@ func TestReadmissionWaitsForNodeBeforeItsAdmission(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
 		learner.release()
 		c.RunResumers(10*time.Second, nil)
-		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
+		require.NoError(t, c.checkLateNodes())
 		controllers := c.GetControllers()
 		c.Network.Filter = func(frame *Frame) bool { return frame.From != voter || !slices.Contains(controllers, frame.To) }
 		voter.release()
 		c.RunFor(time.Second)
-		require.ErrorIs(t, c.NewCoordinator(nil).CheckLateNodes(), failover.ErrOfferPending)
+		require.ErrorIs(t, c.checkLateNodes(), failover.ErrOfferPending)
 		c.Network.Filter = func(frame *Frame) bool { return frame.To != voter || !slices.Contains(controllers, frame.From) }
 		c.RunFor(3 * time.Second)
 		require.Empty(t, voter.Quarantined)
@@ -123,7 +121,7 @@ func TestReadmissionWaitsForNodeBeforeItsAdmission(t *testing.T) {
 		require.True(t, controlpb.IsTemporaryRefusal(err))
 		c.Network.Filter = nil
 		c.RunResumers(10*time.Second, nil)
-		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
+		require.NoError(t, c.checkLateNodes())
 	}, 0)
 }
 
@@ -136,37 +134,63 @@ func TestReadmissionWaitsForRestartedLateNode(t *testing.T) {
 		voter.holdDown()
 		learner.release()
 		c.RunResumers(10*time.Second, nil)
-		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
+		require.NoError(t, c.checkLateNodes())
 		controllers := c.GetControllers()
 		c.Network.Filter = func(frame *Frame) bool { return frame.From != voter || !slices.Contains(controllers, frame.To) }
 		voter.release()
 		c.RunFor(time.Second)
-		err := c.NewCoordinator(nil).CheckLateNodes()
+		err := c.checkLateNodes()
 		require.ErrorIs(t, err, failover.ErrOfferPending)
 		require.ErrorContains(t, err, voter.Spec.Name)
 		c.Network.Filter = nil
 		c.RunResumers(10*time.Second, nil)
-		require.NoError(t, c.NewCoordinator(nil).CheckLateNodes())
+		require.NoError(t, c.checkLateNodes())
 	}, 0)
 }
 
-// The voter is admitted and has offered the last write. It still answers the command, but no controller hears it.
-func TestKnownIssueReadmissionIgnoresDisconnectedNode(t *testing.T) {
+func (c *Cluster) checkLateNodes() error {
+	_, err := c.NewCoordinator(nil).CheckLateNodes()
+	return err
+}
+
+// readmitWithDisconnectedVoter returns the result of a readmission of learner. The voter is admitted and has offered the
+// last write. It still answers the command, but no controller hears it.
+func (c *Cluster) readmitWithDisconnectedVoter(voter, learner *Process) error {
+	voter.release()
+	c.RunResumers(10*time.Second, nil)
+	controllers := c.GetControllers()
+	c.Network.Filter = func(frame *Frame) bool { return frame.From != voter || !slices.Contains(controllers, frame.To) }
+	defer func() { c.Network.Filter = nil }()
+	c.RunFor(3 * time.Second)
+	learner.release()
+	c.RunResumers(10*time.Second, nil)
+	return c.readmitNode(learner)
+}
+
+func (c *Cluster) readmitNode(node *Process) error {
+	runningNodes, err := c.NewCoordinator(nil).CheckLateNodes()
+	if err != nil {
+		return err
+	}
+	_, err = node.CallAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{node.Spec.Name}, RunningNodes: runningNodes})
+	return err
+}
+
+func TestReadmissionWaitsForDisconnectedNode(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
-		voter.release()
+		err := c.readmitWithDisconnectedVoter(voter, learner)
+		require.ErrorContains(t, err, voter.Spec.Name+" is running")
+		require.True(t, controlpb.IsTemporaryRefusal(err))
 		c.RunResumers(10*time.Second, nil)
-		controllers := c.GetControllers()
-		c.Network.Filter = func(frame *Frame) bool { return frame.From != voter || !slices.Contains(controllers, frame.To) }
-		c.RunFor(3 * time.Second)
-		learner.release()
+	}, 0)
+}
+
+func TestReadmissionProceedsOnceDisconnectedNodeStops(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		require.ErrorContains(t, c.readmitWithDisconnectedVoter(voter, learner), "stop that node")
+		voter.holdDown()
+		require.NoError(t, c.readmitNode(learner))
 		c.RunResumers(10*time.Second, nil)
-		err := c.NewCoordinator(nil).CheckLateNodes()
-		if err == nil {
-			err = c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}})
-		}
-		c.Network.Filter = nil
-		c.RunResumers(10*time.Second, nil)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorContains(t, err, voter.Spec.Name) })
 	}, 1)
 }
 

@@ -2355,8 +2355,10 @@ type PlaceShardsRequest struct {
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Changes nothing. The response has, for each shard, the recovery epoch of its last forced recovery or import.
 	ListServedEpochs bool `protobuf:"varint,8,opt,name=list_served_epochs,json=listServedEpochs,proto3" json:"list_served_epochs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With late_nodes: the IDs of the nodes that answer the caller. None of them counts as lost, even if no controller hears it.
+	RunningNodes  []uint32 `protobuf:"varint,9,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlaceShardsRequest) Reset() {
@@ -2443,6 +2445,13 @@ func (x *PlaceShardsRequest) GetListServedEpochs() bool {
 		return x.ListServedEpochs
 	}
 	return false
+}
+
+func (x *PlaceShardsRequest) GetRunningNodes() []uint32 {
+	if x != nil {
+		return x.RunningNodes
+	}
+	return nil
 }
 
 type SetMaintenanceRequest struct {
@@ -3677,7 +3686,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12*\n" +
 	"\x11confirm_data_loss\x18\n" +
-	" \x01(\tR\x0fconfirmDataLoss\"\xff\x01\n" +
+	" \x01(\tR\x0fconfirmDataLoss\"\xa4\x02\n" +
 	"\x12PlaceShardsRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1d\n" +
@@ -3688,7 +3697,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\vforced_logs\x18\x06 \x01(\fR\n" +
 	"forcedLogs\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12,\n" +
-	"\x12list_served_epochs\x18\b \x01(\bR\x10listServedEpochs\"1\n" +
+	"\x12list_served_epochs\x18\b \x01(\bR\x10listServedEpochs\x12#\n" +
+	"\rrunning_nodes\x18\t \x03(\rR\frunningNodes\"1\n" +
 	"\x15SetMaintenanceRequest\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\"6\n" +
 	"\x11ForceAsyncRequest\x12!\n" +

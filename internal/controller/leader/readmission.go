@@ -192,8 +192,9 @@ func (l *Leader) grantImports(
 	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves)
 }
 
-// readmitNodes grants the shards that the named late nodes hold, without waiting for the nodes that are down.
-func (l *Leader) readmitNodes(names []string) (*controlpb.Change, string, error) {
+// readmitNodes grants the shards that the named late nodes hold, without waiting for the nodes that neither
+// report nor are among runningNodes.
+func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb.Change, string, error) {
 	var ids []base.NodeID
 	for _, name := range names {
 		node, _, err := l.findNamedNode(name)
@@ -209,9 +210,16 @@ func (l *Leader) readmitNodes(names []string) (*controlpb.Change, string, error)
 		ids = append(ids, node.ID)
 	}
 	for node, s := range l.iterateStorageNodes {
+		if !l.isLate(node) || l.findOffer(node) != nil || !l.hasUnplacedShards() {
+			continue
+		}
 		// A node moves its earlier store aside only after its first report, and is admitted only after that.
 		hasEarlierStore := s.report.Disk.GetHasQuarantinedStore() || s.header.Generation != 0 && s.header.Generation < l.state.Topology.Generation
-		if l.isLate(node) && l.isFresh(s) && hasEarlierStore && l.findOffer(node) == nil && l.hasUnplacedShards() {
+		switch {
+		case !l.isFresh(s) && slices.Contains(runningNodes, uint32(node.ID)):
+			return nil, "", controlpb.NewTemporaryRefusal("%s is running and may have later writes, but the controller leader "+
+				"receives no report from it; restore its connection to the controllers, or stop that node", node.Name)
+		case l.isFresh(s) && hasEarlierStore:
 			return nil, "", controlpb.NewTemporaryRefusal(
 				"%s is running, and has yet to offer an earlier store that may have later writes; repeat the command, or stop that node", node.Name)
 		}
