@@ -194,6 +194,21 @@ func TestReadmissionProceedsOnceDisconnectedNodeStops(t *testing.T) {
 	}, 1)
 }
 
+// The voter is up, and only its quarantined store has replicas.
+func TestLateNodeIsNotRemovedWhileShardIsUnavailable(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		voter.release()
+		c.RunResumers(10*time.Second, nil)
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: voter.Spec.Name})
+		c.RunResumers(10*time.Second, nil)
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: voter.Spec.Name}), "missed the promotion")
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.RetireNodesRequest{Names: []string{voter.Spec.Name}}), "missed the promotion")
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: voter.Spec.Name, Cancel: true})
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+	}, 0)
+}
+
 func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
 		voter.DamageValue(0, 0)

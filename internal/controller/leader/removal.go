@@ -49,6 +49,14 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 	if isConfirmed, err := l.parseConfirmation(confirmation); isConfirmed || err != nil {
 		return err
 	}
+	for _, node := range nodes {
+		// Its report counts no replica of its quarantined store, which it cannot offer after a removal or a retirement.
+		if l.isUp(l.getSession(node.ID)) && l.isLate(node) && l.hasUnplacedShards() {
+			return status.Errorf(codes.FailedPrecondition,
+				"%s missed the promotion, and its earlier store may have the last copy of an unavailable shard; start the other nodes that missed it, "+
+					"run `twinkv dr readmit` or `twinkv dr import` if they are lost, or pass --confirm-data-loss CLUSTER_NAME", node.Name)
+		}
+	}
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool {
 		s := l.getSession(node.ID)
 		return l.state.FindRecord(node.ID).StoreSerialUnused ||
