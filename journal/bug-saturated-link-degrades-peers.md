@@ -13,4 +13,4 @@
 
 **Tests.** `TestUnequalBacklogsOnLinkChangeNoRole`. `TestSecondaryVoterWithBlockedPathAcrossLinkIsReplaced` covers the fault that must still be detected.
 
-**Cost.** A secondary node whose path across the link is slow, but makes steady progress, keeps its votes.
+**Cost.** A secondary node whose path across the link is slow, but makes steady progress, keeps its votes. A [later fix](bug-narrow-port-with-progress-keeps-votes.md) narrows that.

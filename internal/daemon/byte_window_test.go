@@ -90,3 +90,18 @@ func TestLargeWritesBehindBacklogOfOutageAreNotRefused(t *testing.T) {
 	require.Zero(t, m.refusedCount)
 	require.Zero(t, m.queue.writes.size)
 }
+
+// Writes of 700 bytes reach the limit on the count of requests too.
+func TestWritesBehindSuspectedPeerAreRefusedOnlyAfterSuspicion(t *testing.T) {
+	const offeredRate = 1_400_000
+	for _, size := range []int{700, 100_000} {
+		m := linkModel{queue: newRequestQueue(), write: make([]byte, size)}
+		m.runFor(5*time.Second, offeredRate, 10*offeredRate)
+		m.limiter.ObserveSuspicion(true)
+		m.runFor(3*time.Second, offeredRate, offeredRate/4)
+		m.limiter.ObserveSuspicion(false)
+		require.Zero(t, m.refusedCount, "size=%d", size)
+		m.runFor(500*time.Millisecond, offeredRate, offeredRate/4)
+		require.Positive(t, m.refusedCount, "size=%d", size)
+	}
+}

@@ -12,7 +12,7 @@ func (n *Node) sendDueProbes() {
 		return
 	}
 	for _, p := range n.peers.sorted {
-		if probe, isDue := n.peers.detector.PrepareProbe(n.now, &p.Peer); isDue {
+		if probe, isDue := n.peers.detector.PrepareProbe(n.now, &p.Peer, n.partition.GetSentSize(p.ID)); isDue {
 			n.sendProbe(p, probe)
 		}
 	}
@@ -31,6 +31,7 @@ func (n *Node) receiveProbe(header *wire.Header, payload []byte) error {
 	if probe.IsResponse {
 		sender.ReceiveProbeResponse(n.now, probe)
 	} else {
+		sender.ReceiveProbeRequest(n.now, probe)
 		probe.IsResponse = true
 		n.sendProbe(sender, probe)
 	}

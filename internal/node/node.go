@@ -191,6 +191,7 @@ func (n *Node) runTick() {
 	n.scheduler.RunTick(n.now, n.log.GetSubmittedSize(), n.identity.StateID.GetMode() == base.ModeSync)
 	// After a neighbor's failure, writes may wait for a learner swap or a mode switch.
 	isFailingOver := n.peers.detector.HasRecentFailure(n.now, n.settings.MaxWriteStall)
+	n.partition.ObserveSuspicion(n.peers.detector.HasSuspectedDataPath(n.now))
 	n.partition.RunTick(isFailingOver, n.peers.detector.IsStarved())
 	n.maintainLog()
 	n.recovery.SaveLayouts(n.now)

@@ -1,16 +1,20 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // maxDataPathStall is well below async_after.
@@ -49,6 +53,53 @@ func TestNodeWithCongestedPortLosesItsRoles(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 		}
 		c.Network.GetExtraDelay = nil
+	})
+}
+
+// runWithFairNarrowPort offers 640 kB/s to each leader, or with hasIdleNeighbors only to that of shard 0. It limits each connection
+// to that shard's secondary voter to 380 kB/s, so heartbeats and the probes within its site stay in time, and no connection falls
+// silent. checkLatency gets the latency of a write 3 s later.
+func runWithFairNarrowPort(t *testing.T, nodeCount int, hasIdleNeighbors bool, checkLatency func(time.Duration)) {
+	t.Parallel()
+	const shardsPerLeader, valueSize, writeInterval = 4, 8000, 50 * time.Millisecond
+	shardCount := nodeCount * shardsPerLeader
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: nodeCount, ShardCount: shardCount, CheckpointSize: 16 << 20}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(timing.StableAfter)
+		victim := c.GetLayout(0)[topology.SlotSecondaryVoter]
+		runWrites := func(duration time.Duration) {
+			for deadline := c.now + duration; c.now < deadline; c.RunFor(writeInterval) {
+				for shard := range base.ShardID(shardCount) {
+					leader := c.FindLeader(shard)
+					if allowance, _ := leader.GetNode().GetAllowances(); allowance.StartSize == 0 || hasIdleNeighbors && leader != c.FindLeader(0) {
+						continue
+					}
+					write := command.Write{Key: fmt.Append(c.GetKey(shard, 0), c.now), Value: make([]byte, valueSize)}
+					c.StartAttempt(leader, c.NewWrite(shard, command.Command{Writes: []command.Write{write}}), c.CompleteOperation)
+				}
+			}
+		}
+		runWrites(2 * time.Second)
+		c.limitSelectedConnections(380_000, func(frame *Frame) bool { return frame.To == victim })
+		runWrites(3 * time.Second)
+		latency := c.measureWriteLatency()
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		c.Network.GetExtraDelay = nil
+		checkLatency(latency)
+	})
+}
+
+func TestSecondaryNodeWithFairNarrowPortLosesItsVotes(t *testing.T) {
+	for _, nodeCount := range []int{2, 3} {
+		t.Run(fmt.Sprint("nodeCount=", nodeCount), func(t *testing.T) {
+			runWithFairNarrowPort(t, nodeCount, false, func(latency time.Duration) { require.Less(t, latency, 100*time.Millisecond) })
+		})
+	}
+}
+
+func TestKnownIssueNarrowPortOfBusiestConnectionKeepsVotes(t *testing.T) {
+	runWithFairNarrowPort(t, 3, true, func(latency time.Duration) {
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, latency, 100*time.Millisecond) })
 	})
 }
 

@@ -53,13 +53,19 @@ func (c *Cluster) newIncompressiblePut(size int) *Operation {
 func (c *Cluster) limitConnections(leader *Process) { c.limitConnectionsTo(leader, 200_000) }
 
 func (c *Cluster) limitConnectionsTo(leader *Process, connectionBytesPerSecond int) {
-	busyUntil := map[*Process]time.Duration{}
+	c.limitSelectedConnections(connectionBytesPerSecond, func(frame *Frame) bool { return frame.From == leader && frame.To.Spec.Site != east })
+}
+
+// limitSelectedConnections gives each foreground connection whose frames are selected a fixed bandwidth.
+func (c *Cluster) limitSelectedConnections(connectionBytesPerSecond int, isSelected func(*Frame) bool) {
+	busyUntil := map[[2]*Process]time.Duration{}
 	c.Network.GetExtraDelay = func(frame *Frame) time.Duration {
-		if frame.From != leader || frame.To.Spec.Site == east || frame.Lane != env.LaneForeground {
+		if !isSelected(frame) || frame.Lane != env.LaneForeground {
 			return 0
 		}
-		busyUntil[frame.To] = max(busyUntil[frame.To], c.now) + time.Second*time.Duration(len(frame.data))/time.Duration(connectionBytesPerSecond)
-		return busyUntil[frame.To] - c.now
+		ends := [2]*Process{frame.From, frame.To}
+		busyUntil[ends] = max(busyUntil[ends], c.now) + time.Second*time.Duration(len(frame.data))/time.Duration(connectionBytesPerSecond)
+		return busyUntil[ends] - c.now
 	}
 }
 

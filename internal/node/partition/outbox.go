@@ -135,6 +135,7 @@ func (p *Partition) sendOutbox(remote *peer) {
 		remote.observeFrameSize(p.now, len(remote.outbox))
 	}
 	if remote.ExchangesMessages {
+		remote.sentSize += uint64(len(remote.outbox))
 		p.environment.SendFrame(remote.id, env.LaneForeground, remote.outbox)
 	}
 	remote.outbox, remote.deadline, remote.urgencies, remote.hasWrites = remote.outbox[:0], env.Never, 0, false

@@ -51,6 +51,8 @@ type peer struct {
 	// largestFrameSize is that of the largest recent frame of shard messages to the peer, sent at about largestFrameAt.
 	largestFrameSize int
 	largestFrameAt   env.Instant
+	// sentSize is the size of all frames of shard messages to the peer.
+	sentSize uint64
 	// catchUpAt is when the peer last sent a catch-up request or notice, or zero.
 	catchUpAt env.Instant
 	// voterCount is the number of led shards in which the peer votes, as of the last CollectNeighbors.
@@ -81,6 +83,9 @@ func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 		p.probePeer(remote)
 	}
 }
+
+// GetSentSize returns the size of all frames of shard messages to a peer.
+func (p *Partition) GetSentSize(id base.NodeID) uint64 { return p.getPeer(id).sentSize }
 
 // ForgetPeer handles a peer's restart: it leads nothing, and has lost the messages in flight.
 func (p *Partition) ForgetPeer(id base.NodeID) {

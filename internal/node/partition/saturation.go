@@ -24,6 +24,9 @@ func (p *Partition) ObserveBacklogs(writes, reads overload.Backlog) {
 	p.reads.getLoad.ObserveBacklog(p.now, reads)
 }
 
+// ObserveSuspicion takes whether writes may be waiting for a slow peer that is about to be replaced.
+func (p *Partition) ObserveSuspicion(isPeerSuspected bool) { p.load.ObserveSuspicion(isPeerSuspected) }
+
 // countBlockedWrites returns the number of writes in blocked shards that send no entries to the other site. The writes
 // of any other blocked shard may be the cause of its delay.
 func (p *Partition) countBlockedWrites() (count int) {

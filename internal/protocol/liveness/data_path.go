@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -21,7 +22,8 @@ const probePaddingSize = 10 << 10
 type Probe struct {
 	IsResponse bool
 	sentAt     env.Instant
-	padding    []byte
+	// padding is empty, or starts with the requester's getPunctualRate as a varint.
+	padding []byte
 }
 
 // AppendProbe appends the encoding of probe to buffer.
@@ -44,6 +46,12 @@ type dataPath struct {
 	pendingSince, paddedSince env.Instant
 	// roundTrip is that of the latest response.
 	roundTrip time.Duration
+	// lateSince is the first of the consecutive ticks at which the delay exceeded timing.LateProbeAfter, or zero.
+	lateSince env.Instant
+	delivery  deliveryMeter
+	// announcedRate is the peer's getPunctualRate, from its latest request.
+	announcedRate float64
+	request       Contact
 }
 
 func (p *dataPath) getDelay(now env.Instant) time.Duration {
@@ -54,11 +62,12 @@ func (p *dataPath) getSilence(now env.Instant) time.Duration {
 	return now.Sub(cmp.Or(p.pendingSince, now))
 }
 
-// PrepareProbe returns the request that the caller must send to p at now, if one is due.
+// PrepareProbe returns the request that the caller must send to p at now, if one is due. sentSize is the size of all Raft
+// messages to p so far.
 //
 // After any late probe, those within the site are padded. Those across the link are padded only while the former get
 // no response, so a congested link gets no further load.
-func (d *Detector) PrepareProbe(now env.Instant, p *Peer) (probe Probe, isDue bool) {
+func (d *Detector) PrepareProbe(now env.Instant, p *Peer, sentSize uint64) (probe Probe, isDue bool) {
 	path := &p.dataPath
 	isPadded := d.lateProbe.IsLive(now, timing.DegradedAfter) &&
 		(p.Site == d.site || d.countSilentPaths(now, timing.LateProbeAfter, false) > 0)
@@ -71,18 +80,30 @@ func (d *Detector) PrepareProbe(now env.Instant, p *Peer) (probe Probe, isDue bo
 	}
 	probe.sentAt, path.probedAt = now, now
 	path.startedAt, path.pendingSince = cmp.Or(path.startedAt, now), cmp.Or(path.pendingSince, now)
+	path.delivery.observeProbe(now, sentSize)
+	if p.Site == d.site {
+		probe.padding = binary.AppendUvarint(nil, uint64(d.getPunctualRate(now)))
+	}
 	if isPadded {
-		probe.padding, path.paddedSince = make([]byte, probePaddingSize), cmp.Or(path.paddedSince, now)
+		probe.padding, path.paddedSince = append(probe.padding, make([]byte, probePaddingSize)...), cmp.Or(path.paddedSince, now)
 	}
 	return probe, true
 }
 
 func (p *Peer) isProbed() bool { return p.IsNeighbor && p.health.Has(membership.Reachable) }
 
+// ReceiveProbeRequest processes a request of p.
+func (p *Peer) ReceiveProbeRequest(now env.Instant, request Probe) {
+	rate, _ := binary.Uvarint(request.padding)
+	p.dataPath.announcedRate = float64(rate)
+	p.dataPath.request.RecordMessage(now)
+}
+
 // ReceiveProbeResponse processes a response of p.
 func (p *Peer) ReceiveProbeResponse(now env.Instant, response Probe) {
 	if path := &p.dataPath; path.startedAt <= response.sentAt && response.sentAt <= path.probedAt {
 		path.pendingSince, path.paddedSince, path.roundTrip = 0, 0, now.Sub(response.sentAt)
+		path.delivery.observeResponse(now, response.sentAt)
 	}
 }
 
@@ -91,8 +112,14 @@ func (p *Peer) ReceiveProbeResponse(now env.Instant, response Probe) {
 func (d *Detector) IsNetworkStalled(now env.Instant) bool {
 	for _, p := range d.peers {
 		if p.dataPath.getDelay(now) > timing.LateProbeAfter {
+			if !p.lateProbe.IsLive(now, timing.SlownessWindow) {
+				p.firstLateProbe.RecordMessage(now)
+			}
 			d.lateProbe.RecordMessage(now)
 			p.lateProbe.RecordMessage(now)
+			p.dataPath.lateSince = cmp.Or(p.dataPath.lateSince, now)
+		} else {
+			p.dataPath.lateSince = 0
 		}
 	}
 	timeout := timing.SuspectTimeout + d.extension
@@ -147,8 +174,12 @@ func (d *Detector) isOnlyLatePeer(now env.Instant, p *Peer) bool {
 }
 
 // checkDataPath records a slow probe of p, and whether that degrades p. A saturated link delays only its busy connections, and
-// a change of voters would only move the backlog. A peer in the other site is therefore degraded only while no response arrives.
+// a change of voters would only move the backlog. A peer in the other site is therefore degraded only while no response arrives,
+// or with hasNarrowPath.
 func (d *Detector) checkDataPath(now env.Instant, p *Peer) {
+	if d.hasNarrowPath(now, p) {
+		p.dataPathFault.RecordMessage(now)
+	}
 	if !d.isDataPathSlow(now, p) {
 		return
 	}

@@ -55,6 +55,8 @@ type Peer struct {
 	exclusiveReport Contact
 	// lateProbe is when that delay last exceeded timing.LateProbeAfter, and dataPathFault the last slowProbe that degraded the peer.
 	lateProbe, dataPathFault Contact
+	// firstLateProbe is the latest lateProbe that followed none within timing.SlownessWindow.
+	firstLateProbe Contact
 	// lateDelay is the value for the next Heartbeat to the peer.
 	lateDelay time.Duration
 	// fastDetectionAt is the instant from which timing.FastSuspectTimeout may apply. A peer that has just started, or

@@ -44,6 +44,8 @@ type byteWindow struct {
 	busySince, saturatedUntil env.Instant
 	// backlogUntil is backlogDuration after the last failover. Until then, its backlog may explain a full window.
 	backlogUntil env.Instant
+	// isQueueLimited is set while maxWaitingDelay applies.
+	isQueueLimited bool
 }
 
 func (w *byteWindow) observeCompletion(size int, latency time.Duration) {
@@ -92,6 +94,11 @@ func (w *byteWindow) updateWindow(now env.Instant, acceptedSize, exemptSize, wai
 	}
 }
 
+// updateQueueLimit must follow updateWindow. isPeerSuspected postpones the limit, but does not end it.
+func (w *byteWindow) updateQueueLimit(isPeerSuspected bool) {
+	w.isQueueLimited = w.updatedAt.Sub(w.fullSince) >= rampTime && (w.isQueueLimited || !isPeerSuspected)
+}
+
 func (w *byteWindow) updateSaturation(isBusy bool) {
 	if !isBusy || w.isSuspended() {
 		w.busySince = w.updatedAt
@@ -128,7 +135,7 @@ func (w *byteWindow) getAllowedSizes(acceptedSize, exemptSize int) (startSize, q
 		return NoLimit, NoLimit
 	}
 	startSize = max(w.getSize()+w.blockedSize-w.computeRunningSize(acceptedSize, exemptSize), 0)
-	if w.updatedAt.Sub(w.fullSince) < rampTime {
+	if !w.isQueueLimited {
 		return startSize, NoLimit
 	}
 	return startSize, max(int(w.throughput*maxWaitingDelay.Seconds()), minByteWindowSize)

@@ -74,6 +74,8 @@ type Limiter struct {
 	bytes        byteWindow
 	// exemptSize is the part of acceptedSize that bytes does not count.
 	exemptSize int
+	// isPeerSuspected is the value of the last ObserveSuspicion.
+	isPeerSuspected bool
 	// limit is zero unless load is being shed.
 	limit int
 	// refusedAt is when limit was set, or last refused a request.
@@ -139,6 +141,10 @@ func (l *Limiter) ObserveBacklog(now env.Instant, backlog Backlog) {
 // ObserveBlockedCount takes the number of accepted requests that cannot complete until a replica returns or the mode changes.
 func (l *Limiter) ObserveBlockedCount(count int) { l.observedBlockedCount = count }
 
+// ObserveSuspicion takes whether the requests may be waiting for a slow peer that is about to be replaced. The windows still
+// apply then, because the link may be saturated instead, but the queue in front of them starts no refusals.
+func (l *Limiter) ObserveSuspicion(isPeerSuspected bool) { l.isPeerSuspected = isPeerSuspected }
+
 // setBlockedCount does not count the requests that return to the queue as its growth.
 func (l *Limiter) setBlockedCount(count int) {
 	count = min(count, l.acceptedCount)
@@ -190,6 +196,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	l.concurrency.updateSize(now, l.throughput, l.acceptedCount, isFailingOver)
 	l.concurrency.updateBlockedCount(now, l.acceptedCount, l.completedCount, isFailingOver)
 	l.bytes.updateWindow(now, l.acceptedSize, l.exemptSize, l.waitingCount, isFailingOver, isStarved)
+	l.bytes.updateQueueLimit(l.isPeerSuspected)
 	isFailingOver = isFailingOver && !isStarved
 	isStalled := isFailingOver && l.completedCount == 0
 	if !isStalled {
@@ -214,7 +221,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	if queueLength <= l.previousCount {
 		l.shrunkAt = now
 	}
-	if l.limit == 0 && l.isOverloaded(now, isStarved) {
+	if l.limit == 0 && (isStarved || !l.isPeerSuspected) && l.isOverloaded(now, isStarved) {
 		l.refusedAt = now
 	}
 	if l.completedCount > 0 || isStarved {
