@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/periodic"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 const (
@@ -51,19 +52,27 @@ func (p *Process) findQuarantinedStores() (sources []offline.Source) {
 	return sources
 }
 
-// resumeShards runs a reconcile.Resumer on the latest quarantined store until it has finished or the node stops.
+// listResumerSources is findQuarantinedStores with an unreadable source for each directory in which no store is found.
+func (p *Process) listResumerSources() (sources []offline.Source) {
+	for _, name := range p.listQuarantineNames() {
+		found, err := offline.FindSources([]string{filepath.Join(p.Self.DataDirectory, name)})
+		if len(found) == 0 {
+			found = []offline.Source{offline.MakeUnreadableSource(name, cmp.Or(err, fmt.Errorf("the directory holds no store: %w", wal.ErrCorrupt)))}
+		}
+		sources = append(sources, found...)
+	}
+	return sources
+}
+
+// resumeShards runs a reconcile.Resumer on the quarantined stores until it has finished or the node stops.
 func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
-	names := p.listQuarantineNames()
-	if len(names) == 0 {
-		return
-	}
-	sources, err := offline.FindSources([]string{filepath.Join(p.Self.DataDirectory, names[len(names)-1])})
+	sources := p.listResumerSources()
 	if len(sources) == 0 {
-		p.Logger.Warn("the latest quarantine directory holds no store", "name", names[len(names)-1], "error", err)
 		return
 	}
+	var err error
 	ctx := machineLoop.GetContext()
-	resumer := newResumer(ctx, machineLoop, machine, sources[0])
+	resumer := newResumer(ctx, machineLoop, machine, sources)
 	for interval, isFinished := resumeInterval, false; !isFinished; {
 		select {
 		case <-ctx.Done():
@@ -83,13 +92,13 @@ func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
 	}
 }
 
-func newResumer(ctx context.Context, machineLoop *loop.Loop, machine *node.Node, source offline.Source) *reconcile.Resumer {
+func newResumer(ctx context.Context, machineLoop *loop.Loop, machine *node.Node, sources []offline.Source) *reconcile.Resumer {
 	type adminResult struct {
 		response proto.Message
 		err      error
 	}
 	return &reconcile.Resumer{
-		Source: source,
+		Sources: sources,
 		CallNode: func(request *failoverpb.Request) failover.Reply {
 			reply, err := loop.Await(ctx, machineLoop, func(done func(failover.Reply)) { machine.SubmitRecovery(request, done) })
 			reply.Err = cmp.Or(err, reply.Err)

@@ -133,7 +133,7 @@ func TestRolledBackLateStoresDoNotResumeShard(t *testing.T) {
 				for range 10 {
 					for index, p := range slices.Concat(current[2:], outdated) {
 						resumer := p.newResumer(nil)
-						resumer.Source.IsRolledBack = index < rolledBackCount
+						resumer.Sources[0].IsRolledBack = index < rolledBackCount
 						_, err := resumer.RunRound(p.GetNode().GetTopology())
 						require.NoError(t, err)
 					}

@@ -197,11 +197,14 @@ func (p *Process) makeBasis() *offline.Basis {
 	if !p.Storage.hasQuarantinedStore {
 		return nil
 	}
-	var sources []offline.Source
+	return offline.NewBasis(p.listQuarantinedSources(), p.makeLogger())
+}
+
+func (p *Process) listQuarantinedSources() (sources []offline.Source) {
 	for _, storage := range p.Quarantined {
 		sources = append(sources, p.makeSource(storage))
 	}
-	return offline.NewBasis(sources, p.makeLogger())
+	return sources
 }
 
 // handleStop does what the daemon and its supervisor do when a machine stops itself.

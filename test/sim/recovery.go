@@ -33,9 +33,7 @@ func (p *Process) makeSource(storage Storage) offline.Source {
 // listFormerStores returns the quarantined stores, and the stores that take no part in the newest generation.
 func (c *Cluster) listFormerStores() (sources []offline.Source) {
 	for _, p := range c.GetNodes() {
-		for _, storage := range p.Quarantined {
-			sources = append(sources, p.makeSource(storage))
-		}
+		sources = append(sources, p.listQuarantinedSources()...)
 		if !p.IsRunning() || p.GetNode().GetIdentity().Generation < c.generation {
 			sources = append(sources, p.makeSource(p.Storage))
 		}
@@ -120,7 +118,7 @@ func (c *Cluster) isServingNewest(p *Process) bool {
 func (p *Process) newResumer(beforeStep func(*failoverpb.Request) bool) *reconcile.Resumer {
 	caller := &recoveryCaller{cluster: p.cluster, beforeStep: beforeStep}
 	return &reconcile.Resumer{
-		Source: p.makeSource(p.Quarantined[len(p.Quarantined)-1]),
+		Sources: p.listQuarantinedSources(),
 		CallNode: func(request *failoverpb.Request) failover.Reply {
 			return caller.CallNodes([]topology.Node{p.Spec}, request, time.Minute)[0]
 		},
@@ -132,7 +130,7 @@ func (p *Process) newResumer(beforeStep func(*failoverpb.Request) bool) *reconci
 	}
 }
 
-// RunResumers does for duration what the daemon of each serving node does with its latest quarantined store.
+// RunResumers does for duration what the daemon of each serving node does with its quarantined stores.
 // beforeStep may be nil; see recoveryCaller.
 func (c *Cluster) RunResumers(duration time.Duration, beforeStep func(*failoverpb.Request) bool) {
 	for deadline := c.now + duration; c.now < deadline; c.RunFor(500 * time.Millisecond) {

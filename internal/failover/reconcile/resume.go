@@ -13,21 +13,30 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // Resumer continues the shards that a promotion left unavailable, from the store that a node moved aside because
 // it missed that promotion. It offers their logs to the controller, and imports the shards that it is granted.
 type Resumer struct {
-	// Source is the node's latest quarantined store.
-	Source offline.Source
+	// Sources are the node's quarantined stores, the oldest first.
+	Sources []offline.Source
 	// CallNode executes a recovery step on the node, and SubmitOffer an admin request through it.
 	CallNode    func(*failoverpb.Request) failover.Reply
 	SubmitOffer func(*controlpb.ShardOffer) (*controlpb.ImportGrant, error)
 
-	// stopped is nil until Source has been read, which is needless while every shard has a layout.
-	stopped *failover.StoppedStore
+	// fenced is nil until Sources have been read, which only a shard without a layout or a grant requires.
+	fenced *fencedStore
 	// corruptShards are not read again, even for an outdated grant: an operator may be importing them.
 	corruptShards []uint32
+}
+
+// fencedStore is the latest of Resumer.Sources that has the fenced generation.
+type fencedStore struct {
+	// StoppedStore is zero if there is none, or it is damaged. Its Logs omit the shards that had a layout when it was read.
+	failover.StoppedStore
+	// isLatest is set if it is intact, and every later source is known to be from after the promotion.
+	isLatest bool
 }
 
 // RunRound makes an offer, imports the granted shards, and releases the grants of the corrupt ones.
@@ -56,7 +65,7 @@ func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err err
 		chunk.MinEpoch = 1 // No epoch is skipped: the missing shard has prevented every snapshot of this generation.
 		return call(&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}}).Err
 	}
-	corruptShards, err := sendShards(r.Source, controlpb.ConvertIDs[base.ShardID](granted), sendChunk)
+	corruptShards, err := r.importShards(cluster, granted, sendChunk)
 	if len(corruptShards) > 0 {
 		r.corruptShards = append(r.corruptShards, corruptShards...)
 		release := proto.CloneOf(offer)
@@ -81,18 +90,60 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 	if !slices.Contains(cluster.Layouts, topology.Layout{}) {
 		return offer, nil
 	}
-	if r.stopped == nil {
-		stopped, err := ReadStoppedStore(r.Source)
-		if err != nil {
-			return nil, err
-		}
-		r.stopped = &stopped
+	if err := r.loadFencedStore(cluster); err != nil {
+		return nil, err
 	}
-	isUsable := !r.stopped.IsDamaged && r.stopped.ClusterID == cluster.ClusterID && r.stopped.Generation+1 == cluster.Generation
-	offer.Incomplete = !isUsable || r.stopped.IsRolledBack
-	if isUsable {
-		isPlaced := func(log failover.ReplicaLog) bool { return cluster.Layouts[log.Shard] != topology.Layout{} }
-		offer.Logs = failover.EncodeLogs(slices.DeleteFunc(slices.Clone(r.stopped.Logs), isPlaced)...)
-	}
+	offer.Incomplete = !r.fenced.isLatest || r.fenced.IsRolledBack
+	offer.Logs = failover.EncodeLogs(listUnplacedLogs(cluster, r.fenced.Logs)...)
 	return offer, nil
+}
+
+func listUnplacedLogs(cluster *topology.Topology, logs []failover.ReplicaLog) []failover.ReplicaLog {
+	return slices.DeleteFunc(slices.Clone(logs), func(log failover.ReplicaLog) bool { return cluster.Layouts[log.Shard] != topology.Layout{} })
+}
+
+// loadFencedStore sets r.fenced. It fails on an error that may be transient, because an earlier source may be outdated.
+func (r *Resumer) loadFencedStore(cluster *topology.Topology) error {
+	if r.fenced != nil {
+		return nil
+	}
+	fenced, isLatest := &fencedStore{}, true
+	for _, source := range slices.Backward(r.Sources) {
+		stopped, err := ReadStoppedStore(source)
+		isSameCluster := stopped.ClusterID == cluster.ClusterID
+		isFenced := isSameCluster && stopped.Generation+1 == cluster.Generation
+		isLogRead := stopped.LastSequence != 0 || stopped.IsDamaged || errors.Is(err, wal.ErrCorrupt)
+		if err != nil && (isFenced || !isLogRead) {
+			return err
+		}
+		if isFenced {
+			if !stopped.IsDamaged {
+				stopped.Logs = listUnplacedLogs(cluster, stopped.Logs)
+				fenced = &fencedStore{StoppedStore: stopped, isLatest: isLatest}
+			}
+			break
+		}
+		isLatest = isLatest && isSameCluster && stopped.Generation == cluster.Generation
+	}
+	r.fenced = fenced
+	return nil
+}
+
+// importShards returns the shards whose grants must be released, like failover.StoppedStore.SendShards.
+func (r *Resumer) importShards(cluster *topology.Topology, granted []uint32, send failover.ChunkSender) (corruptShards []uint32, err error) {
+	if len(granted) == 0 {
+		return nil, nil
+	}
+	if err := r.loadFencedStore(cluster); err != nil {
+		return nil, err
+	}
+	if !r.fenced.isLatest { // An earlier process may have offered a store that has been damaged since.
+		unoffered := slices.DeleteFunc(slices.Clone(granted), func(shard uint32) bool {
+			return slices.ContainsFunc(r.fenced.Logs, func(log failover.ReplicaLog) bool { return uint32(log.Shard) == shard })
+		})
+		if len(unoffered) > 0 {
+			return unoffered, fmt.Errorf("shards=%v may have been granted for a quarantined store that is damaged", unoffered)
+		}
+	}
+	return r.fenced.SendShards(controlpb.ConvertIDs[base.ShardID](granted), send)
 }

@@ -58,6 +58,11 @@ func makeSource(path string) Source {
 	}
 }
 
+// MakeUnreadableSource returns a Source whose Open fails with cause.
+func MakeUnreadableSource(name string, cause error) Source {
+	return Source{Name: name, Open: func() (disk.FS, engine.Engine, func(), error) { return nil, nil, nil, cause }}
+}
+
 func isDirectory(parent, name string) bool {
 	info, err := os.Stat(filepath.Join(parent, name))
 	return err == nil && info.IsDir()
