@@ -6,7 +6,7 @@
 - **Cause.** The second export had the middle of the revert, with the clients' transactions between its commands. Processing it gave the shard a position in the later generation, which hides the earlier
   partial revert. After the first export had completed the revert, it repeated those transactions.
 - **Fix.** `apply` lists such an export of a shard as `restore_dropped` and changes nothing. `dr resume-writes` then refuses until the first export has completed the revert.
-- **Elsewhere.** The remaining parts of a large transaction are `unproven` without the last. A second export with the revert's end completes the revert. After the first export has been applied, one that has
-  only clients' transactions and no command of the revert is [not recognized](bug-second-export-repeats-client-transactions.md).
+- **Elsewhere.** The remaining parts of a large transaction are `unproven` without the last. A second export with the revert's end completes the revert. After the first export has been applied, the shard
+  [skips the repeated transactions](bug-second-export-repeats-client-transactions.md).
 - **Test.** sim: `TestSecondExportWithinRevertChangesNothing`.
 - **Cost.** Up to four queries for each shard whose export has only reapplied transactions.

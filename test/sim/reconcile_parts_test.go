@@ -69,10 +69,10 @@ func (s *reconciledShard) requireLargeTransaction(file []byte) {
 	require.Empty(s.t, s.listPartlyAppliedShards())
 }
 
-func (s *reconciledShard) rejoinAndCutLink() {
+func (s *reconciledShard) rejoinAndCutLink() (heal func()) {
 	s.Rejoin(east)
 	s.WaitUntilSettled()
-	s.cutLinkUntilAsync()
+	return s.cutLinkUntilAsync()
 }
 
 func TestInterruptedTransactionIsListedUntilCompleted(t *testing.T) {

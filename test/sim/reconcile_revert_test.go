@@ -307,7 +307,7 @@ func TestSecondExportWithinRevertChangesNothing(t *testing.T) {
 }
 
 // The first export completes the revert, and leaves the counter newer than the first transactions of the second export.
-func TestKnownIssueEarlierExportBlocksSecondExport(t *testing.T) {
+func TestSecondExportContinuesAfterEarlierExport(t *testing.T) {
 	commitEntries := func(s *reconciledShard, first base.Epoch) {
 		rewind := s.startRewind("large", first)
 		for index := range largeKeyCount {
@@ -325,13 +325,14 @@ func TestKnownIssueEarlierExportBlocksSecondExport(t *testing.T) {
 		s.promoteAfterLoss(west, heldPromotion)
 		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
 		require.Empty(t, s.applyExport(file))
-		reasons := s.applyExport(secondFile)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
+		require.Empty(t, s.applyExport(secondFile))
+		require.Equal(t, fmt.Sprint(largeKeyCount+1), s.readValue("counter0"))
+		require.Empty(t, s.listPartlyAppliedShards())
 	})
 }
 
 // The second export has only transactions of clients from between the two writes of the revert, which the first export completes.
-func TestKnownIssueSecondExportRepeatsTransactionsWithinRevert(t *testing.T) {
+func TestSecondExportRepeatsNoTransactionWithinRevert(t *testing.T) {
 	commitEntries := func(s *reconciledShard, first base.Epoch) {
 		rewind := s.startRewind("reverted", first)
 		s.commitRewindWrites(s.makePut("reverted-first0", 0))
@@ -354,8 +355,7 @@ func TestKnownIssueSecondExportRepeatsTransactionsWithinRevert(t *testing.T) {
 		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
 		require.Empty(t, s.applyExport(file))
 		require.Len(t, s.readContents(), 2)
-		s.applyExport(secondFile)
-		keyCount := len(s.readContents())
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 2, keyCount) })
+		require.Empty(t, s.applyExport(secondFile))
+		require.Len(t, s.readContents(), 2)
 	})
 }

@@ -123,8 +123,9 @@ type shardGroup struct {
 	lastVersion, removalVersion base.Version
 	// conflictingKeys includes the conflicts of earlier windows.
 	conflictingKeys keySet
-	// previewedKeys and hasRewindConflict are used only by a dry run.
+	// previewedKeys, previewedVersions and hasRewindConflict are used only by a dry run.
 	previewedKeys     previewedKeys
+	previewedVersions previewedVersions
 	hasRewindConflict bool
 	// mayConflictWhileHeld is set once a transaction can have a conflict without a client's write.
 	mayConflictWhileHeld bool
@@ -191,6 +192,7 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 	if len(w.groups) == 0 || w.groups[len(w.groups)-1].queue.Shard != transaction.Shard {
 		w.groups = append(w.groups, &shardGroup{
 			queue: failover.ReapplicationQueue{Shard: transaction.Shard}, conflictingKeys: keySet{}, previewedKeys: previewedKeys{},
+			previewedVersions: previewedVersions{},
 		})
 	}
 	group, followsRemoval := w.groups[len(w.groups)-1], transaction.After != 0
@@ -285,6 +287,7 @@ func (w *applyWindow) addCommand(group *shardGroup, next command.Reapplication, 
 	}
 	if w.isDryRun && !group.isWithheld {
 		group.previewedKeys.markWrites(&next)
+		handle = group.previewedVersions.discardOverlapConflicts(handle)
 	}
 	sent := next
 	if w.clusterVersion < version.V4 {

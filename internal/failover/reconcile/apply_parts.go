@@ -38,6 +38,8 @@ type partSender struct {
 	divisionID uint64
 	// isStarted is set once the shard has processed a part. The others then follow even if writes have been resumed.
 	isStarted bool
+	// isFinished is set if an earlier run has processed the last part.
+	isFinished bool
 }
 
 // applyParts starts with a dry run of all parts, because a conflict in a later part would leave the earlier ones applied.
@@ -51,13 +53,13 @@ func (w *applyWindow) applyParts(group *shardGroup, transaction *Transaction, ou
 	if err := s.sendParts(&preview, true); err != nil {
 		return err
 	}
-	preview.isRefused = preview.isRefused || !s.isStarted && !w.reapplier.AreWritesHeld()
+	preview.isRefused = preview.isRefused || !s.isStarted && !preview.hasPassed() && !w.reapplier.AreWritesHeld()
 	if w.isDryRun {
 		group.previewRewindRefusal(&preview)
 	}
 	transaction.IsRefused = preview.blocksKeys()
 	switch {
-	case transaction.IsDryRun || preview.hasPassed():
+	case transaction.IsDryRun || s.isFinished:
 		*outcome = preview
 	case transaction.IsRefused && w.clusterVersion < version.V3:
 		return fmt.Errorf("transaction=%d of shard=%d needs several commands and has a conflict, which cluster version %d "+
@@ -110,8 +112,8 @@ func (s *partSender) readProgress(outcome *transactionOutcome) error {
 	if err := s.sendCommands(); err != nil {
 		return err
 	}
-	switch s.isStarted = hasPassed[maxRemainingPartCount]; {
-	case !s.isStarted || hasPassed[0]:
+	switch s.isStarted, s.isFinished = hasPassed[maxRemainingPartCount], hasPassed[0]; {
+	case !s.isStarted || s.isFinished:
 		return nil
 	case hasPassed[maxPartsPerTransaction]: // A release without a divisionID has started it.
 		s.divisionID = 0

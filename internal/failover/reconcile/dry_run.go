@@ -3,6 +3,7 @@ package reconcile
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -26,5 +27,24 @@ func (k previewedKeys) markWrites(next *command.Reapplication) {
 		if isPreviewed {
 			write.Delete, write.IsUpdate, write.IsRewritten = false, false, isRewritten
 		}
+	}
+}
+
+// previewedVersions has the versions of the writes that a dry run would have processed without a conflict.
+type previewedVersions map[base.Version]bool
+
+// discardOverlapConflicts wraps handle. A key that the export of another promotion has written counts as changed until
+// this export reaches the same write, which a shard does not record in a dry run.
+func (v previewedVersions) discardOverlapConflicts(handle resultHandler) resultHandler {
+	return func(sent *command.Reapplication, result *command.Result) {
+		if result.Status == command.StatusConditionFailed && v[result.Version] && result.Version < sent.Writes[result.FailedCondition].Version {
+			*result = command.Result{Status: command.StatusApplicable}
+		}
+		for _, write := range sent.Writes {
+			if result.Status == command.StatusApplicable && !write.IsCondition {
+				v[write.Version] = true
+			}
+		}
+		handle(sent, result)
 	}
 }

@@ -194,9 +194,9 @@ func (w *applyWindow) findInterruptedReverts() error {
 		if revert := cmp.Or(reverts.findUnfinishedRange(position), reverts.findUnfinishedRange(position+1)); revert != nil && isPartial && laterPosition == 0 {
 			reverts.interruptedEnd = revert.end
 		}
-		if len(reverts.ranges) == 0 && laterPosition == 0 {
+		if len(reverts.ranges) == 0 && isPartial && laterPosition == 0 {
 			var err error
-			if reverts.isFragment, err = w.isRevertFragment(queue.Shard, position, isPartial); err != nil {
+			if reverts.isFragment, err = w.isRevertFragment(queue.Shard, position); err != nil {
 				return err
 			}
 		}
@@ -206,12 +206,9 @@ func (w *applyWindow) findInterruptedReverts() error {
 }
 
 // isRevertFragment reports whether the export of shard, which has only reapplied transactions and no finished revert, is from the
-// middle of a revert. The export of the promotion before, of which the shard has reached position, has those and the rest.
-// Processing them would hide the partial revert, or repeat them after its end.
-func (w *applyWindow) isRevertFragment(shard base.ShardID, position base.Version, isPartial bool) (bool, error) {
-	if pending := w.reverts[shard].pending; !isPartial {
-		return len(pending) > 0 && pending[0].Result.Version <= position, nil
-	}
+// middle of a partial revert. The export of the promotion before, of which the shard has reached position, has those and the rest.
+// Processing them would hide the partial revert.
+func (w *applyWindow) isRevertFragment(shard base.ShardID, position base.Version) (bool, error) {
 	start := &failover.ReapplicationQueue{Shard: shard, Commands: []command.Reapplication{makeStartQuery(w.lastGeneration-1, position+1)}}
 	if err := w.reapplier.RunQueues([]*failover.ReapplicationQueue{start}); err != nil {
 		return false, err

@@ -31,6 +31,8 @@ import (
 //   - nothing, and then the byte 3, once a write has had a conflict, and the byte 4, once a write of a restore or a revert
 //     has. They need version.V4.
 //   - nothing, and then the byte 5, if the first Reapplication had HasVersion4.
+//   - a key, and then the byte 6, for an exportOverlap. The fingerprint is the version of the write. The same record for nothing
+//     is the position of the latest such write. They need version.V4.
 //   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
 //
 // The period also holds the tombstones.
@@ -56,7 +58,7 @@ type reapplier struct {
 }
 
 // reapplyWrites returns the conflict, with the index of its write if it has one. Replayed means that the position has
-// passed. StatusOutOfOrder comes with the version through which the shard has processed whole transactions.
+// passed, or exportOverlap.isRepeated. StatusOutOfOrder comes with the version through which the shard has processed whole transactions.
 func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplication, term base.Term) (command.Result, error) {
 	r := reapplier{exported, b, handle, term, cmp.Or(uint32(exported.Generation), countPromotions(term))}
 	last, err := r.loadRecord(nil)
@@ -82,11 +84,20 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	if err != nil {
 		return command.Result{}, err
 	}
-	result, err := r.findConflict(conflicts, last.result.Version, hasPassed(r.Version, r.RemainingPartCount))
-	if result.Status == command.StatusApplicable && r.refusesRewind(&reverts) {
-		result.Status = command.StatusRefused
+	overlap, err := r.loadOverlap(last.result.Version)
+	if err != nil {
+		return command.Result{}, err
+	}
+	result, err := r.findConflict(conflicts, last.result.Version, hasPassed(r.Version, r.RemainingPartCount), overlap.isRepeated)
+	if result.Status == command.StatusApplicable && !overlap.isRepeated {
+		if r.refusesRewind(&reverts) {
+			result.Status = command.StatusRefused
+		} else { // This check is the last, because the caller of a dry run may discard its conflict.
+			result = r.checkOverlap(&overlap, &reverts)
+		}
 	}
 	if err != nil || result.Replayed || r.IsDryRun {
+		result.Replayed = result.Replayed || overlap.isRepeated && result.Status == command.StatusApplicable
 		return result, err
 	}
 	if result.Status == command.StatusApplicable && r.HasVersion4 && (r.RemainingPartCount > 0 || last.result.Version == r.Version) {
@@ -100,6 +111,9 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
 	r.recordRevertProgress(&reverts, result.Status == command.StatusApplicable)
 	if result.Status == command.StatusApplicable {
+		if r.recordOverlap(&overlap, last.result.Version == r.Version); overlap.isRepeated {
+			return command.Result{Status: command.StatusApplied, Version: r.Version, Replayed: true}, nil // No later export has it.
+		}
 		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites(last.result.Version == r.Version)
 	}
 	for index := range r.Writes {

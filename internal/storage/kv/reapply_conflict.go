@@ -18,8 +18,8 @@ func (r reapplier) hasClientCommand() bool {
 }
 
 // findConflict returns StatusApplicable if there is none. conflicts has the first conflict of each key, or zero, and
-// position is the version of the last Reapplication.
-func (r reapplier) findConflict(conflicts []requestRecord, position base.Version, hasPassed bool) (command.Result, error) {
+// position is the version of the last Reapplication. isRepeated is that of exportOverlap.
+func (r reapplier) findConflict(conflicts []requestRecord, position base.Version, hasPassed, isRepeated bool) (command.Result, error) {
 	if hasPassed && r.HasVersion4 {
 		if first, found, err := r.batch.loadRequestRecord(r.makeConflictKey()); found || err != nil {
 			return command.Result{Status: command.Status(first.fingerprint), FailedCondition: int(first.fingerprint >> statusBitCount), Replayed: true}, err
@@ -32,6 +32,9 @@ func (r reapplier) findConflict(conflicts []requestRecord, position base.Version
 	}
 	if hasPassed {
 		return command.Result{Status: command.StatusApplied, Version: r.Version, Replayed: true}, nil
+	}
+	if isRepeated {
+		return command.Result{Status: command.StatusApplicable}, nil
 	}
 	var retainedAttempt base.Version
 	for index := range r.Requests {

@@ -16,6 +16,7 @@ const (
 	firstConflictSuffix
 	rewindConflictSuffix
 	recordedPartsSuffix
+	overlapSuffix
 )
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {

@@ -38,8 +38,12 @@ func (r reapplier) mayConflictLater(records *revertRecords) bool {
 // refusesRewind reports whether r has the first write of a revert whose other writes can have a conflict, or a write or an
 // end that can build on a write which had one. Such an end would let the retries of present writes execute again.
 func (r reapplier) refusesRewind(records *revertRecords) bool {
-	startsRevert := r.IsWithinRevert && records.partialRevert.result.Version == 0
-	return r.HasRewindRequest() && (records.rewindConflict.result.Version != 0 || startsRevert && r.mayConflictLater(records))
+	return r.HasRewindRequest() && records.rewindConflict.result.Version != 0 || r.startsRevert(records) && r.mayConflictLater(records)
+}
+
+// startsRevert reports whether r has the first write of a revert of several commands.
+func (r reapplier) startsRevert(records *revertRecords) bool {
+	return r.IsWithinRevert && records.partialRevert.result.Version == 0 && r.HasRewindRequest()
 }
 
 // recordRevertProgress notes the conflicts for refusesRewind, and the commands of a revert as the parts of one transaction.
