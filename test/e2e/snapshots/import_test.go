@@ -77,6 +77,35 @@ func TestImportFailsAfterPromotion(t *testing.T) {
 	require.Greater(t, summary.HighestStateID, uint64(2))
 }
 
+func TestImportFailsAfterForcedRecovery(t *testing.T) {
+	f := &fixture{Fixture: e2e.Start(t, devcluster.Options{NodeCount: 8, ShardCount: 1, ControllersPerSite: 1})}
+	f.store = f.ConnectClient()
+	var output strings.Builder
+	importer := exec.CommandContext(f.Context, f.Cluster.GetBinaryPath(), "import", "--config", f.Cluster.GetClientConfigPath())
+	importer.Stderr = &output
+	input, err := importer.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, importer.Start())
+	lines := strings.Repeat(`{"key": "repeated", "value": ""}`+"\n", 2) // The repeated key ends the first batch.
+	_, err = input.Write([]byte(lines))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := f.store.Get(f.Context, []byte("repeated"))
+		return err == nil
+	}, time.Minute, 50*time.Millisecond)
+
+	shard := e2e.RunJSON[[]struct {
+		Leader       string `json:"leader"`
+		PrimaryVoter string `json:"primary_voter"`
+	}](f.Fixture, "shard", "list")[0]
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, shard.Leader, shard.PrimaryVoter))
+	f.RunCommand("dr", "recover", "--dead-nodes", shard.Leader+","+shard.PrimaryVoter, "--confirm-nodes-dead", devcluster.ClusterName)
+	require.NoError(t, input.Close())
+	require.EqualError(t, importer.Wait(), "exit status 1")
+	require.Contains(t, output.String(), "import all lines again")
+	f.RunCommand("import", writeInputFile(t, lines))
+}
+
 func TestBulkCommandsIgnoreFencedNodes(t *testing.T) {
 	f := startSmallFixture(t, 2)
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced", "dev", "--no-evidence")

@@ -1,0 +1,10 @@
+# An import ran through a forced recovery
+
+- **Found by** an independent model-run test of the clients, on real processes.
+- **Symptom.** Behind a cut link, both primary replicas of a shard died during an `import`, and `dr recover` continued the shard. The import exited 0 with 10,000 written keys, of which 4,096 were absent.
+- **Cause.** The [earlier fix](bug-import-through-promotion.md) compared only generations, and a forced recovery keeps the generation.
+- **Fix.** The command reads the last audit event that may drop acknowledged writes, before and after the import, and fails if there is a new one. That covers `dr import` and a salvage too.
+  Writes need no controller, so an import does not fail when none answers at its end. The report of the recovery then remains the only notice.
+- **Elsewhere.** `backup`, `export --snapshot` and `revert` read a snapshot, which a forced recovery expires for its shard.
+- **Test.** `TestImportFailsAfterForcedRecovery` in test/e2e/snapshots.
+- **Cost.** Four requests to the controller leader for each import. An import also fails after a recovery that dropped none of its keys.
