@@ -93,6 +93,7 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		nodes = append(nodes, placement.Node{
 			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.isUp(s), IsRetired: isRetired, IsSlow: load.GetSlow(),
 			IsLeaving:    node.State != topology.NodeActive || isRetired || l.now.Sub(s.upAt) >= l.getRepairDelay(node.Site),
+			IsImporting:  !isRetired && l.isImportTarget(&node),
 			CurrentCount: int(load.GetReplicaCount()) - int(load.GetTemporaryCount()) - int(load.GetCatchUpCount()),
 		})
 	}

@@ -201,6 +201,9 @@ func (l *Leader) isAssigned(id base.NodeID) bool {
 func (l *Leader) checkStorageRemoval(node *topology.Node, confirmation string) error {
 	s := l.getSession(node.ID)
 	if l.isUp(s) {
+		if l.isImportTarget(node) {
+			return newImportTargetRefusal(node)
+		}
 		if count := s.report.Load.GetReplicaCount(); l.isAssigned(node.ID) || count > 0 {
 			return status.Errorf(codes.FailedPrecondition,
 				"%s is up and holds %d replicas; run `twinkv node drain %s` first", node.Name, count, node.Name)

@@ -50,11 +50,16 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 		return err
 	}
 	for _, node := range nodes {
-		// Its report counts no replica of its quarantined store, which it cannot offer after a removal or a retirement.
-		if l.isUp(l.getSession(node.ID)) && l.isLate(node) && l.hasUnplacedShards() {
+		switch {
+		case !l.isUp(l.getSession(node.ID)):
+		case l.isImportTarget(node):
+			return newImportTargetRefusal(node)
+		case l.isLate(node) && (l.hasUnplacedShards() || len(l.state.Stored.Promotion.GetUnimportedShards()) > 0):
+			// Its report counts no replica of its quarantined store, which it cannot offer after a removal or a retirement.
 			return status.Errorf(codes.FailedPrecondition,
 				"%s missed the promotion, and its earlier store may have the last copy of an unavailable shard; start the other nodes that missed it, "+
-					"run `twinkv dr readmit` or `twinkv dr import` if they are lost, or pass --confirm-data-loss CLUSTER_NAME", node.Name)
+					"or run `twinkv dr readmit` or `twinkv dr import` if they are lost, and wait until all shards serve; "+
+					"or pass --confirm-data-loss CLUSTER_NAME", node.Name)
 		}
 	}
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool {
@@ -92,6 +97,11 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 				"start the nodes that are down, run `twinkv dr recover` if they are lost, or pass --confirm-data-loss CLUSTER_NAME",
 			strings.Join(names, ", "))
 	}
+}
+
+func newImportTargetRefusal(node *topology.Node) error {
+	return status.Errorf(codes.FailedPrecondition,
+		"%s is the target of an unfinished import; wait until all shards serve, or run `twinkv dr import` if the import has failed", node.Name)
 }
 
 func (l *Leader) isSurveyAnswered() bool {

@@ -41,7 +41,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 	for index, shard := range request.Shards {
 		node := current.FindNode(base.NodeID(request.Nodes[index]))
 		if int(shard) >= len(current.Layouts) || node == nil || node.Role != topology.RoleStorage ||
-			node.Site != current.PrimarySite {
+			node.Site != current.PrimarySite || node.State == topology.NodeRemoved {
 			return nil, "", status.Errorf(codes.InvalidArgument,
 				"shard=%d and node ID=%d: expected a shard and a storage node of the primary site",
 				shard, request.Nodes[index])
@@ -108,6 +108,12 @@ func (l *Leader) recordImport(next *controlpb.PromotionState, log *failover.Repl
 		next.UnimportedShards = slices.Insert(next.UnimportedShards, index, uint32(log.Shard))
 	}
 	return nil
+}
+
+// isImportTarget reports whether the current store of node has yet to import a shard. Its report counts no replica of that shard.
+func (l *Leader) isImportTarget(node *topology.Node) bool {
+	state := l.state.Stored.Promotion
+	return slices.ContainsFunc(state.GetUnimportedShards(), func(shard uint32) bool { return base.StoreID(state.ImportStores[shard]) == node.GetStore() })
 }
 
 // endServedImports removes the shards that have a leader from PromotionState.UnimportedShards.

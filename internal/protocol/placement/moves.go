@@ -28,6 +28,8 @@ type Node struct {
 	IsLeaving bool
 	// IsRetired is set if its shards were recovered by force, so that they can change without a majority.
 	IsRetired bool
+	// IsImporting is set if it is the target of an unfinished import. It then keeps its slots of the shards that are not served.
+	IsImporting bool
 	// CurrentCount is the number of its replicas that are not catching up.
 	CurrentCount int
 }
@@ -190,7 +192,7 @@ func (p *planner) repairSlot(shard base.ShardID, slot int, holder, mate *planned
 		return
 	}
 	p.plan.RepairCount++
-	if p.moved[shard] || !p.canChange(shard) {
+	if p.moved[shard] || !p.canChange(shard) || holder.IsImporting && !p.isServed(shard) {
 		return
 	}
 	site := p.getSite(slot)
