@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
@@ -72,7 +71,7 @@ func TestContinuedShardNamesMissingMembers(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
 		learner.release()
 		c.RunResumers(10*time.Second, nil)
-		require.NoError(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}}))
+		require.NoError(t, c.readmitNode(learner))
 		c.RunResumers(5*time.Second, nil)
 		require.Equal(t, []string{voter.Spec.Name}, findAffectedShard(c.ReadPlan().Report.Shards, 0).MissingMembers)
 	}, 1)

@@ -140,7 +140,7 @@ func TestRolledBackLateStoresDoNotResumeShard(t *testing.T) {
 					c.RunFor(time.Second)
 				}
 				require.Nil(t, c.FindLeader(0))
-				c.RunAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: successorNames})
+				c.RunAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: successorNames, RunningNodes: []uint32{uint32(current[2].Spec.ID)}})
 				c.RunResumers(10*time.Second, nil)
 				require.NotNil(t, c.FindLeader(0))
 				require.Empty(t, c.CheckPromotion(c.ReadPlan().Report))

@@ -77,13 +77,18 @@ func TestUnavailableShardResumesWhenBothReplicasReturn(t *testing.T) {
 	}, 0)
 }
 
+// makeReadmission returns the request of a `dr readmit` that only node has answered.
+func makeReadmission(node *Process) *twinkvv1.PlaceShardsRequest {
+	return &twinkvv1.PlaceShardsRequest{LateNodes: []string{node.Spec.Name}, RunningNodes: []uint32{uint32(node.Spec.ID)}}
+}
+
 func TestUnavailableShardContinuesAfterReadmission(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
 		learner.release()
 		c.RunResumers(10*time.Second, nil)
 		require.ErrorContains(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{voter.Spec.Name}}), "has not offered")
 		for range 2 {
-			require.NoError(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}}))
+			require.NoError(t, c.TryAdmin(makeReadmission(learner)))
 		}
 		require.ErrorContains(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{Shards: []uint32{0}, Nodes: []uint32{uint32(voter.Spec.ID)}}), "is importing")
 		c.RunResumers(5*time.Second, nil)
@@ -97,7 +102,7 @@ func TestReadmissionWaitsForOfferOfRunningNode(t *testing.T) {
 		c.RunResumers(10*time.Second, nil)
 		voter.release()
 		c.RunFor(3 * time.Second)
-		require.ErrorContains(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}}), voter.Spec.Name+" is running")
+		require.ErrorContains(t, c.TryAdmin(makeReadmission(learner)), voter.Spec.Name+" is running")
 		c.RunResumers(10*time.Second, nil)
 	}, 0)
 }
@@ -116,7 +121,7 @@ func TestReadmissionWaitsForNodeBeforeItsAdmission(t *testing.T) {
 		c.Network.Filter = func(frame *Frame) bool { return frame.To != voter || !slices.Contains(controllers, frame.From) }
 		c.RunFor(3 * time.Second)
 		require.Empty(t, voter.Quarantined)
-		err := c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}})
+		err := c.TryAdmin(makeReadmission(learner))
 		require.ErrorContains(t, err, voter.Spec.Name+" is running")
 		require.True(t, controlpb.IsTemporaryRefusal(err))
 		c.Network.Filter = nil
@@ -181,6 +186,19 @@ func TestReadmissionWaitsForDisconnectedNode(t *testing.T) {
 		err := c.readmitWithDisconnectedVoter(voter, learner)
 		require.ErrorContains(t, err, voter.Spec.Name+" is running")
 		require.True(t, controlpb.IsTemporaryRefusal(err))
+		c.RunResumers(10*time.Second, nil)
+	}, 0)
+}
+
+func TestReadmissionRequiresProbeOfPromotedSite(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+		for _, runningNodes := range [][]uint32{nil, {uint32(c.GetSiteNodes(east)[0].Spec.ID)}} {
+			request := &twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}, RunningNodes: runningNodes}
+			require.ErrorContains(t, c.TryAdmin(request), "running_nodes")
+		}
+		voter.release()
 		c.RunResumers(10*time.Second, nil)
 	}, 0)
 }

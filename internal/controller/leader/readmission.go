@@ -209,6 +209,13 @@ func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb
 		}
 		ids = append(ids, node.ID)
 	}
+	// A command of an earlier release probes no node. Neither does one that has read the status of the fenced site.
+	if l.hasUnplacedShards() && !slices.ContainsFunc(l.state.Topology.Nodes, func(node topology.Node) bool {
+		return node.Site == l.state.Topology.PrimarySite && slices.Contains(runningNodes, uint32(node.ID))
+	}) {
+		return nil, "", status.Error(codes.FailedPrecondition, "running_nodes names no node of the promoted site, so the writes of a running node "+
+			"could be dropped; run the command again, with the binary of the nodes and the endpoints of that site")
+	}
 	for node, s := range l.iterateStorageNodes {
 		if !l.isLate(node) || l.findOffer(node) != nil || !l.hasUnplacedShards() {
 			continue
