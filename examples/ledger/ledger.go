@@ -65,10 +65,12 @@ func (l ledger) postPayment(ctx context.Context, p payment) error {
 	return l.postCredit(ctx, p)
 }
 
-// postDebit writes the balance, the debit record and the outbox record atomically.
+// postDebit writes the balance, the debit record and the outbox record atomically. A rejection leaves no record,
+// so the attempts share a request ID: otherwise a delayed one could succeed after errInsufficientFunds.
 func (l ledger) postDebit(ctx context.Context, p payment) error {
 	record := makeKey(p.From, "debit/"+p.ID)
 	_, err := l.store.Commit(ctx, &client.Transaction{
+		RequestID:  record,
 		Conditions: []client.Condition{{Key: record}},
 		Writes: []client.Write{
 			{Key: makeKey(p.From, "balance"), Add: &client.Addition{Amount: -p.Cents, Min: new(int64(0))}},

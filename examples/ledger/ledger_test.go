@@ -89,6 +89,15 @@ func TestLiveAuditsBalance(t *testing.T) {
 	require.NoError(t, runLedger(t.Context(), startFixture(t).cluster.GetClientConfigPath()))
 }
 
+// An earlier attempt that a paused node delivers late is the same request as the last one here.
+func TestDelayedDebitStaysRejected(t *testing.T) {
+	f := startFixture(t)
+	p := payment{ID: "1", From: f.accounts[0], To: f.accounts[1], Cents: testOpeningCents + 1}
+	require.ErrorIs(t, f.books.postPayment(t.Context(), p), errInsufficientFunds)
+	require.NoError(t, f.books.postPayment(t.Context(), payment{ID: "2", From: p.To, To: p.From, Cents: 1}))
+	require.ErrorIs(t, f.books.postDebit(t.Context(), p), errInsufficientFunds)
+}
+
 // The payer's shard loses its secondary replicas. Its debit then commits in the primary site alone, where a
 // retry can read it, while the payee's shard still replicates.
 func TestRetryDoesNotCreditSingleSiteDebit(t *testing.T) {
