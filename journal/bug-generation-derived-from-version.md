@@ -20,7 +20,7 @@ A version adds the recovery number, shifted by 40 bits, to a million times the t
 | The records that a rejoin sends without comparing them | Only the epoch selects them |
 | A salvage's test of whether one replica descends from another | No recorded recovery may have dropped the entry, and the two versions must be closer than a recovery's skip |
 
-A promotion below cluster version 4 has no record, and its replicas must agree with earlier binaries, so its tombstones keep the old rule.
+A promotion below cluster version 4 has no record, and its replicas must agree with earlier binaries, so its tombstones keep the old rule ([consequence](bug-apply-overwrites-expired-write-after-version-3.md)).
 
 ## The same mistake elsewhere
 

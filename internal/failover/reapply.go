@@ -107,6 +107,15 @@ func (r *Reapplier) AreWritesHeld() bool { return r.view.settings.WritesHeld }
 // GetClusterVersion returns the version at the last probe.
 func (r *Reapplier) GetClusterVersion() version.Version { return r.view.ClusterVersion }
 
+// FetchHasRaisedVersions reports whether any node answers with failoverpb.ReapplyResult.HasRaisedVersions.
+func (r *Reapplier) FetchHasRaisedVersions() (isRaised bool, err error) {
+	err = r.visitLeaders(func(node nodeResponse) (bool, error) {
+		isRaised = isRaised || node.Reapplied.GetHasRaisedVersions()
+		return true, nil
+	})
+	return isRaised, err
+}
+
 // RunQueues executes queues, which are of different shards.
 func (r *Reapplier) RunQueues(queues []*ReapplicationQueue) error {
 	pending := slices.DeleteFunc(slices.Clone(queues), (*ReapplicationQueue).isFinished)

@@ -103,6 +103,12 @@ func ComputeVersion(term Term, index LogIndex) Version {
 	return Version(term.GetRecoveryNumber())<<40 + Version(uint32(term))*VersionsPerTerm + Version(index)
 }
 
+// IsVersionBeyondGeneration reports whether the entry at (term, index) has a version above the VersionsPerGeneration
+// versions of its generation, as after the restore of another cluster's backup.
+func IsVersionBeyondGeneration(term Term, index LogIndex) bool {
+	return uint32(ComputeVersion(term, index)/VersionsPerGeneration) > term.GetRecoveryNumber()/RecoveriesPerGeneration
+}
+
 // IncarnationID is chosen at random each time a process opens its data directory.
 type IncarnationID uint64
 

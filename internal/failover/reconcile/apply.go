@@ -65,6 +65,9 @@ func ApplyTransactions(
 			err = visitWholeTransactions(transactions, w.checkLegacyTransaction)
 		}
 	}
+	if err == nil && w.clusterVersion == version.V3 {
+		err = w.checkExpiredWrites(transactions)
+	}
 	if err == nil && w.clusterVersion >= version.V3 && !options.IgnoreMissingConditions {
 		err = w.checkMissingConditions(transactions)
 	}
@@ -102,6 +105,8 @@ type applyWindow struct {
 	isDryRun       bool
 	// lacksShards is set for a plan from failover.Coordinator.ReadPlanOrOutline that describes no shard.
 	lacksShards bool
+	// lacksExpiredWrites is set by checkExpiredWrites. Every transaction then needs held writes.
+	lacksExpiredWrites bool
 	// The last promotion ended lastGeneration, and stored the writes that it removed at removalPath.
 	lastGeneration base.Generation
 	affectedShards []*twinkvv1.AffectedShard
@@ -210,7 +215,7 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 	}
 	// IsPart makes any client's write a conflict, which replaces the check of the conditions.
 	// The commands of a revert are whole only together.
-	transaction.IsPart = needsHeldWrites || isRewind && !transaction.IsMerged && w.clusterVersion >= version.V4
+	transaction.IsPart = needsHeldWrites || w.lacksExpiredWrites || isRewind && !transaction.IsMerged && w.clusterVersion >= version.V4
 	transaction.IsRefused = transaction.IsRefused || w.reverts[transaction.Shard].hasIncompleteRewind(&transaction.Reapplication)
 	return w.addCommand(group, transaction.Reapplication, func(sent *command.Reapplication, result *command.Result) {
 		if outcome.addResult(sent, result, group.conflictingKeys); w.isDryRun {

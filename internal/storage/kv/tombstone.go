@@ -224,5 +224,6 @@ func (r reapplier) findTombstone(kind tombstoneKind, subject []byte) (isFound, i
 			return isFound, isFound, err
 		}
 	}
-	return false, true, nil
+	// Without HasVersion4, the result must equal that of an earlier binary. The sender then requires held writes.
+	return false, kind != deletedKey || !r.HasVersion4 || !r.mayLackExpiryTombstones(), nil
 }
