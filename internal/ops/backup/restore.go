@@ -69,6 +69,8 @@ type restorer struct {
 	// replaced is the target's snapshot before the first write, and createdAt its local time.
 	replaced  base.Snapshot
 	createdAt time.Time
+	// promotedSource is the result of findPromotedSource.
+	promotedSource base.Snapshot
 	// plans is indexed by the target's shard.
 	plans []shardPlan
 
@@ -100,7 +102,7 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 	if r.replaced, err = r.nodes.createSnapshot(ctx); err != nil {
 		return nil, err
 	}
-	r.createdAt = time.Now()
+	r.createdAt, r.promotedSource = time.Now(), r.findPromotedSource()
 	defer r.nodes.holdHistory(ctx, r.replaced)()
 	r.plans = slices.Repeat([]shardPlan{{rewind: command.Rewind{Prefix: r.Prefix, End: r.replaced.Epoch}}}, r.target.GetShardCount())
 	defer r.holdRequests(ctx)()

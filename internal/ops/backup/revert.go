@@ -197,6 +197,9 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 	}
 	importRewind := func(isFinished bool) (*adminpb.ImportRequestsResponse, error) {
 		rewind := command.Rewind{Prefix: r.Prefix, First: r.past.Epoch, End: r.current.Epoch, IsFinished: isFinished}
+		if err := r.nodes.importLaterRewind(ctx, shard, r.current, rewind); err != nil {
+			return nil, err
+		}
 		return r.nodes.importRequests(ctx, shard, &adminpb.ImportRequestsRequest{Requests: encodeRewinds(rewind)})
 	}
 	if err := r.supersedeDroppedWrites(ctx, shard); err != nil {

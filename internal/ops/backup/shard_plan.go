@@ -18,6 +18,8 @@ type shardPlan struct {
 	// extraBounds are command.Rewind.Bounds whose ranges hold the extra keys that stay. They have extraBoundsSize bytes.
 	extraBounds     [][]byte
 	extraBoundsSize int
+	// undeletedHashes has an element of command.Rewind.KeptHashes for each extra key that stays although isDeleteDropped.
+	undeletedHashes []uint64
 }
 
 // addExtraKey takes the keys in order. Beyond the limit, the last range grows over the keys in between.

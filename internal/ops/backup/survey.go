@@ -160,10 +160,13 @@ func (s groupSurvey) addTargetKey(shard int, item *adminpb.Item) {
 		return
 	}
 	s.plans[shard].addExtraKey(item.Key)
-	if usage.hasChangedKey {
-		s.keepHash(shard, keyHash)
-	} else { // The hash of the tag also covers the keys that its transactions have deleted.
-		s.keepHash(shard, hashTag(item.Key))
+	keptHash := keyHash
+	if !usage.hasChangedKey { // The hash of the tag also covers the keys that its transactions have deleted.
+		keptHash = hashTag(item.Key)
+	}
+	s.keepHash(shard, keptHash)
+	if s.isDeleteDropped(shard, item) {
+		s.plans[shard].undeletedHashes = append(s.plans[shard].undeletedHashes, keptHash)
 	}
 }
 

@@ -25,7 +25,8 @@ import (
 //     first applied part, and the record's epoch that of the latest. These records need version.V4 too.
 //   - nothing, and then the byte 1, for the last transaction that clients were let to see in part. The fingerprint is the
 //     epoch of their first command, or zero. It needs version.V4.
-//   - nothing, and then the byte 1 and an index, for a result of command.MakeSupersededRange. It needs version.V4.
+//   - nothing, and then the byte 1 and an index, for a record of a supersededList. A hash follows in each of its exemptions.
+//     They need version.V4.
 //   - nothing, and then the byte 2, while the shard has only the first writes of a revert. It is a copy of the record of the
 //     parts, which has the version of the first. It needs version.V4.
 //   - nothing, and then the byte 3, once a write has had a conflict, and the byte 4, once a write of a restore or a revert

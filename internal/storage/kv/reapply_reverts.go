@@ -9,8 +9,8 @@ import (
 type revertRecords struct {
 	// Each is the record with that suffix, or the zero value.
 	partialRevert, firstConflict, rewindConflict requestRecord
-	// supersededRanges is loaded only for IsWithinRevert.
-	supersededRanges []command.RequestRecord
+	// hasSupersededRange is loaded only for IsWithinRevert.
+	hasSupersededRange bool
 }
 
 func (r reapplier) loadRevertRecords() (records revertRecords, err error) {
@@ -26,13 +26,14 @@ func (r reapplier) loadRevertRecords() (records revertRecords, err error) {
 	if records.rewindConflict, err = r.loadSuffixedRecord(rewindConflictSuffix); err != nil || !r.IsWithinRevert {
 		return records, err
 	}
-	records.supersededRanges, _, err = r.batch.listSupersededRanges(r.handle, r.promotionCount)
+	list, err := r.batch.loadSupersededList(r.handle, r.promotionCount)
+	records.hasSupersededRange = err == nil && list.hasEffectiveRange()
 	return records, err
 }
 
 // mayConflictLater reports whether the keys of a command after r can have a conflict.
 func (r reapplier) mayConflictLater(records *revertRecords) bool {
-	return records.firstConflict.result.Version != 0 || len(records.supersededRanges) > 0 || r.hasClientCommand()
+	return records.firstConflict.result.Version != 0 || records.hasSupersededRange || r.hasClientCommand()
 }
 
 // refusesRewind reports whether r has the first write of a revert whose other writes can have a conflict, or a write or an

@@ -5,52 +5,8 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 )
-
-// listSupersededRanges returns the stored results of command.MakeSupersededRange for generation, and the key of the next.
-func (b *Batch) listSupersededRanges(handle *shardHandle, generation uint32) (ranges []command.RequestRecord, freeKey []byte, _ error) {
-	for {
-		key := appendReapplicationID(appendPeriodPrefix(nil, handle.Shard, handle.keyspace, reapplicationPeriod), generation, nil)
-		key = codec.AppendUvarint(append(key, 1), len(ranges))
-		stored, isFound, err := b.loadRequestRecord(key)
-		if !isFound {
-			return ranges, key, err
-		}
-		record := command.RequestRecord{Result: stored.result}
-		if record.DecodeAnnotation([]byte(stored.annotation)) != nil || len(record.Scope) != 1 {
-			return nil, nil, makeRecordError(key)
-		}
-		ranges = append(ranges, record)
-	}
-}
-
-func (b *Batch) storeSupersededRange(handle *shardHandle, record *command.RequestRecord) error {
-	ranges, freeKey, err := b.listSupersededRanges(handle, uint32(record.Fingerprint))
-	isDuplicate := func(other command.RequestRecord) bool {
-		return other.Result == record.Result && other.Scope.IsEqual(record.Scope)
-	}
-	if err == nil && !slices.ContainsFunc(ranges, isDuplicate) {
-		stored := requestRecord{result: record.Result, epoch: b.epoch, annotation: string(record.EncodeAnnotation())}
-		b.writes.Set(freeKey, stored.appendTo(nil), nil)
-	}
-	return err
-}
-
-// checkSupersededWrites finds a write whose outcome a restore or a revert since the promotion has decided, although it
-// did not have to change the key.
-func (r reapplier) checkSupersededWrites() (command.Result, error) {
-	ranges, _, err := r.batch.listSupersededRanges(r.handle, r.promotionCount)
-	for _, superseded := range ranges {
-		for index := range r.Writes {
-			if superseded.SupersedesWrite(&r.Writes[index], r.Epoch) {
-				return command.Result{Status: command.StatusSuperseded, FailedCondition: index}, nil
-			}
-		}
-	}
-	return command.Result{Status: command.StatusApplicable}, err
-}
 
 // listRevertRewinds returns the rewinds that the shard needs if r has writes or the end of a dropped revert, and the slot
 // for the first. The export does not say which writes that revert removed, so those before its own become inexact.

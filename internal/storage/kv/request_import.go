@@ -97,7 +97,10 @@ func (s *Image) FindOldestRequestEpoch() (base.Epoch, error) {
 // has sent again since the start of the restore, because that write is now present twice, or was rejected although present.
 func (b *Batch) importRequests(handle *shardHandle, version base.Version) (command.Result, error) {
 	if b.command.IsSupersededRange() {
-		return command.Result{Status: command.StatusApplied, Version: version}, b.storeSupersededRange(handle, &b.command.Imports[0])
+		return command.Result{Status: command.StatusApplied, Version: version}, b.storeSupersededRange(handle)
+	}
+	if b.command.IsLaterRewind() {
+		return command.Result{Status: command.StatusApplied, Version: version}, b.storeLaterRewind(handle)
 	}
 	rewindRecords, _, err := b.listSlots(handle, nil)
 	if err != nil {

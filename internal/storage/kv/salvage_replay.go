@@ -192,7 +192,7 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 			})
 		}
 	}
-	if decoded.Reapplication != nil || decoded.IsSupersededRange() {
+	if decoded.Reapplication != nil || decoded.IsSupersededRange() || decoded.IsLaterRewind() {
 		outputs = append(outputs, makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)))
 	}
 	m.state.markWritten(outputs, false)

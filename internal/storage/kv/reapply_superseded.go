@@ -1,0 +1,137 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// supersededList has the results of command.MakeSupersededRange for one generation, and the rewinds that followed one of
+// command.MakeRevertedRange. The Fingerprint of each record is the RestoreEpoch of its command.
+type supersededList struct {
+	keyPrefix []byte
+	records   []command.RequestRecord
+}
+
+func (b *Batch) loadSupersededList(handle *shardHandle, generation uint32) (*supersededList, error) {
+	id := appendReapplicationID(appendPeriodPrefix(nil, handle.Shard, handle.keyspace, reapplicationPeriod), generation, nil)
+	list := &supersededList{keyPrefix: slices.Clip(append(id, 1))}
+	for {
+		key := list.makeKey(len(list.records))
+		stored, isFound, err := b.loadRequestRecord(key)
+		if !isFound {
+			return list, err
+		}
+		// The rewind of the same command ends at its RestoreEpoch, and must not cover the record.
+		record := command.RequestRecord{Result: stored.result, Fingerprint: stored.fingerprint, Epoch: max(stored.epoch, base.Epoch(stored.fingerprint))}
+		if record.DecodeAnnotation([]byte(stored.annotation)) != nil || len(record.Scope) != 1 && record.Rewind == nil {
+			return list, makeRecordError(key)
+		}
+		list.records = append(list.records, record)
+	}
+}
+
+func (l *supersededList) makeKey(index int) []byte { return codec.AppendUvarint(l.keyPrefix, index) }
+
+// makeExemptionKey takes the index of a range, and an element of command.Rewind.KeptHashes.
+func (l *supersededList) makeExemptionKey(index int, hash uint64) []byte {
+	return codec.AppendUint64(l.makeKey(index), hash)
+}
+
+// hasEffectiveRange reports whether l has a range that later reverts have not undone for all its keys.
+func (l *supersededList) hasEffectiveRange() bool {
+	rewinds := command.CollectRewinds(l.records)
+	return slices.ContainsFunc(l.records, func(record command.RequestRecord) bool {
+		return record.Rewind == nil && !rewinds.ComputeScope(&record, record.Scope[0].Prefix).IsEqual(command.Scope{{Presence: command.PresenceRemoved}})
+	})
+}
+
+// appendSupersededRecord returns the index of record, which a repeated command does not store again.
+func (b *Batch) appendSupersededRecord(list *supersededList, record *command.RequestRecord) int {
+	restoreEpoch, annotation := uint64(b.command.RestoreEpoch), record.EncodeAnnotation()
+	index := slices.IndexFunc(list.records, func(other command.RequestRecord) bool {
+		return other.Fingerprint == restoreEpoch && other.Result == record.Result && bytes.Equal(other.EncodeAnnotation(), annotation)
+	})
+	if index < 0 {
+		index = len(list.records)
+		stored := requestRecord{fingerprint: restoreEpoch, result: record.Result, epoch: b.epoch, annotation: string(annotation)}
+		b.writes.Set(list.makeKey(index), stored.appendTo(nil), nil)
+	}
+	return index
+}
+
+// storeSupersededRange executes b.command, which has IsSupersededRange.
+func (b *Batch) storeSupersededRange(handle *shardHandle) error {
+	list, err := b.loadSupersededList(handle, uint32(b.command.Imports[0].Fingerprint))
+	if err != nil {
+		return err
+	}
+	index, exemption := b.appendSupersededRecord(list, &b.command.Imports[0]), requestRecord{epoch: b.epoch}
+	for _, keyList := range b.command.Imports[1:] {
+		for _, hash := range keyList.Rewind.KeptHashes {
+			b.writes.Set(list.makeExemptionKey(index, hash), exemption.appendTo(nil), nil)
+		}
+	}
+	return nil
+}
+
+// storeLaterRewind executes b.command, which has IsLaterRewind, for the two generations whose exports can be applied.
+func (b *Batch) storeLaterRewind(handle *shardHandle) error {
+	var lists []*supersededList
+	last := countPromotions(b.entry.Term)
+	for generation := max(last, 2) - 1; generation <= last; generation++ {
+		list, err := b.loadSupersededList(handle, generation)
+		if err != nil { // Damage must be found before the first change.
+			return err
+		}
+		lists = append(lists, list)
+	}
+	for _, list := range lists {
+		if slices.ContainsFunc(list.records, func(record command.RequestRecord) bool { return record.IsRevertedRange() }) {
+			b.appendSupersededRecord(list, &b.command.Imports[1])
+		}
+	}
+	return nil
+}
+
+// checkSupersededWrites finds a write whose outcome a restore or a revert since the promotion has decided, although it
+// did not have to change the key.
+func (r reapplier) checkSupersededWrites() (command.Result, error) {
+	list, err := r.batch.loadSupersededList(r.handle, r.promotionCount)
+	if err != nil {
+		return command.Result{}, err
+	}
+	rewinds := command.CollectRewinds(list.records)
+	for rangeIndex, superseded := range list.records {
+		for index := range r.Writes {
+			write := &r.Writes[index]
+			if superseded.Rewind != nil || !superseded.SupersedesWrite(write, r.Epoch) {
+				continue
+			}
+			// An undone restore keeps its range: the last writes of its keys are conflicts, so only earlier ones would return.
+			if superseded.IsRevertedRange() && rewinds.ComputePresence(&superseded, write.Key) == command.PresenceRemoved {
+				continue
+			}
+			if isExempt, err := r.batch.findExemption(list, rangeIndex, write.Key); !isExempt {
+				return command.Result{Status: command.StatusSuperseded, FailedCondition: index}, err
+			}
+		}
+	}
+	return command.Result{Status: command.StatusApplicable}, nil
+}
+
+// findExemption reports whether the restore of the range at index has left key alone.
+func (b *Batch) findExemption(list *supersededList, index int, key []byte) (bool, error) {
+	for _, subject := range [][]byte{topology.GetRoutingKey(key), key} {
+		if _, isFound, err := b.loadRequestRecord(list.makeExemptionKey(index, xxhash.Sum64(subject))); isFound || err != nil {
+			return isFound, err
+		}
+	}
+	return false, nil
+}
