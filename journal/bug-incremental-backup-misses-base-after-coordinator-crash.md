@@ -16,7 +16,7 @@ A majority of each shard now [stores the snapshot during its round](bug-later-to
 
 ## The same mistake elsewhere
 
-`--as-of`, and a backup's list of earlier snapshots, also read one node's catalog. From the code, they select the preceding snapshot at such a gap. That was not tested.
+`--as-of`, and a backup's list of earlier snapshots, also read one node's catalog. They [selected the preceding snapshot](bug-as-of-skips-published-snapshot.md) at such a gap.
 
 ## Test
 

@@ -79,15 +79,15 @@ func (p *Partition) findSnapshot(w waiter, asOf time.Time) command.Code {
 	found := catalog.FindByTime(asOf.UnixMilli())
 	// Only the coordinator can tell that asOf is in the future, because its clock determines the times of snapshots.
 	futureDuration := min(asOf.Sub(p.environment.GetWallTime()), asOf.Sub(found.GetTime()))
-	switch {
+	switch committed := p.GetSnapshotLineage().FindCommitted(found); {
 	case found == catalog.GetNewest() && futureDuration > maxFutureTime && p.isSnapshotCoordinator():
 		return command.CodeInvalid
 	case found == catalog.GetNewest():
 		return command.CodeSnapshotUnavailable
-	case found.IsZero():
+	case committed.IsZero():
 		return command.CodeSnapshotExpired
 	default:
-		p.respondWithSnapshot(&w, found)
+		p.respondWithSnapshot(&w, committed)
 		return command.CodeOK
 	}
 }

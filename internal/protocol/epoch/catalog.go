@@ -220,16 +220,22 @@ func (m *Machine) fetchRecords(source base.NodeID, sourceEpoch base.Epoch) {
 
 func (m *Machine) sendRecords(to base.NodeID, after base.Epoch) {
 	records := m.catalog.records[m.catalog.countThrough(after):]
-	m.sendMessage(to, message{kind: kindRecords, epoch: after, data: appendRecords(nil, records[:min(len(records), maxFetchCount)])})
+	records = slices.DeleteFunc(slices.Clone(records[:min(len(records), maxFetchCount)]), func(r record) bool {
+		return m.lineage.IsUncommitted(m.catalog.makeSnapshot(r))
+	})
+	previous := m.lineage.FindCommitted(m.catalog.FindByEpoch(after))
+	m.sendMessage(to, message{kind: kindRecords, epoch: after, id: uint64(previous.Epoch), data: appendRecords(nil, records)})
 }
 
 func (m *Machine) handleRecords(received *message) {
 	reader := codec.MakeReader(received.data)
 	records := readRecords(&reader)
 	if reader.Finish() == nil && received.epoch <= m.catalog.GetNewest().Epoch { // Otherwise they would leave a gap.
+		m.lineage.markUncommitted(base.Epoch(received.id), records)
 		m.catalog.addRecords(m.records, records)
 		m.fetchAt = 0
 		// A forced recovery makes a leader without the votes that would pass the epoch on.
 		m.RaiseEpoch(m.catalog.GetNewest().Epoch)
+		m.sendDurableSupport()
 	}
 }

@@ -17,6 +17,7 @@ const (
 	phasePoll
 	phaseBegin
 	phaseReport
+	phaseReplicate
 )
 
 // coordinator is the state of the rounds that this node runs.
@@ -29,6 +30,10 @@ type coordinator struct {
 	startedAt   env.Instant
 	// requestedNumber is the highest result of RequestSnapshot.
 	requestedNumber uint64
+	// isRequested is set if a result of RequestSnapshot is above finishedNumber, that of the last successful round,
+	// when the current round starts.
+	isRequested    bool
+	finishedNumber uint64
 	// holdLimit bounds the hold of the current or the next round.
 	holdLimit time.Duration
 
@@ -42,6 +47,8 @@ type coordinator struct {
 	releases []addressedMessage
 	// answeredCount is the number of shards that the answers of this phase cover, out of shardCount.
 	answeredCount, shardCount int
+	// replication counts, in phaseReplicate, the members that have stored the record of snapshot.
+	replication *round
 }
 
 // RequestSnapshot starts a round soon. Each round from the returned number on starts after this call.
@@ -64,6 +71,7 @@ func (m *Machine) advanceCoordinator(shardCount int) env.Instant {
 	}
 	if c.phase == phaseIdle && m.now >= c.deadline {
 		c.roundNumber++
+		c.isRequested = c.requestedNumber > c.finishedNumber
 		c.startedAt, c.shardCount, c.leaders, c.releases = m.now, shardCount, nil, nil
 		c.snapshot = m.catalog.makeSnapshot(record{epoch: m.catalog.GetNewest().Epoch})
 		c.stateID = m.host.GetStateID()
@@ -131,10 +139,6 @@ func (m *Machine) handleLeaders(from base.NodeID, answer *message) {
 		m.abandonRound() // The Host decides when the first round of a state may start.
 		return
 	}
-	if answer.catalogEpoch > m.catalog.GetNewest().Epoch {
-		m.abandonRound() // A new record would leave a gap in the catalog. The missing ones are being fetched.
-		return
-	}
 	c.snapshot.Epoch = max(c.snapshot.Epoch, answer.epoch, answer.catalogEpoch)
 	if answer.count > 0 {
 		c.leaders = append(c.leaders, from)
@@ -180,9 +184,19 @@ func (m *Machine) publishSnapshot() {
 	for _, node := range c.leaders {
 		m.sendRecords(node, previous)
 	}
+	if c.isRequested {
+		m.replicateRecord(previous)
+	} else {
+		m.finishRound()
+	}
+}
+
+func (m *Machine) finishRound() {
+	c := &m.coordinator
 	c.phase, c.deadline, c.holdLimit = phaseIdle, c.startedAt.Add(timing.SnapshotInterval), timing.MinResponseHold
 	if c.requestedNumber > c.roundNumber {
 		c.deadline = c.startedAt.Add(timing.MinSnapshotInterval)
 	}
+	c.finishedNumber = c.roundNumber
 	m.host.PublishSnapshot(c.snapshot, c.roundNumber)
 }

@@ -10,7 +10,8 @@
 //  3. Release: all have adopted k, so the responses leave. A node whose hold expires first fails the round.
 //  4. Claims: each leader asks its voters whether its term is still current. They first store k with its time
 //     (see Lineage), and pass k to every leader that they elect later.
-//  5. Report: a majority of each shard has agreed, so k is a snapshot. It enters the Catalog.
+//  5. Report: a majority of each shard has agreed, so k is a snapshot. It enters the Catalog. A request is
+//     answered once a majority has stored that record (see catalog_commit.go).
 //  6. Closure: a little later, each leader tells its members which of their logs hold every entry below k.
 //
 // Guarantees for a published snapshot k:

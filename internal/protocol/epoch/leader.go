@@ -74,15 +74,15 @@ func (m *Machine) handleRelease(from base.NodeID, release *message) {
 	// A later configuration has the round's epoch too, so a leader that is elected under it finds the epoch in its log.
 	l.round.roster, l.round.hasClaims = l.round.updateClaims(m.host.GetReplicaVersion()), true
 	for _, member := range l.round.members {
-		m.sendClaims(member)
+		m.sendClaims(l.round, member)
 	}
 	if l.closing == nil {
 		l.closing, l.closureAt = l.round, m.now.Add(timing.ClosureDelay)
 	}
 }
 
-func (m *Machine) sendClaims(member *memberNode) {
-	claims := message{kind: kindClaims, epoch: m.leader.round.epoch, id: member.list.hash, count: uint64(m.leader.round.unixMilli)}
+func (m *Machine) sendClaims(r *round, member *memberNode) {
+	claims := message{kind: kindClaims, epoch: r.epoch, id: member.list.hash, count: uint64(r.unixMilli)}
 	if m.leader.knownLists[member.id] != member.list.hash {
 		claims.data = member.list.data
 	}
@@ -100,7 +100,7 @@ func (m *Machine) handleSupport(from base.NodeID, support *message) {
 	}
 	if support.kind == kindClaimsUnknown {
 		delete(m.leader.knownLists, from)
-		m.sendClaims(member)
+		m.sendClaims(r, member)
 		return
 	}
 	m.leader.knownLists[from] = support.id

@@ -51,12 +51,16 @@ type Lineage struct {
 	recentRounds, earlierRounds snapshotList
 	// backups outlast their records in catalog.
 	backups snapshotList
+	// uncommitted are the snapshots of catalog that a later coordinator has skipped.
+	uncommitted snapshotList
 }
 
 func (l *Lineage) loadLists(catalog *Catalog, storage Records) error {
 	l.catalog, l.storage = catalog, storage
 	l.recentRounds.key, l.earlierRounds.key, l.backups.key = "recent-rounds", "earlier-rounds", "backup-snapshots"
-	return errors.Join(l.recentRounds.loadSnapshots(storage), l.earlierRounds.loadSnapshots(storage), l.backups.loadSnapshots(storage))
+	l.uncommitted.key = "uncommitted-snapshots"
+	return errors.Join(l.recentRounds.loadSnapshots(storage), l.earlierRounds.loadSnapshots(storage), l.backups.loadSnapshots(storage),
+		l.uncommitted.loadSnapshots(storage))
 }
 
 func (l *Lineage) isInCatalog(snapshot base.Snapshot) bool {

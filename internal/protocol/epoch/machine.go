@@ -58,6 +58,8 @@ type Machine struct {
 
 	// epoch tags new entries. savedEpoch has been passed to records, and durableEpoch is durable.
 	epoch, savedEpoch, durableEpoch base.Epoch
+	// savedCatalogEpoch and durableCatalogEpoch were the catalog's newest at the saves of savedEpoch and durableEpoch.
+	savedCatalogEpoch, durableCatalogEpoch base.Epoch
 
 	catalog     Catalog
 	lineage     Lineage
@@ -96,6 +98,7 @@ func (m *Machine) SetIdentity(cluster base.ClusterID, generation base.Generation
 	m.incarnation = incarnation
 	if m.catalog.cluster != cluster || m.catalog.generation != generation {
 		m.catalog.replaceWith(Catalog{cluster: cluster, generation: generation, firstChunk: m.catalog.getNextChunk()})
+		m.savedCatalogEpoch, m.durableCatalogEpoch, m.member.unsynced = 0, 0, nil
 		m.StopRounds()
 	}
 }
@@ -142,6 +145,9 @@ func (m *Machine) ReceiveMessage(now env.Instant, from base.NodeID, data []byte)
 }
 
 func (m *Machine) handleMessage(from base.NodeID, received *message) {
+	if m.coordinator.phase != phaseIdle && received.catalogEpoch > m.catalog.GetNewest().Epoch {
+		m.abandonRound() // A new record would leave a gap in the catalog. The missing ones are being fetched.
+	}
 	switch received.kind {
 	case kindPoll:
 		m.handlePoll(from, received)
@@ -155,6 +161,7 @@ func (m *Machine) handleMessage(from base.NodeID, received *message) {
 		m.handleClaims(from, received)
 	case kindSupport, kindClaimsUnknown:
 		m.handleSupport(from, received)
+		m.handleRecordSupport(from, received)
 	case kindClosure:
 		m.handleClosure(from, received)
 	case kindFetch:
@@ -183,6 +190,9 @@ func (m *Machine) Advance(now env.Instant, shardCount int) env.Instant {
 
 func (m *Machine) sendMessage(to base.NodeID, sent message) {
 	sent.catalogEpoch = m.catalog.GetNewest().Epoch
+	if sent.kind == kindSupport {
+		sent.catalogEpoch = m.durableCatalogEpoch
+	}
 	if to == m.self {
 		m.loopback = append(m.loopback, sent)
 		return

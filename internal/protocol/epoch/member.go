@@ -40,7 +40,7 @@ type sharedClosure struct {
 type memberState struct {
 	// lists has the last claims of each node.
 	lists map[base.NodeID]*receivedClaims
-	// unsynced are the answers that wait until their epoch is durable.
+	// unsynced are the answers that wait until their epoch, and the catalog through their catalogEpoch, are durable.
 	unsynced []addressedMessage
 	// hasSkippedEpochs is set by SkipForgottenEpochs.
 	hasSkippedEpochs bool
@@ -69,8 +69,11 @@ func (m *Machine) handleClaims(from base.NodeID, claims *message) {
 		m.sendMessage(from, message{kind: kindClaimsUnknown, epoch: claims.epoch, id: claims.id})
 		return
 	}
-	support := message{kind: kindSupport, epoch: claims.epoch, id: claims.id, data: m.findRejectedClaims(list)}
-	m.member.unsynced = slices.DeleteFunc(m.member.unsynced, func(earlier addressedMessage) bool { return earlier.to == from })
+	support := message{kind: kindSupport, epoch: claims.epoch, catalogEpoch: claims.catalogEpoch, id: claims.id, data: m.findRejectedClaims(list)}
+	m.member.unsynced = slices.DeleteFunc(m.member.unsynced, func(earlier addressedMessage) bool {
+		// A record that arrives after this support is unknown to its round, and must not count for an earlier one.
+		return earlier.to == from || earlier.epoch < claims.epoch && earlier.catalogEpoch > m.catalog.GetNewest().Epoch
+	})
 	m.member.unsynced = append(m.member.unsynced, addressedMessage{from, support})
 	if claims.count != 0 {
 		m.lineage.addRound(m.catalog.makeSnapshot(record{epoch: claims.epoch, unixMilli: int64(claims.count)}))
@@ -83,10 +86,13 @@ func (m *Machine) handleClaims(from base.NodeID, claims *message) {
 }
 
 func (m *Machine) saveEpoch() {
-	epoch := m.epoch
-	m.savedEpoch = epoch
+	epoch, newest := m.epoch, m.catalog.GetNewest()
+	m.savedEpoch, m.savedCatalogEpoch = epoch, newest.Epoch
 	m.records.SaveRecord(epochKey, codec.AppendUvarint(nil, epoch), func() {
 		m.durableEpoch = epoch
+		if newest.Generation == m.catalog.generation {
+			m.durableCatalogEpoch = newest.Epoch
+		}
 		m.sendDurableSupport()
 	})
 }
@@ -136,8 +142,13 @@ func (m *Machine) shareClosure(list *receivedClaims, replicas []*Replica) {
 }
 
 func (m *Machine) sendDurableSupport() {
+	if slices.ContainsFunc(m.member.unsynced, func(support addressedMessage) bool {
+		return m.savedCatalogEpoch < support.catalogEpoch && support.catalogEpoch <= m.catalog.GetNewest().Epoch
+	}) {
+		m.saveEpoch()
+	}
 	m.member.unsynced = slices.DeleteFunc(m.member.unsynced, func(support addressedMessage) bool {
-		if support.epoch > m.durableEpoch {
+		if support.epoch > m.durableEpoch || support.catalogEpoch > m.durableCatalogEpoch {
 			return false
 		}
 		m.sendMessage(support.to, support.message)

@@ -29,14 +29,16 @@ const (
 	// kindClaims lists the sender's leaderships of shards that have a member on the receiver. id is the hash of the
 	// list. data is the list, or empty if the receiver is known to have it. count is the id of kindBegin.
 	kindClaims
-	// kindSupport answers kindClaims once epoch is durable. data is a Bitmap of the rejected claims.
+	// kindSupport answers kindClaims once epoch, and the Catalog through the claims' catalogEpoch, are durable. Its own
+	// catalogEpoch is durable too. data is a Bitmap of the rejected claims.
 	kindSupport
 	// kindClaimsUnknown answers a kindClaims without data whose list the receiver does not have.
 	kindClaimsUnknown
 	// kindClosure says that the receiver durably holds all entries below epoch, for each claim of the list id that is
 	// not in the Bitmap data.
 	kindClosure
-	// kindFetch asks for the records of the Catalog after epoch. kindRecords has them in data.
+	// kindFetch asks for the records of the Catalog after epoch. kindRecords has them in data, and in id the epoch of
+	// the record that precedes them, or zero if that is unknown.
 	kindFetch
 	kindRecords
 	// kindRelay asks the receiver to pass the message in data to the node id. kindRelayed does so, with the origin in id.

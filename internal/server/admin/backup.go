@@ -91,7 +91,9 @@ func (s *backupService) ListSnapshots(
 		}
 		found := catalog.FindByEpoch(interval.last.Epoch - 1)
 		for ; found.Epoch > interval.first.Epoch; found = catalog.FindByEpoch(found.Epoch - 1) {
-			snapshots = append(snapshots, found)
+			if !s.node.GetSnapshotLineage().IsUncommitted(found) {
+				snapshots = append(snapshots, found)
+			}
 		}
 		if found.Epoch == interval.first.Epoch && found != interval.first {
 			// Every node that knew the epoch was lost, and it was used again.

@@ -19,16 +19,16 @@ func TestIncrementalBackupFindsBaseWithoutFormerCoordinator(t *testing.T) {
 }
 
 // continueBackupAfterCrash takes an incremental backup whose base is only in the catalog of a former snapshot coordinator.
-// The cluster must have one shard, because the coordinator sends a new snapshot to every leader.
+// The cluster must have one shard, because the coordinator sends a new snapshot to every leader. The base is a periodic
+// snapshot, because a majority stores a requested one.
 func (s *scenario) continueBackupAfterCrash(restartsCoordinator bool) {
 	coordinator := s.FindLeader(command.CoordinatorShard)
 	catalog := coordinator.GetNode().GetSnapshotCatalog()
 	previous := catalog.GetNewest()
 	s.WaitUntil("a new snapshot", time.Minute, func() bool { return catalog.GetNewest() != previous })
-	s.RunFor(500 * time.Millisecond)
 	s.Schedule(13*time.Millisecond, coordinator.Kill) // After the report of the round, and before its closure.
 	var full, incremental backupRecord
-	s.requireSuccess(s.runCommand("backup", "./full"), &full)
+	s.requireSuccess(s.runCommand("backup", "./full", "--snapshot", catalog.GetNewest().String()), &full)
 	s.RunFor(3 * time.Second)
 	if restartsCoordinator {
 		coordinator.Start()
