@@ -230,7 +230,9 @@ type queryCall struct {
 	unfinished *countdown
 	deferred   *deferredWait
 	page       command.Page
-	err        *Error
+	// isInBothSites is set if the response was sent in sync, or has waited for both sites.
+	isInBothSites bool
+	err           *Error
 }
 
 // readShards reads one page of each of the next count shards.
@@ -252,6 +254,7 @@ func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*
 func (c *queryCall) Finish(outcome router.Outcome) {
 	if c.err = convertFailure(outcome); c.err == nil {
 		c.deferred.addResponse(outcome.Response)
+		c.isInBothSites = outcome.Response.BothSites || outcome.Response.StateID.GetMode() == base.ModeSync
 		c.page = command.Page{Items: slices.Clone(outcome.Response.Page.Items), HasMore: outcome.Response.Page.HasMore}
 	}
 	c.unfinished.decrement()

@@ -32,7 +32,7 @@ func (s Snapshot) String() string { return s.id.String() }
 func (s Snapshot) GetTime() time.Time { return s.id.GetTime() }
 
 // CreateSnapshot returns a snapshot that has every write that was acknowledged before the call. It needs a leader
-// for every shard.
+// for every shard. In a view of [Client.WithBothSites], it waits for both sites as a read does.
 func (c *Client) CreateSnapshot(ctx context.Context) (Snapshot, error) {
 	return c.requestSnapshot(ctx, command.Query{Kind: command.QueryCreateSnapshot})
 }
@@ -59,9 +59,14 @@ func (c *Client) FindSnapshot(ctx context.Context, asOf time.Time) (Snapshot, er
 func (c *Client) requestSnapshot(ctx context.Context, query command.Query) (Snapshot, error) {
 	call := &queryCall{unfinished: newCountdown(1)}
 	call.Handler, call.Request = call, command.Request{Shard: command.CoordinatorShard, Query: query}
+	call.Request.RequireBothSites = c.requireBothSites && query.Kind == command.QueryCreateSnapshot
 	c.runCalls(ctx, call.unfinished.done, &call.Call)
 	if call.err != nil {
 		return Snapshot{}, call.err
+	}
+	if call.Request.RequireBothSites && !call.isInBothSites {
+		return Snapshot{}, newError(CodeSecondaryUnavailable,
+			"outside sync mode, a snapshot that requires both sites needs an upgraded binary on the leader of shard 0")
 	}
 	id, err := command.DecodeSnapshotPage(call.page)
 	if err != nil {

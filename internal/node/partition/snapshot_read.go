@@ -67,8 +67,12 @@ func (p *Partition) startSnapshotRequest(w waiter, request *command.Request) com
 		return p.startSnapshotRead(w, request)
 	case !p.isSnapshotCoordinator():
 		return command.CodeNotLeader
+	case request.RequireBothSites && !p.isInSync() && p.isFloorStale():
+		return p.chooseBothSitesRefusal()
+	case request.RequireBothSites && s.floor.waitingSize >= maxFloorWaitSize:
+		return command.CodeSnapshotUnavailable
 	default:
-		s.creations = append(s.creations, snapshotCreation{waiter: w, roundNumber: s.machine.RequestSnapshot()})
+		s.creations = append(s.creations, snapshotCreation{w, s.machine.RequestSnapshot(), request.RequireBothSites})
 		return command.CodeOK
 	}
 }

@@ -43,7 +43,8 @@ type heldResponse struct {
 type snapshotCreation struct {
 	waiter
 	// roundNumber is that of the first round that starts after the request.
-	roundNumber uint64
+	roundNumber      uint64
+	requireBothSites bool
 }
 
 // epochHost implements epoch.Host.
@@ -186,7 +187,13 @@ func (h epochHost) PublishSnapshot(snapshot base.Snapshot, roundNumber uint64) {
 		if creation.roundNumber > roundNumber {
 			return false
 		}
-		h.respondWithSnapshot(&creation.waiter, snapshot)
+		response, exposed := h.makeResponse(command.CodeOK), exposedLog{epoch: snapshot.Epoch - 1}
+		response.Page, response.BothSites = command.MakeSnapshotPage(snapshot), creation.requireBothSites
+		if creation.requireBothSites && !h.isInBothSites(&exposed) {
+			h.waitForFloor(&creation.waiter, response, exposed, 0, false)
+		} else {
+			h.respond(&creation.waiter, response)
+		}
 		return true
 	})
 }

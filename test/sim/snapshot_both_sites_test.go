@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+func TestBothSitesSnapshotCreationWaitsForFloor(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		requireCreationCode := func(expected command.Code) base.Snapshot {
+			request := command.Request{Query: command.Query{Kind: command.QueryCreateSnapshot}, RequireBothSites: true}
+			code, snapshot := c.FindLeader(command.CoordinatorShard).runSnapshotRequest(request)
+			require.Equal(t, expected, code)
+			return snapshot
+		}
+		c.WaitUntilSettled()
+		requireCreationCode(command.CodeOK)
+
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		c.RunFor(10 * time.Second)
+		require.Equal(t, base.ModeAsync.String(), c.GetSummary().Mode)
+		created := requireCreationCode(command.CodeOK)
+		for _, p := range c.GetSiteNodes(west) {
+			require.GreaterOrEqual(t, p.GetNode().GetCompleteEpoch(0), created.Epoch)
+		}
+
+		heal := c.Network.CutLink()
+		requireCreationCode(command.CodeSecondaryUnavailable) // The floor is current when this request arrives.
+		requireCreationCode(command.CodeSecondaryUnavailable)
+		heal()
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+	})
+}
