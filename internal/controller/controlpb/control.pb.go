@@ -1376,7 +1376,9 @@ type ControllerEvidence struct {
 	// The committed witness of the reporting node's disk.
 	Witness *Witness `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
 	// Set if the node was removed. The leader no longer contacts such a node, which may not know the leader's address.
-	Removed       bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The committed Directive.other_site_set, which a leader below cluster version 4 does not send.
+	OtherSiteSet  *NodeSet `protobuf:"bytes,3,opt,name=other_site_set,json=otherSiteSet,proto3" json:"other_site_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1425,13 @@ func (x *ControllerEvidence) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *ControllerEvidence) GetOtherSiteSet() *NodeSet {
+	if x != nil {
+		return x.OtherSiteSet
+	}
+	return nil
 }
 
 type Admission struct {
@@ -2478,10 +2487,11 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eproposed_floor\x18p \x01(\tR\rproposedFloor\x122\n" +
 	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12>\n" +
 	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\x12\"\n" +
-	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\"a\n" +
+	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\"\xa0\x01\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremoved\x12=\n" +
+	"\x0eother_site_set\x18\x03 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\"[\n" +
 	"\tAdmission\x12!\n" +
 	"\fstore_serial\x18\x01 \x01(\rR\vstoreSerial\x12+\n" +
 	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xfc\x02\n" +
@@ -2668,29 +2678,30 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	0,  // 27: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
 	28, // 28: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
 	26, // 29: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	31, // 30: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	32, // 31: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	33, // 32: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
-	13, // 33: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	27, // 34: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	34, // 35: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	35, // 36: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	35, // 37: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	26, // 38: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	36, // 39: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	34, // 40: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	20, // 41: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	22, // 42: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 43: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	28, // 44: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	28, // 45: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
-	13, // 46: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	27, // 47: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	28, // 30: twinkv.control.ControllerEvidence.other_site_set:type_name -> twinkv.control.NodeSet
+	31, // 31: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	32, // 32: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	33, // 33: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	13, // 34: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	27, // 35: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	34, // 36: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	35, // 37: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	35, // 38: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	26, // 39: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	36, // 40: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	34, // 41: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	20, // 42: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	22, // 43: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 44: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	28, // 45: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	28, // 46: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	13, // 47: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	27, // 48: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
