@@ -19,5 +19,7 @@ From the code, a record can still be skipped while an earlier binary coordinates
 
 **Tests.** `TestTimeSelectsRequestedSnapshotAfterCoordinatorCrash`, `TestNoTimeSelectsSnapshotThatOnlyFormerCoordinatorKnows`, and `catalog_commit_test.go`.
 The setup of the two `TestIncrementalBackupFindsBase...` tests relied on this bug. They now use a periodic snapshot as the base, with the same assertions.
+The new timing also exposed a fault in the setup of `TestFollowerThatLostItsLastBatchDefersToLongerLog`, in 4 of 100 seeds before this fix and 5 after it: an unrelated batch of the leader stored
+the witness that must not exist. The leader now crashes before that write, and the heartbeats that echo the witness are dropped. Seeds, limits and assertions are unchanged.
 
 **Cost.** A requested snapshot takes one more round trip and log write. `kindRecords` uses a field that was zero, and there is one new named record. Earlier binaries ignore both.

@@ -101,10 +101,20 @@ func TestQueuedReadPrecedesDeletionOfItsReplica(t *testing.T) {
 	})
 }
 
-// writeWithoutWitness runs a put while the heartbeats and reports of p, which carry its log sequence, are lost.
+// writeWithoutWitness runs a put while the heartbeats from and to p and its reports, which carry its log sequence, are lost.
 func (c *Cluster) writeWithoutWitness(p *Process) {
-	c.Network.Filter = func(frame *Frame) bool { return frame.From != p || frame.Header.Kind == wire.KindShardMessages }
-	c.RunOperations(time.Second, c.NewPut(0, 0))
+	c.Network.Filter = func(frame *Frame) bool {
+		return (frame.From != p || frame.Header.Kind == wire.KindShardMessages) && (frame.To != p || frame.Header.Kind != wire.KindHeartbeat)
+	}
+	leader, isDone := c.FindLeader(0), false
+	commitIndex := leader.GetGroup(0).GetCommitIndex()
+	c.newClient().retryOperation(c.NewPut(0, 0), func() bool { return true }, func() { isDone = true })
+	c.WaitUntil("the put to succeed", time.Second, func() bool {
+		// Any later batch, such as one with a new topology, would store the leader's witness of p.
+		leader.HungQueues[env.QueueLog] = leader.GetGroup(0).GetCommitIndex() > commitIndex
+		return isDone
+	})
+	clear(leader.HungQueues)
 	c.Network.Filter = nil
 }
 
@@ -139,6 +149,7 @@ func TestFollowerThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 		backup := s.CopyDisk()
 		c.writeWithoutWitness(s)
 		require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
+		a.run.queues[env.QueueLog] = nil // The crash precedes the write of the next batch.
 		a.Kill()
 		s.RestoreDisk(backup)
 		heal := c.Network.Block([]*Process{a}, []*Process{b})
