@@ -15,11 +15,18 @@ func (n *Node) sendDueProbes() {
 		if probe, isDue := n.peers.detector.PrepareProbe(n.now, &p.Peer, n.partition.GetSentSize(p.ID)); isDue {
 			n.sendProbe(p, probe)
 		}
+		if n.peers.detector.PrepareMTUProbe(n.now, &p.Peer) {
+			n.sendProbe(p, liveness.MakeMTUProbe())
+		}
 	}
 }
 
 func (n *Node) sendProbe(to *peer, probe liveness.Probe) {
-	n.sendLivenessFrame(to, env.LaneForeground, wire.KindProbe, liveness.AppendProbe(nil, probe))
+	lane := env.LaneForeground
+	if probe.IsMTUProbe {
+		lane = env.LaneControl
+	}
+	n.sendLivenessFrame(to, lane, wire.KindProbe, liveness.AppendProbe(nil, probe))
 }
 
 func (n *Node) receiveProbe(header *wire.Header, payload []byte) error {

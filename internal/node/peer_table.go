@@ -86,6 +86,7 @@ func (t *peerTable) publishPeer(p *peer) {
 		EarliestSuspicion:  p.GetEarliestSuspicion(),
 		RoundTrip:          p.GetRoundTrip(),
 		SyncLatency:        p.GetSyncLatency(),
+		HasMTUFault:        p.HasMTUFault(),
 		SteadyPeers:        p.GetSteadyPeers(),
 		Storage:            p.storage,
 		TopologyVersion:    p.topologyVersion,

@@ -26,7 +26,7 @@ func (c *contact) updateState(now env.Instant, state *PeerState) (isChanged bool
 	switch {
 	case state.Health.Has(membership.Reachable):
 		c.isPresent, c.reachableAt = true, now
-	case now.Sub(c.reachableAt) > steadyPeersDelay, now.Sub(state.EchoedAt) > timing.SuspectTimeout:
+	case now.Sub(c.reachableAt) > steadyPeersDelay, now.Sub(state.EchoedAt) > timing.SuspectTimeout, state.HasMTUFault:
 		c.isPresent = false
 	}
 	return c.isPresent != wasPresent

@@ -31,6 +31,8 @@ type PeerState struct {
 	EarliestSuspicion env.Instant
 	// RoundTrip is that of heartbeats, and SyncLatency the duration of the peer's log writes. Both are smoothed.
 	RoundTrip, SyncLatency time.Duration
+	// HasMTUFault is set while large packets to or from the peer are lost.
+	HasMTUFault bool
 	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
 	SteadyPeers []base.NodeID
 	Storage     diskhealth.Report

@@ -21,6 +21,8 @@ const probePaddingSize = 10 << 10
 // Probe is a request, or the response that repeats its other fields.
 type Probe struct {
 	IsResponse bool
+	// IsMTUProbe marks the result of MakeMTUProbe.
+	IsMTUProbe bool
 	sentAt     env.Instant
 	// padding is empty, or starts with the requester's getPunctualRate as a varint.
 	padding []byte
@@ -28,13 +30,15 @@ type Probe struct {
 
 // AppendProbe appends the encoding of probe to buffer.
 func AppendProbe(buffer []byte, probe Probe) []byte {
-	return codec.AppendBytes(codec.AppendUvarint(codec.AppendBool(buffer, probe.IsResponse), probe.sentAt), probe.padding)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, probe.IsResponse), probe.IsMTUProbe)
+	return codec.AppendBytes(codec.AppendUvarint(buffer, probe.sentAt), probe.padding)
 }
 
 // DecodeProbe decodes the output of AppendProbe.
 func DecodeProbe(payload []byte) (Probe, error) {
 	reader := codec.MakeReader(payload)
-	probe := Probe{IsResponse: reader.ReadBool(), sentAt: env.Instant(reader.ReadUvarint()), padding: reader.ReadBytes()}
+	probe := Probe{IsResponse: reader.ReadBool(), IsMTUProbe: reader.ReadBool()}
+	probe.sentAt, probe.padding = env.Instant(reader.ReadUvarint()), reader.ReadBytes()
 	return probe, reader.Finish()
 }
 
@@ -52,6 +56,8 @@ type dataPath struct {
 	// announcedRate is the peer's getPunctualRate, from its latest request.
 	announcedRate float64
 	request       Contact
+	// isRequestPadded is set if that request was padded, so the peer has had a late probe.
+	isRequestPadded bool
 }
 
 func (p *dataPath) getDelay(now env.Instant) time.Duration {
@@ -95,13 +101,15 @@ func (p *Peer) isProbed() bool { return p.IsNeighbor && p.health.Has(membership.
 // ReceiveProbeRequest processes a request of p.
 func (p *Peer) ReceiveProbeRequest(now env.Instant, request Probe) {
 	rate, _ := binary.Uvarint(request.padding)
-	p.dataPath.announcedRate = float64(rate)
+	p.dataPath.announcedRate, p.dataPath.isRequestPadded = float64(rate), len(request.padding) >= probePaddingSize
 	p.dataPath.request.RecordMessage(now)
 }
 
 // ReceiveProbeResponse processes a response of p.
 func (p *Peer) ReceiveProbeResponse(now env.Instant, response Probe) {
-	if path := &p.dataPath; path.startedAt <= response.sentAt && response.sentAt <= path.probedAt {
+	if response.IsMTUProbe {
+		p.mtuCheck.isPending, p.mtuCheck.lossCount = false, 0
+	} else if path := &p.dataPath; path.startedAt <= response.sentAt && response.sentAt <= path.probedAt {
 		path.pendingSince, path.paddedSince, path.roundTrip = 0, 0, now.Sub(response.sentAt)
 		path.delivery.observeResponse(now, response.sentAt)
 	}

@@ -165,6 +165,8 @@ func (d *Detector) FindFailure(now env.Instant, p *Peer) string {
 		return "echo timeout"
 	case p.Witness.Store.GetStoreSerial() < p.CurrentStore.GetStoreSerial():
 		return "replaced store"
+	case p.HasMTUFault():
+		return "large packets are lost"
 	case d.isSilentAlone(now, p):
 		return "fast heartbeat timeout"
 	default:

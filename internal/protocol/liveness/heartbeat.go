@@ -126,6 +126,7 @@ func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 			h.steadyPeers = append(h.steadyPeers, p.ID)
 		}
 	}
+	h.IsHealthy = h.IsHealthy && !to.HasMTUFault()
 	h.hasSlowProbe = to.slowProbe.GetInstant() > to.sentAt
 	h.isOnlyLatePeer = h.hasSlowProbe && d.isOnlyLatePeer(now, to)
 	to.sentAt, to.lateDelay = now, 0

@@ -49,6 +49,7 @@ type Peer struct {
 	// roundTrip is a moving average over the echoes.
 	roundTrip time.Duration
 	dataPath  dataPath
+	mtuCheck  mtuCheck
 	// slowProbe is when the delay of dataPath last was an outlier, and slowProbeReport when the peer last said that of its own.
 	slowProbe, slowProbeReport Contact
 	// exclusiveReport is the last slowProbeReport with Heartbeat.isOnlyLatePeer.

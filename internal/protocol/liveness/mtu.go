@@ -1,0 +1,56 @@
+package liveness
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+)
+
+// A silent connection across the link has a backlog, or its path drops large packets. An MTU probe distinguishes the two. It is
+// padded, and uses the connection of the heartbeats, which has no backlog. That connection keeps the order of its frames, so the
+// echo of a later heartbeat proves that the probe was lost, however slow the link is.
+
+// mtuLossLimit is the number of consecutive lost MTU probes that makes a peer unreachable. A reconnection can explain one.
+const mtuLossLimit = 2
+
+// mtuCheck is the state of the MTU probes of one peer.
+type mtuCheck struct {
+	// request is when the latest one was sent. isPending is set until any has a response.
+	request   Contact
+	isPending bool
+	lossCount int
+}
+
+// HasMTUFault reports whether large packets to or from p are lost while heartbeats pass.
+func (p *Peer) HasMTUFault() bool { return p.mtuCheck.lossCount >= mtuLossLimit }
+
+// MakeMTUProbe returns a request that fills at least one packet.
+func MakeMTUProbe() Probe { return Probe{IsMTUProbe: true, padding: make([]byte, probePaddingSize)} }
+
+// PrepareMTUProbe reports whether the caller must send p the result of MakeMTUProbe, after the heartbeat of now.
+func (d *Detector) PrepareMTUProbe(now env.Instant, p *Peer) (isDue bool) {
+	check := &p.mtuCheck
+	if !check.isPending {
+		isDue = p.Site != d.site && p.isProbed() && !check.request.IsLive(now, timing.FailoverInterval) && d.suspectsOwnRoute(now)
+	} else if p.unshiftedEchoedAt > check.request.GetInstant() {
+		check.lossCount++
+		isDue = true
+	}
+	if isDue {
+		check.request.RecordMessage(now)
+		check.isPending = true
+	}
+	return isDue
+}
+
+// suspectsOwnRoute reports whether a peer in the other site answers heartbeats but no probe, while a peer in this site has no
+// late probe. The latter keeps MTU probes off a link that is congested for all nodes.
+func (d *Detector) suspectsOwnRoute(now env.Instant) bool {
+	return slices.ContainsFunc(d.peers, func(p *Peer) bool {
+		return p.Site != d.site && p.health.Has(membership.Steady) && p.dataPath.getSilence(now) >= timing.LateProbeAfter
+	}) && slices.ContainsFunc(d.peers, func(p *Peer) bool {
+		return p.Site == d.site && p.dataPath.request.IsLive(now, timing.SuspectTimeout) && !p.dataPath.isRequestPadded
+	})
+}
