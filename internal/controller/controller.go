@@ -56,13 +56,15 @@ type Controller struct {
 	// checkedTopology is the last topology that drift has seen, or nil.
 	checkedTopology *topology.Topology
 	siteProber      siteProber
+	// adminRequestIDs has the latest admin request of each storage node.
+	adminRequestIDs map[base.NodeID]uint64
 }
 
 // New opens the controller's log in directory. Only an error that wraps ErrRebuildRequired is recoverable.
 func New(environment env.Environment, directory disk.FS, options Options) (*Controller, error) {
 	c := &Controller{
 		environment: environment, options: options, lastTickAt: environment.GetInstant().Add(-timing.TickInterval),
-		siteProber: siteProber{heardAt: map[base.NodeID]env.Instant{}},
+		siteProber: siteProber{heardAt: map[base.NodeID]env.Instant{}}, adminRequestIDs: map[base.NodeID]uint64{},
 	}
 	c.drift = drift.NewMonitor(drift.File{
 		Self: options.Self, Nodes: options.Nodes, SiteNames: options.SiteNames, ShardCount: options.ShardCount,
@@ -100,7 +102,12 @@ func (c *Controller) ReceiveFrame(_ env.Lane, frame []byte) {
 }
 
 func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
-	if !c.checkFrame(header) || header.Kind != wire.KindControl {
+	switch {
+	case !c.checkFrame(header):
+		return nil
+	case header.Kind == wire.KindProbe:
+		return c.replica.ReceiveProbe(header, payload)
+	case header.Kind != wire.KindControl:
 		return nil
 	}
 	var envelope controlpb.Envelope
@@ -133,6 +140,7 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 func (c *Controller) receiveFromNode(node *topology.Node, header *wire.Header, envelope *controlpb.Envelope) {
 	c.siteProber.heardAt[node.ID] = c.now
 	c.applyCommitted()
+	c.detectRetry(node, envelope)
 	switch {
 	case envelope.AdminRequest != nil:
 		c.receiveAdminRequest(node.ID, envelope.AdminRequest)
@@ -144,6 +152,23 @@ func (c *Controller) receiveFromNode(node *topology.Node, header *wire.Header, e
 			OtherSiteSet: metadata.EncodeOtherSiteSet(&c.replica.GetState().Mode, node.Site),
 		}
 		c.replica.SendEnvelope(node.ID, &controlpb.Envelope{Evidence: evidence})
+	}
+}
+
+// detectRetry tells the replica if envelope shows that node lacks a message of the leader.
+func (c *Controller) detectRetry(node *topology.Node, envelope *controlpb.Envelope) {
+	var isRetry bool
+	switch {
+	case envelope.AdminRequest != nil:
+		isRetry = c.isLeading() && envelope.AdminRequest.Id <= c.adminRequestIDs[node.ID]
+		c.adminRequestIDs[node.ID] = envelope.AdminRequest.Id
+	case envelope.Report != nil && c.isLeading():
+		isRetry = envelope.Report.TopologyVersion < c.replica.GetState().Topology.Version
+	case envelope.Report != nil: // A node without directives reports to every controller.
+		isRetry = c.HasLeader()
+	}
+	if isRetry {
+		c.replica.ObserveRetry(node)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 )
 
@@ -27,6 +28,50 @@ func TestNodeWithWrongMTUAcrossLinkLosesItsRoles(t *testing.T) {
 			c.RunFor(time.Second)
 		}
 		require.Equal(t, roles, c.describeRoles())
+		c.Network.Filter = nil
+	})
+}
+
+// smallPacketSize replaces maxPacketSize for controllers, because the status of a simulated cluster is short.
+const smallPacketSize = 400
+
+func TestControllerLeaderWithWrongMTUIsReplaced(t *testing.T) {
+	for name, site := range map[string]base.SiteID{"port": east, "route across the link": west} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, Options{Seed: *firstSeed, ShardCount: 4}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				victim, node := c.GetControllerLeader(), c.GetSiteNodes(site)[0]
+				c.Network.Filter = func(frame *Frame) bool {
+					isAffected := (frame.From == victim || frame.To == victim) && (site == east || frame.From.Spec.Site != frame.To.Spec.Site)
+					return !isAffected || len(frame.Payload) <= smallPacketSize
+				}
+				require.True(t, fetchStatusThrough(node).Stale)
+				c.RunFor(4 * time.Second)
+				successor := c.GetControllerLeader()
+				for range 20 {
+					require.False(t, fetchStatusThrough(node).Stale)
+					require.Equal(t, successor.Spec.Name, c.GetControllerLeader().Spec.Name)
+					c.RunFor(time.Second)
+				}
+				require.Equal(t, base.InitialStateID, c.GetStateID())
+				c.Network.Filter = nil
+				c.Converge()
+			})
+		})
+	}
+}
+
+func TestWrongMTUOfAllControllersChangesNoLeader(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, ShardCount: 4}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		leader := c.GetControllerLeader()
+		c.Network.Filter = func(frame *Frame) bool { return frame.From.GetNode() != nil || len(frame.Payload) <= smallPacketSize }
+		for range 20 {
+			require.True(t, fetchStatusThrough(c.GetNodes()[0]).Stale)
+			require.Equal(t, leader.Spec.Name, c.GetControllerLeader().Spec.Name)
+		}
 		c.Network.Filter = nil
 	})
 }

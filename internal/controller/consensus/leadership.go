@@ -35,6 +35,11 @@ type Leadership struct {
 	// siteIsolatedAt is the last time that no other voter reached the other site. After a link outage, such a voter can
 	// hear that site a moment before the leader does.
 	siteIsolatedAt env.Instant
+	// progressAt is the last tick at which the log was fully applied, or the applied index had advanced to progressIndex.
+	progressAt    env.Instant
+	progressIndex base.LogIndex
+	// mtuPassedAt is, by site, the last tick at which checkMTU found no fault.
+	mtuPassedAt [base.SiteCount]env.Instant
 
 	// roundStarts is indexed by round, modulo its length.
 	roundStarts [roundHistoryCount]env.Instant
@@ -46,6 +51,7 @@ type Leadership struct {
 func newLeadership(r *Replica) *Leadership {
 	return &Leadership{
 		replica: r, group: r.group, state: r.state, term: r.group.GetTerm(), quorumAt: r.now,
+		progressAt: r.now, mtuPassedAt: [base.SiteCount]env.Instant{r.now, r.now},
 		grantor:     mode.NewGrantor(r.options.Self.ID, r.rounds.lastGrant, makeQuorumRule(r.group.GetConfig())),
 		timedRounds: map[base.NodeID]uint64{},
 	}
@@ -115,7 +121,7 @@ func (l *Leadership) tick() {
 	if l.group.HasReachableQuorum() {
 		l.quorumAt = now
 	}
-	if now.Sub(l.quorumAt) > timing.ControllerSuspectTimeout || l.replica.isDiskStalled() {
+	if now.Sub(l.quorumAt) > timing.ControllerSuspectTimeout || l.replica.isDiskStalled() || l.checkMTU() {
 		l.group.StepDown()
 		return
 	}

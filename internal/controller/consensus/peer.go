@@ -117,6 +117,7 @@ func (r *Replica) sendToPeer(other *peer, message *controlpb.PeerMessage) {
 	message.GenerationConfirmed, message.NeedsImage = r.isGenerationConfirmed, r.needsImage
 	message.RecipientIncarnation, message.Witness = uint64(other.header.Incarnation), other.witness
 	message.ReachesRemoteSite = r.now.Sub(r.nodeEvidence.RemoteContact) < timing.ReportTimeout
+	r.addMTUState(message)
 	r.host.CompleteHeartbeat(message)
 	if r.state != nil {
 		message.GroupId, message.Established = r.state.Stored.GroupId, r.IsEstablished()

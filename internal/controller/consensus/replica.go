@@ -89,6 +89,7 @@ type Replica struct {
 	nodeEvidence NodeEvidence
 	rounds       receivedRounds
 	bootstrap    bootstrapState
+	mtu          mtuState
 }
 
 // Open restores the replica from the log in directory. Only an error that wraps ErrRebuildRequired is recoverable.
@@ -100,6 +101,7 @@ func Open(environment env.Environment, directory disk.FS, host Host, options Opt
 		nodeEvidence: NodeEvidence{RemoteContact: now.Add(-time.Hour)},
 		// An earlier process may have acknowledged a lease round just before this one started.
 		rounds:    receivedRounds{lastGrant: now},
+		mtu:       mtuState{retries: map[base.NodeID]retryPeriod{}},
 		bootstrap: bootstrapState{emptyNodes: map[base.NodeID]env.Instant{}, offeredGenerations: map[base.NodeID]base.Generation{}},
 	}
 	r.registerNodes(options.Spec.Nodes)
@@ -137,6 +139,7 @@ func (r *Replica) Tick() {
 			r.startCampaign()
 		}
 		r.updateLeadership()
+		r.sendMTUProbes()
 	}
 	r.sendHeartbeats()
 }
@@ -164,19 +167,24 @@ func (r *Replica) Flush() {
 // SendEnvelope sends a frame whose header has the durable log sequence and the applied state ID. Nodes adopt that
 // ID, so it is never one that is merely proposed (I5).
 func (r *Replica) SendEnvelope(to base.NodeID, envelope *controlpb.Envelope) {
+	// A probe must stay empty.
+	if r.state != nil && r.state.Stored.PromotionUnixNs > envelope.PromotionUnixNs && proto.Size(envelope) > 0 {
+		envelope.PromotionUnixNs = r.state.Stored.PromotionUnixNs
+	}
+	header := r.makeHeader(wire.KindControl)
+	r.environment.SendFrame(to, env.LaneControl, wire.EncodeFrame(&header, controlpb.Marshal(envelope)))
+}
+
+func (r *Replica) makeHeader(kind wire.Kind) wire.Header {
 	header := wire.Header{
-		Version: r.getClusterVersion(), Kind: wire.KindControl, From: base.MakeStoreID(r.options.Self.ID, 0),
+		Version: r.getClusterVersion(), Kind: kind, From: base.MakeStoreID(r.options.Self.ID, 0),
 		Incarnation: r.incarnation, Sequence: r.storage.log.GetDurableSequence(),
 	}
 	if r.state != nil {
 		header.ClusterID, header.Generation = r.state.Topology.ClusterID, r.state.Topology.Generation
 		header.From, header.StateID = r.group.GetID().GetStore(), r.state.Mode.ActiveID
-		// A probe must stay empty.
-		if unixNs := r.state.Stored.PromotionUnixNs; unixNs > envelope.PromotionUnixNs && proto.Size(envelope) > 0 {
-			envelope.PromotionUnixNs = unixNs
-		}
 	}
-	r.environment.SendFrame(to, env.LaneControl, wire.EncodeFrame(&header, controlpb.Marshal(envelope)))
+	return header
 }
 
 // getClusterVersion returns the version of the frames and log batches that this controller writes.
@@ -242,7 +250,7 @@ func (r *Replica) postponeCampaign() {
 
 func (r *Replica) startCampaign() {
 	r.group.ForgetLeader()
-	if r.mayElect(r.group.GetLastID()) {
+	if r.mayElect(r.group.GetLastID()) && !r.mtu.stepDown.IsLive(r.now, timing.ControllerMTUCheckDuration) {
 		r.group.Campaign()
 	}
 	jitter := time.Duration(r.environment.GetRandom().Int64N(int64(2 * timing.ControllerCampaignInterval)))

@@ -1874,6 +1874,9 @@ type PeerMessage struct {
 	ReachesOwnSite bool `protobuf:"varint,51,opt,name=reaches_own_site,json=reachesOwnSite,proto3" json:"reaches_own_site,omitempty"`
 	// Whether some voter has not compared its witness with the sender's disk since the sender started.
 	HasUncheckedVoter bool `protobuf:"varint,190,opt,name=has_unchecked_voter,json=hasUncheckedVoter,proto3" json:"has_unchecked_voter,omitempty"`
+	// Bit masks by site ID: where messages of the leader seem to get lost, and from where the sender's MTU probes return.
+	MtuSuspectedSites uint32 `protobuf:"varint,191,opt,name=mtu_suspected_sites,json=mtuSuspectedSites,proto3" json:"mtu_suspected_sites,omitempty"`
+	MtuConfirmedSites uint32 `protobuf:"varint,192,opt,name=mtu_confirmed_sites,json=mtuConfirmedSites,proto3" json:"mtu_confirmed_sites,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2067,6 +2070,20 @@ func (x *PeerMessage) GetHasUncheckedVoter() bool {
 		return x.HasUncheckedVoter
 	}
 	return false
+}
+
+func (x *PeerMessage) GetMtuSuspectedSites() uint32 {
+	if x != nil {
+		return x.MtuSuspectedSites
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetMtuConfirmedSites() uint32 {
+	if x != nil {
+		return x.MtuConfirmedSites
+	}
+	return 0
 }
 
 // AgentRecord is what a storage node persists for the mode protocol.
@@ -2526,7 +2543,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
 	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12 \n" +
-	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xac\a\n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\x8e\b\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
@@ -2555,7 +2572,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12J\n" +
 	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12(\n" +
 	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSite\x12/\n" +
-	"\x13has_unchecked_voter\x18\xbe\x01 \x01(\bR\x11hasUncheckedVoterB\x0f\n" +
+	"\x13has_unchecked_voter\x18\xbe\x01 \x01(\bR\x11hasUncheckedVoter\x12/\n" +
+	"\x13mtu_suspected_sites\x18\xbf\x01 \x01(\rR\x11mtuSuspectedSites\x12/\n" +
+	"\x13mtu_confirmed_sites\x18\xc0\x01 \x01(\rR\x11mtuConfirmedSitesB\x0f\n" +
 	"\r_grant_age_ns\"\xab\x04\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +

@@ -24,6 +24,12 @@ const (
 	ControllerImageInterval = FailoverInterval
 	// ControllerIsolationTimeout is how long a leader keeps leading while only other voters hear the remote site.
 	ControllerIsolationTimeout = ReportTimeout + ReportInterval
+	// ControllerMTUProbeInterval is the period of a voter's MTU probes to one site.
+	ControllerMTUProbeInterval = 2 * ReportInterval
+	// ControllerMTUTimeout is how long a response to one counts. It covers a probe of each controller of a site.
+	ControllerMTUTimeout = 4 * ControllerMTUProbeInterval
+	// ControllerMTUCheckDuration is how long the probes outlast their cause, and a leader that failed them starts no campaign.
+	ControllerMTUCheckDuration = 2 * ControllerMTUTimeout
 	// BootstrapEvidenceTimeout is how long a frame of a storage node counts for or against a bootstrap.
 	BootstrapEvidenceTimeout = 8 * ReportInterval
 	// BootstrapRetryTimeout is how long a new group may fail to start an election before it is created again.

@@ -33,7 +33,7 @@ const (
 	KindCatchUp
 	// KindControl is a message to, from or between controllers.
 	KindControl
-	// KindProbe tests the foreground lane between storage nodes. It needs version.V4.
+	// KindProbe tests a path between two storage nodes, or two controllers. It needs version.V4.
 	KindProbe
 )
 
