@@ -16,7 +16,7 @@
 
 The kernel of that machine had no `fq_codel`, so only the simulation covers a queue that favors sparse flows.
 
-**Elsewhere.** The Go client's pings share the connection of its requests. Controllers use one connection for everything. A fault of a primary node's route across the link alone still looks like a fault of the link, and starts async.
+**Elsewhere.** The Go client's pings share the connection of its requests. [Controllers](bug-controller-leader-with-wrong-mtu.md) and [a node's route across the link](bug-wrong-mtu-across-link-ends-sync.md) were fixed later.
 
 **Test.** `TestNodeThatPassesOnlyHeartbeatsCountsAsFailed` and `TestNodeWithCongestedPortLosesItsRoles`.
 
