@@ -5,6 +5,7 @@
 - **Cause.** The [earlier fix](bug-import-through-promotion.md) compared only generations, and a forced recovery keeps the generation.
 - **Fix.** The command reads the last audit event that may drop acknowledged writes, before and after the import, and fails if there is a new one. That covers `dr import` and a salvage too.
   Writes need no controller, so an import does not fail when none answers at its end. The report of the recovery then remains the only notice.
-- **Elsewhere.** `backup`, `export --snapshot` and `revert` read a snapshot, which a forced recovery expires for its shard.
-- **Test.** `TestImportFailsAfterForcedRecovery` in test/e2e/snapshots.
-- **Cost.** Four requests to the controller leader for each import. An import also fails after a recovery that dropped none of its keys.
+- **Elsewhere.** `backup` and `export` write nothing. `revert` first seemed safe, because a forced recovery expires the shard's snapshots. The next test showed that only an unfinished shard notices:
+  `revert` and `dr reconcile apply` exited 0 without 198 of 3,000 keys. They and `restore` now have the same check.
+- **Test.** `TestImportFailsAfterForcedRecovery` and `TestBulkWritesFailAfterLossEvent` in test/e2e/snapshots.
+- **Cost.** Four requests to the controller leader for each command. It also fails after a recovery that dropped none of its keys.

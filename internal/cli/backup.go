@@ -235,6 +235,7 @@ func (g *globalFlags) resolveBackupCluster(command *cobra.Command) (backup.Clust
 			err = g.recordAuditEvent(ctx, request)
 			return getExitCode(err) == exitUnreachable, err
 		},
+		WatchRecoveries: g.watchRecoveries,
 	}, err
 }
 

@@ -87,6 +87,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 			request := &twinkvv1.RecordBackupEventRequest{Detail: detail, Reconcile: true}
 			return globals.recordAuditEvent(context.WithoutCancel(command.Context()), request)
 		}
+		checkRecoveries := globals.watchRecoveries(command.Context())
 		if err := recordEvent("started to apply exports"); err != nil {
 			return fmt.Errorf("record the start in the audit log: %w; nothing is applied", err)
 		}
@@ -100,6 +101,9 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		if errors.Is(err, reconcile.ErrConditionsMissing) {
 			err = fmt.Errorf("%w\nIf an earlier release wrote the file, export the disks again. Otherwise pass --ignore-missing-conditions, "+
 				"which can restore a transaction whose condition on another key no longer holds", err)
+		}
+		if recoveryError := checkRecoveries(); recoveryError != nil && !options.DryRun {
+			err = errors.Join(err, fmt.Errorf("%w: run it again", recoveryError))
 		}
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
 			command.PrintErrln("Warning: the audit log may lack the end of this run:", escapeControls(auditError.Error()))

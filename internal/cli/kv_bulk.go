@@ -8,17 +8,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/internal/ops/bulk"
 	"github.com/puvela/twinkv/internal/ops/retry"
@@ -164,29 +160,15 @@ func newKeyImportCommand(globals *globalFlags) *cobra.Command {
 			if err := checkRegularFile(command, input); err != nil {
 				return newUsageError("%w; nothing was imported", err)
 			}
-			earlierEvent := fetchLastLossEvent(ctx, globals)
+			checkRecoveries := globals.watchRecoveries(ctx)
 			summary, err := bulk.Import(ctx, selectView(connected), input, options)
-			if event := fetchLastLossEvent(ctx, globals); event != nil && !proto.Equal(event, earlierEvent) {
-				err = errors.Join(err, fmt.Errorf("a recovery during the import may have dropped imported keys (%s): import all lines again", event.Detail))
+			if recoveryError := checkRecoveries(); recoveryError != nil {
+				err = errors.Join(err, fmt.Errorf("%w: import all lines again", recoveryError))
 			}
 			return printImportResult(session, summary, err)
 		})
 	}
 	return command
-}
-
-// fetchLastLossEvent returns the last event with controlpb.IsLossEvent. It returns nil if there is none or no controller answers,
-// because writes need no controller.
-func fetchLastLossEvent(ctx context.Context, globals *globalFlags) *twinkvv1.AuditEvent {
-	history, _ := callAdminWithContext(ctx, globals, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
-		return admin.GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
-	})
-	for _, event := range slices.Backward(history.GetEvents()) {
-		if controlpb.IsLossEvent(event) {
-			return event
-		}
-	}
-	return nil
 }
 
 // checkRegularFile parses the rest of input if that is a regular file, and leaves its offset unchanged.

@@ -58,6 +58,10 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 			return fmt.Errorf("%w. Choose an earlier time, or revert only the other shards with --skip-lagging-shards, "+
 				"which also finishes a revert that the disaster interrupted", err)
 		}
+		if errors.Is(err, errRecoveredDuringCommand) {
+			return fmt.Errorf("%w; the revert may be incomplete: its writes have highest_state_id=%d; run it again, "+
+				"or restore the prefix from a backup if a recovered shard has lost that history", err, report.HighestStateID)
+		}
 		if err != nil && report != nil && !report.IsDryRun {
 			return fmt.Errorf("%w; the revert is incomplete: its writes have highest_state_id=%d; run it again, or undo it with --as-of=%s",
 				err, report.HighestStateID, report.ComparedAt.Format(time.RFC3339Nano))

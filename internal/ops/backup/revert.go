@@ -116,7 +116,7 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	}
 	operation := fmt.Sprintf("a revert of prefix=%.200q from %s to %s",
 		options.Prefix, r.current.GetTime().Format(time.RFC3339Nano), r.past.GetTime().Format(time.RFC3339Nano))
-	return &r.report, r.nodes.runAudited(ctx, operation, func() (Totals, error) {
+	return &r.report, r.nodes.runAuditedWrites(ctx, operation, func() (Totals, error) {
 		totals, err := r.runPass(ctx, "reverted", false)
 		totals.KeyCount -= r.report.Conflicts.Count
 		r.report.HighestStateID = r.nodes.observeStateID(0)

@@ -26,7 +26,8 @@ func (f *fixture) connectBackupCluster() backup.Cluster {
 		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) {
 			return twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{})
 		},
-		RecordEvent: func(context.Context, string) (bool, error) { return false, nil },
+		RecordEvent:     func(context.Context, string) (bool, error) { return false, nil },
+		WatchRecoveries: func(context.Context) func() error { return func() error { return nil } },
 	}
 }
 
