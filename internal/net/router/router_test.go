@@ -29,6 +29,8 @@ type testCluster struct {
 	answer func(*command.Request) *command.Response
 	// announcedStall, unless zero, is the max_write_stall of the nodes.
 	announcedStall time.Duration
+	// rateLimitedNode, unless zero, receives through a rateLimitedConnection.
+	rateLimitedNode base.NodeID
 
 	mutex        sync.Mutex
 	attemptCount int
@@ -64,8 +66,11 @@ func (c *testCluster) startRouter(maxWriteStall time.Duration) (*router.Router, 
 	server := stream.NewServer(c, semaphore.NewWeighted(1<<30))
 	server.GetMaxWriteStall = func() time.Duration { return c.announcedStall }
 	requestRouter := router.New(router.Options{
-		Environment: streamdriver.New(func(context.Context, topology.Node) (net.Conn, error) {
+		Environment: streamdriver.New(func(_ context.Context, node topology.Node) (net.Conn, error) {
 			clientEnd, serverEnd := net.Pipe()
+			if node.ID == c.rateLimitedNode {
+				serverEnd = rateLimitedConnection{serverEnd}
+			}
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.connections = append(c.connections, serverEnd)
