@@ -9,3 +9,4 @@
   `revert` and `dr reconcile apply` exited 0 without 198 of 3,000 keys. They and `restore` now have the same check.
 - **Test.** `TestImportFailsAfterForcedRecovery` and `TestBulkWritesFailAfterLossEvent` in test/e2e/snapshots.
 - **Cost.** Four requests to the controller leader for each command. It also fails after a recovery that dropped none of its keys.
+  It does so for an old recovery too if only its first read of the audit log fails. With all controllers down, an import of one line took 10.6 s instead of 0.16 s, in one run.
