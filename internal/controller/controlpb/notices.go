@@ -7,6 +7,9 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 )
 
+// RejoinAdvice tells an operator how to get a fenced site back for an upgrade. The last nodes of a site cannot be removed instead.
+const RejoinAdvice = "start the old site's nodes and controllers, on their old disks or on empty ones, and run `twinkv dr rejoin`"
+
 // ListNotices derives Status.Notices from the other fields of status.
 func ListNotices(status *twinkvv1.Status) (notices []string) {
 	if status.Stale {
@@ -35,7 +38,14 @@ func FindUpgradeBlocker(status *twinkvv1.Status) string {
 	if names := joinMemberNames(status, isOld); names != "" {
 		steps += "upgrade " + names + "; "
 	}
-	if names := joinMemberNames(status, func(node *twinkvv1.NodeStatus) bool { return node.MaxClusterVersion == 0 }); names != "" {
+	needsRejoin := func(node *twinkvv1.NodeStatus) bool {
+		return node.MaxClusterVersion == 0 && status.AwaitingRejoin && node.Site == status.SecondarySite
+	}
+	if joinMemberNames(status, needsRejoin) != "" {
+		steps += RejoinAdvice + "; "
+	}
+	needsStart := func(node *twinkvv1.NodeStatus) bool { return node.MaxClusterVersion == 0 && !needsRejoin(node) }
+	if names := joinMemberNames(status, needsStart); names != "" {
 		steps += "start or remove " + names + "; "
 	}
 	if steps == "" || latest <= status.ClusterVersion {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -159,14 +160,17 @@ func (w *applyWindow) markOutdated(transactions TransactionSequence) Transaction
 	}
 }
 
+// upgradePrerequisite follows version.UpgradeAdvice in a refusal.
+const upgradePrerequisite = "That needs both sites, so first " + controlpb.RejoinAdvice + ". After the upgrade, apply again"
+
 // checkLegacyTransaction fails unless the checks of a cluster version below 4 find every conflict of transaction.
 func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	hasExpiry := func(write command.ExportedWrite) bool { return write.Expiry.IsSet() }
 	for piece, err := range transaction.iteratePieces {
 		if err == nil && w.clusterVersion < version.V3 && slices.ContainsFunc(piece.Writes, hasExpiry) {
 			feature := fmt.Sprintf("the ttl in transaction=%d of shard=%d", transaction.Version, transaction.Shard)
-			err = fmt.Errorf("nothing is applied: %w, once the old site has rejoined or is removed",
-				version.MakeFeatureError(feature, w.clusterVersion, version.V3))
+			err = fmt.Errorf("nothing is applied: %w. %s",
+				version.MakeFeatureError(feature, w.clusterVersion, version.V3), upgradePrerequisite)
 		}
 		if err != nil {
 			return err
@@ -179,9 +183,8 @@ func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	needsVersion3 := isEarlier || mayDiverge || needsHeldWrites && !w.reapplier.AreWritesHeld()
 	needsVersion4 := transaction.hasCondition() || transaction.hasUncheckedUpdate() && transaction.hasUnconditionalDelete()
 	if needsVersion3 && w.clusterVersion < version.V3 || needsVersion4 && !w.reapplier.AreWritesHeld() {
-		return fmt.Errorf("cluster version %d cannot check transaction=%d of shard=%d for conflicts; nothing is applied. "+
-			"Rejoin or remove the old site, %s. Then apply again",
-			w.reapplier.GetClusterVersion(), transaction.Version, transaction.Shard, version.UpgradeAdvice)
+		return fmt.Errorf("cluster version %d cannot check transaction=%d of shard=%d for conflicts; nothing is applied: %s. %s",
+			w.reapplier.GetClusterVersion(), transaction.Version, transaction.Shard, version.UpgradeAdvice, upgradePrerequisite)
 	}
 	return nil
 }
