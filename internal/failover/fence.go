@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,7 +45,8 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		plan, err := c.readPlan(view)
 		return plan.GetReport().GetFence(), err
 	}
-	c.storeObservation(view, probedAt)
+	participants := fenceParticipants{coordinator: c, view: view, nodes: view.listSurvivors()}
+	participants.storeObservation(probedAt)
 	secondaries, primaries := view.listSurvivors(), view.listIntact(view.PrimarySite)
 	if err := view.checkMajority(secondaries, nil); err != nil {
 		return nil, err
@@ -54,11 +54,11 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 	if err := view.checkNoPromotion(secondaries, c.ConfirmNoPromotion); err != nil {
 		return nil, err
 	}
-	coverage, err := c.readCoverage(view, view.getSecondarySite())
-	if err := cmp.Or(err, view.checkCoverage(coverage, options.ConfirmDataLoss)); err != nil {
+	participants.readLogs()
+	if err := participants.checkPromotable(options.ConfirmDataLoss); err != nil {
 		return nil, err
 	}
-	fence := c.makeFence(view, secondaries, options)
+	fence := c.makeFence(view, secondaries, participants.nodes, options)
 	if err := checkPrimaries(fence, primaries); err != nil {
 		return nil, err
 	}
@@ -67,15 +67,16 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		return nil, err
 	}
 
-	if err := c.reserveRevision(view, secondaries, fence.Revision); err != nil {
+	participants.reserveRevision(fence.Revision)
+	if err := participants.checkPromotable(options.ConfirmDataLoss); err != nil {
 		return nil, err
 	}
 	// A primary node that fails here counts as unreachable: the operator's confirmation covers it.
 	primaries, _ = c.runStep(view, primaries, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
-	fence = c.makeFence(view, secondaries, options)
+	fence = c.makeFence(view, secondaries, participants.nodes, options)
 	fence.Arbiter = c.fenceArbiter(view, secondaries)
 	notePrimaries(fence, view, primaries)
-	secondaries, err = c.runStep(view, secondaries, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
+	secondaries, err = c.runStep(view, participants.nodes, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
 	if err := view.checkMajority(secondaries, err); err != nil {
 		return nil, err
 	}
@@ -85,13 +86,14 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 	return fence, nil
 }
 
-func (c *Coordinator) makeFence(view *clusterView, secondaries []nodeResponse, options FenceOptions) *twinkvv1.Fence {
+// makeFence continues the earlier fences of secondaries, which answered the probe. participants executed every step since.
+func (c *Coordinator) makeFence(view *clusterView, secondaries, participants []nodeResponse, options FenceOptions) *twinkvv1.Fence {
 	previous := findLatestFence(secondaries)
 	fence := &twinkvv1.Fence{
 		ClusterName: view.name, Generation: uint32(view.Generation), FencedSite: view.SiteNames[view.PrimarySite],
 		Revision: findNextRevision(secondaries), Operator: c.Operator, ConfirmedAt: timestamppb.New(c.GetWallTime()),
 		HighestAckedStateId: uint64(options.HighestAckedStateID), PrimaryStateId: previous.GetPrimaryStateId(),
-		SecondaryNodes: listNames(secondaries), MissingNodes: view.listMissing(view.getSecondarySite(), secondaries),
+		SecondaryNodes: listNames(participants), MissingNodes: view.listMissing(view.getSecondarySite(), participants),
 	}
 	// A fenced node stays fenced, so the proof of an earlier run holds after the primary site is switched off.
 	if previous.GetPrimaryComplete() {
@@ -145,9 +147,9 @@ func findNextRevision(nodes []nodeResponse) (revision uint32) {
 
 // reserveRevision stores revision on a majority before any node stores a fence with it. A later run thus has a higher
 // revision, even if this one reaches only a node that the later one misses.
-func (c *Coordinator) reserveRevision(view *clusterView, secondaries []nodeResponse, revision uint32) error {
-	observation := &failoverpb.PrimaryObservation{Generation: uint32(view.Generation), FenceRevision: revision}
-	return view.checkMajority(c.runStep(view, secondaries, &failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}}))
+func (f *fenceParticipants) reserveRevision(revision uint32) {
+	observation := &failoverpb.PrimaryObservation{Generation: uint32(f.view.Generation), FenceRevision: revision}
+	f.runStep(&failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}})
 }
 
 // findLatestFence returns the confirmation with the highest revision, or nil.

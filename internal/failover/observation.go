@@ -16,7 +16,8 @@ import (
 
 // storeObservation gives the surviving nodes the state of the primary site's nodes that answered the probe, which
 // was sent no earlier than probedAt.
-func (c *Coordinator) storeObservation(view *clusterView, probedAt time.Time) {
+func (f *fenceParticipants) storeObservation(probedAt time.Time) {
+	view := f.view
 	observation := &failoverpb.PrimaryObservation{Generation: uint32(view.Generation)}
 	for _, node := range view.listNodes() {
 		state := view.findState(node.ID)
@@ -32,8 +33,7 @@ func (c *Coordinator) storeObservation(view *clusterView, probedAt time.Time) {
 		return
 	}
 	// A promotion reads the observation from any one survivor, and the fence's own checks report absent nodes.
-	request := &failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}}
-	_, _ = c.runStep(view, view.listSurvivors(), request)
+	f.runStep(&failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}})
 }
 
 // mergeObservation keeps the highest state ID and fence revision, and the latest time, of the node's generation.
