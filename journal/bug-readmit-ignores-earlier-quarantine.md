@@ -11,4 +11,4 @@
 - **Tests.** sim: `TestLateNodeOffersStoreBeforeRetiredStore`, `TestLateNodeOffersStoreBeforeCorruptStore` and `TestGrantIsReleasedIfOfferedStoreMayBeCorrupt`.
   On real processes, one run of each trigger kept all 51 writes.
 - **Cost.** A node reads the log of each later store once. If one has lost its identity and the node restarts during its import, the shard needs `dr import`.
-  If that store was from before the promotion, `dr readmit` can continue from an earlier one, as from a rolled-back store.
+  If that store was from before the promotion, `dr readmit` could continue from an earlier one: see [that bug](bug-readmit-from-replaced-store.md).

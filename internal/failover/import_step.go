@@ -100,6 +100,16 @@ func DecodeOfferedLogs(data []byte, node base.NodeID, shardCount int) ([]Replica
 	return logs, err
 }
 
+// NamesLaterStore reports whether the log has a member on the node of store with a higher store serial.
+func (l *ReplicaLog) NamesLaterStore(store base.StoreID) bool {
+	for _, member := range l.listMembers() {
+		if member.ID.GetNode() == store.GetNode() && member.ID.GetStore() > store {
+			return true
+		}
+	}
+	return false
+}
+
 // ListMemberNodes returns the nodes of site that the log names as members from its commit index onward.
 func (l *ReplicaLog) ListMemberNodes(site base.SiteID) (nodes []base.NodeID) {
 	for _, member := range l.listMembers() {

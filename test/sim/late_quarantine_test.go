@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -69,4 +71,92 @@ func TestGrantIsReleasedIfOfferedStoreMayBeCorrupt(t *testing.T) {
 		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
+}
+
+// rebuildStore does what `node rebuild` does between a stop and a start of the node.
+func (p *Process) rebuildStore() {
+	p.cluster.AllowsRebuilds = true
+	p.holdDown()
+	p.Quarantined = append(p.Quarantined, p.Storage)
+	p.deleteCurrentStore()
+	p.release()
+	p.cluster.RunFor(10 * time.Second)
+	p.cluster.WaitUntilSettled()
+}
+
+// deleteCurrentStore keeps the quarantined stores.
+func (p *Process) deleteCurrentStore() {
+	p.WipeDisk()
+	p.Storage.hasQuarantinedStore = true
+}
+
+// runReplacedStoreTest calls script once the late voter has offered a store that was replaced before the promotion.
+func runReplacedStoreTest(t *testing.T, script func(c *Cluster, voter, learner *Process)) {
+	runPreparedLateNodeTest(t, func(c *Cluster) { c.GetLayout(0)[2].rebuildStore() }, func(c *Cluster, voter, learner *Process) {
+		voter.deleteCurrentStore()
+		voter.release()
+		c.RunResumers(10*time.Second, nil)
+		script(c, voter, learner)
+		c.RunResumers(10*time.Second, nil)
+		require.Zero(t, c.GetTopology().Layouts[0])
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+	}, 0)
+}
+
+func TestReplacedStoreDoesNotResumeShard(t *testing.T) {
+	runReplacedStoreTest(t, func(_ *Cluster, _, learner *Process) { learner.release() })
+}
+
+func TestReadmissionRefusesReplacedStore(t *testing.T) {
+	runReplacedStoreTest(t, func(c *Cluster, voter, learner *Process) {
+		require.ErrorContains(t, c.readmitNode(voter), "replaced before the promotion")
+		learner.release()
+	})
+}
+
+// The replaced stores are from before their nodes received the shard, so their offers have no log.
+func TestReplacedStoresDoNotLetOutdatedReplicasResumeShard(t *testing.T) {
+	rebuildSpareNodes := func(c *Cluster) {
+		for _, p := range c.GetSiteNodes(west) {
+			if p.GetGroup(0) == nil {
+				p.rebuildStore()
+			}
+		}
+	}
+	runPreparedOutdatedReplicaTest(t, rebuildSpareNodes, func(c *Cluster, _ []*Process, _ []string) {
+		current := c.GetLayout(0)
+		c.promoteAfterRefusal(west, c.DestroySite(east))
+		current[2].deleteCurrentStore()
+		current[3].deleteCurrentStore()
+		c.RestoreSite(west)
+		c.RunResumers(20*time.Second, nil)
+		require.Zero(t, c.GetTopology().Layouts[0])
+	})
+}
+
+// The survivors are down during the rebuild, so only the learner's log names the voter's last store.
+func TestReplacedStoreUnknownToSurvivorsDoesNotResumeShard(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 9, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		survivors := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(west)), func(p *Process) bool { return slices.Contains(layout[:], p) })
+		holdDownNodes(survivors...)
+		layout[2].rebuildStore()
+		c.runPuts(1)
+		c.RunFor(3 * time.Second)
+		holdDownNodes(layout[2:]...)
+		evidence := c.DestroySite(east)
+		for _, p := range survivors {
+			p.release()
+		}
+		c.RunFor(time.Second)
+		c.promoteAfterRefusal(west, evidence)
+		require.Equal(t, 1+base.StoreSerialGap, c.GetTopology().FindNode(layout[2].Spec.ID).StoreSerial)
+		layout[2].deleteCurrentStore()
+		c.RestoreSite(west)
+		c.RunResumers(20*time.Second, nil)
+		require.Zero(t, c.GetTopology().Layouts[0])
+	})
 }

@@ -14,10 +14,16 @@ import (
 // runOutdatedReplicaTest replaces both secondary replicas of a shard while their nodes are down, and then stops their
 // successors, which have later writes.
 func runOutdatedReplicaTest(t *testing.T, script func(c *Cluster, outdated []*Process, successorNames []string)) {
+	runPreparedOutdatedReplicaTest(t, func(*Cluster) {}, script)
+}
+
+// runPreparedOutdatedReplicaTest is runOutdatedReplicaTest that calls prepareNodes before the first write.
+func runPreparedOutdatedReplicaTest(t *testing.T, prepareNodes func(*Cluster), script func(c *Cluster, outdated []*Process, successorNames []string)) {
 	t.Parallel()
 	runScenario(t, Options{Seed: *firstSeed, NodeCount: 9, ShardCount: 1}, func(c *Cluster) {
 		c.AllowsRebuilds = true
 		c.WaitUntilSettled()
+		prepareNodes(c)
 		c.runPuts(1)
 		c.RunFor(time.Second)
 		outdated := c.GetLayout(0)

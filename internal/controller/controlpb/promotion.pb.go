@@ -160,7 +160,9 @@ type ShardOffer struct {
 	// The granted shards that the store does not import, because their state in the earlier store is corrupt.
 	CorruptShards []uint32 `protobuf:"varint,4,rep,packed,name=corrupt_shards,json=corruptShards,proto3" json:"corrupt_shards,omitempty"`
 	// Set if the node may have had later logs than these: the store is damaged, rolled back or not of the fenced generation.
-	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The earlier store, even if logs is empty. Zero if none has been read, or the node has a binary of cluster version 3.
+	EarlierStore  uint32 `protobuf:"varint,6,opt,name=earlier_store,json=earlierStore,proto3" json:"earlier_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *ShardOffer) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *ShardOffer) GetEarlierStore() uint32 {
+	if x != nil {
+		return x.EarlierStore
+	}
+	return 0
 }
 
 // ImportGrant lets one store import shards that have no replica. It is the answer to a ShardOffer.
@@ -399,7 +408,7 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\fpiped_stores\x18\a \x03(\rR\vpipedStores\x12#\n" +
 	"\rsynced_stores\x18\b \x03(\rR\fsyncedStores\x123\n" +
 	"\x15exported_fingerprints\x18\x14 \x03(\x06R\x14exportedFingerprints\x12/\n" +
-	"\x13synced_fingerprints\x18\x15 \x03(\x06R\x12syncedFingerprints\"\xa6\x01\n" +
+	"\x13synced_fingerprints\x18\x15 \x03(\x06R\x12syncedFingerprints\"\xcb\x01\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
@@ -408,7 +417,8 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x0ecorrupt_shards\x18\x04 \x03(\rR\rcorruptShards\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\";\n" +
+	"incomplete\x12#\n" +
+	"\rearlier_store\x18\x06 \x01(\rR\fearlierStore\";\n" +
 	"\vImportGrant\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xe9\x02\n" +

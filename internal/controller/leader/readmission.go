@@ -29,6 +29,8 @@ type shardOffer struct {
 	importedShards []uint32
 	corruptShards  []uint32
 	isIncomplete   bool
+	// isReplaced is the result of mayBeReplacedStore for the store of logs. It implies isIncomplete.
+	isReplaced bool
 }
 
 // offerTable is the leader's volatile knowledge of the late nodes' stores.
@@ -56,6 +58,23 @@ func findGrant(state *controlpb.PromotionState, store base.StoreID) *controlpb.I
 	return nil
 }
 
+// mayBeReplacedStore reports whether a late node may have had a later store than store in the fenced generation.
+// The promotion has added base.StoreSerialGap to the node's last store serial.
+func (l *Leader) mayBeReplacedStore(node *topology.Node, store base.StoreID) bool {
+	promotedStore := node.GetStore() - 1 // An upper bound, for an audit log without the stores of the promotion.
+	for _, event := range l.state.Stored.Audit {
+		if event.Kind != controlpb.EventPromotion || event.Generation != l.state.Stored.Generation {
+			continue
+		}
+		for _, current := range controlpb.ConvertIDs[base.StoreID](event.CurrentStores) {
+			if current.GetNode() == node.ID {
+				promotedStore = min(promotedStore, current)
+			}
+		}
+	}
+	return store+base.StoreID(base.StoreSerialGap) < promotedStore
+}
+
 // receiveOffer notes an offer for the next decision, and returns the committed grant.
 func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
 	logs, err := failover.DecodeOfferedLogs(message.Logs, from, len(l.state.Topology.Layouts))
@@ -69,8 +88,14 @@ func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (
 	if l.lateNodes.offers == nil {
 		l.lateNodes.offers = map[base.NodeID]*shardOffer{}
 	}
+	earlierStore := base.StoreID(message.EarlierStore)
+	if len(logs) > 0 {
+		earlierStore = logs[0].ID.GetStore()
+	}
+	isReplaced := earlierStore != 0 && l.mayBeReplacedStore(l.state.Topology.FindNode(from), earlierStore)
 	l.lateNodes.offers[from] = &shardOffer{
-		store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards, isIncomplete: message.Incomplete,
+		store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards,
+		isIncomplete: message.Incomplete || isReplaced, isReplaced: isReplaced,
 	}
 	l.lateNodes.isChanged = true
 	return &controlpb.ImportGrant{Store: message.Store,
@@ -111,12 +136,12 @@ func (l *Leader) decideImports() *controlpb.Change {
 	if missingStoreCount > 1 { // Those stores may have both current replicas of a shard.
 		return nil
 	}
-	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
+	change, shardCount, _ := l.grantImports(func(ranked []failover.ReplicaLog) bool {
 		// An absent member may hold acknowledged writes that the others lack.
 		return !slices.ContainsFunc(ranked[0].ListMemberNodes(l.state.Topology.PrimarySite), func(id base.NodeID) bool {
 			node := l.state.Topology.FindNode(id)
 			hasReturned := slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {
-				return log.ID.GetNode() == id && !l.lateNodes.offers[id].isIncomplete
+				return log.ID.GetNode() == id && !l.lateNodes.offers[id].isIncomplete && !ranked[0].NamesLaterStore(log.ID.GetStore())
 			})
 			return !hasReturned && (node == nil || l.isLate(node) || missingStoreCount > 0)
 		})
@@ -152,9 +177,10 @@ func (l *Leader) endFinishedGrants() *controlpb.Change {
 }
 
 // grantImports places each unplaced shard whose ranked offered logs satisfy isReady. The change is nil if there is none.
+// replacedCount counts the shards that it omits because their best log is in a replaced store.
 func (l *Leader) grantImports(
 	isReady func(ranked []failover.ReplicaLog) bool,
-) (change *controlpb.Change, shardCount int) {
+) (change *controlpb.Change, shardCount, replacedCount int) {
 	logsByShard := map[base.ShardID][]failover.ReplicaLog{}
 	for node := range l.iterateStorageNodes {
 		if offer := l.findOffer(node); offer != nil {
@@ -173,6 +199,10 @@ func (l *Leader) grantImports(
 			continue
 		}
 		node := l.state.Topology.FindNode(ranked[0].ID.GetNode())
+		if l.findOffer(node).isReplaced {
+			replacedCount++
+			continue
+		}
 		if err := l.recordImport(next, &ranked[0], node.GetStore()); err != nil {
 			l.logger.Warn("ignored an offered replica", "node", node.Name, "error", err)
 			continue
@@ -186,10 +216,10 @@ func (l *Leader) grantImports(
 		moves = append(moves, placement.Move{Shard: shard, Layout: topology.Layout{topology.SlotLeader: node.ID}})
 	}
 	if len(moves) == 0 {
-		return nil, 0
+		return nil, 0, replacedCount
 	}
 	failover.RecordResumedLogs(next.Record, logs)
-	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves)
+	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves), replacedCount
 }
 
 // readmitNodes grants the shards that the named late nodes hold, without waiting for the nodes that neither
@@ -231,11 +261,15 @@ func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb
 				"%s is running, and has yet to offer an earlier store that may have later writes; repeat the command, or stop that node", node.Name)
 		}
 	}
-	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
+	change, shardCount, replacedCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
 		return slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {
 			return slices.Contains(ids, log.ID.GetNode())
 		})
 	})
+	if shardCount == 0 && replacedCount > 0 {
+		return nil, "", status.Errorf(codes.FailedPrecondition, "the best offered log of %d shards is in a store that may have been replaced "+
+			"before the promotion; run `twinkv dr import` on the directories of all replicas, including those of the fenced site", replacedCount)
+	}
 	unplaced := slices.DeleteFunc(slices.Clone(l.state.Topology.Layouts), func(layout topology.Layout) bool {
 		return layout != topology.Layout{}
 	})

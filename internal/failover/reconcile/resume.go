@@ -93,7 +93,7 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 	if err := r.loadFencedStore(cluster); err != nil {
 		return nil, err
 	}
-	offer.Incomplete = !r.fenced.isLatest || r.fenced.IsRolledBack
+	offer.EarlierStore, offer.Incomplete = uint32(r.fenced.ID), !r.fenced.isLatest || r.fenced.IsRolledBack
 	offer.Logs = failover.EncodeLogs(listUnplacedLogs(cluster, r.fenced.Logs)...)
 	return offer, nil
 }
