@@ -10,6 +10,6 @@
 | 4 | An absent key is `possibly_deleted` if its shard has had a `ttl`, and a client's command since the promotion |
 | 3 | `apply` refuses to start without held writes. If they are resumed during the run, a client's write makes the rest of its shard `writes_not_held` |
 
-- **Elsewhere.** A restore after the promotion had the same effect, so the nodes report the raise. If all have an earlier binary, only the export's versions show it. No other code of the export or of `apply` derives a generation from a version.
+- **Elsewhere.** A restore after the promotion had the same effect, so `apply` [reads the raise from the logs](bug-apply-misses-raise-on-earlier-nodes.md). No other code of the export or of `apply` derives a generation from a version.
 - **Test.** test/sim: `TestExpiredWriteIsConflictAfterVersion3Promotion`, `TestExpiredWriteDuringVersion3ApplyIsConflict` and `TestRestoredVersion3ClusterAppliesWithHeldWrites`.
-- **Cost.** Without held writes, such a cluster must finalize before `apply`, and a shard with a `ttl` lists every dropped write of an absent key. `ReapplyResult` has one more field.
+- **Cost.** Without held writes, such a cluster must finalize before `apply`, and a shard with a `ttl` lists every dropped write of an absent key.

@@ -107,11 +107,18 @@ func (r *Reapplier) AreWritesHeld() bool { return r.view.settings.WritesHeld }
 // GetClusterVersion returns the version at the last probe.
 func (r *Reapplier) GetClusterVersion() version.Version { return r.view.ClusterVersion }
 
-// FetchHasRaisedVersions reports whether any node answers with failoverpb.ReapplyResult.HasRaisedVersions.
+// FetchHasRaisedVersions reports whether base.IsVersionBeyondGeneration holds for the last entry of a log on a reachable node.
 func (r *Reapplier) FetchHasRaisedVersions() (isRaised bool, err error) {
 	err = r.visitLeaders(func(node nodeResponse) (bool, error) {
-		isRaised = isRaised || node.Reapplied.GetHasRaisedVersions()
-		return true, nil
+		if isRaised {
+			return true, nil
+		}
+		logsByShard, err := r.coordinator.readLogs(r.view, []nodeResponse{node}, r.generation)
+		for _, log := range slices.Concat(logsByShard...) {
+			last := log.GetLastID()
+			isRaised = isRaised || base.IsVersionBeyondGeneration(last.Term, last.Index)
+		}
+		return err == nil, err
 	})
 	return isRaised, err
 }

@@ -1113,12 +1113,10 @@ func (x *ShardCommand) GetListAfter() []byte {
 type ReapplyResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each command.
-	Results   []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	LedShards []uint32         `protobuf:"varint,2,rep,packed,name=led_shards,json=ledShards,proto3" json:"led_shards,omitempty"`
-	// Whether base.IsVersionBeyondGeneration holds for a replica of the node. Binaries below cluster version 4 leave it false.
-	HasRaisedVersions bool `protobuf:"varint,3,opt,name=has_raised_versions,json=hasRaisedVersions,proto3" json:"has_raised_versions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Results       []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	LedShards     []uint32         `protobuf:"varint,2,rep,packed,name=led_shards,json=ledShards,proto3" json:"led_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReapplyResult) Reset() {
@@ -1163,13 +1161,6 @@ func (x *ReapplyResult) GetLedShards() []uint32 {
 		return x.LedShards
 	}
 	return nil
-}
-
-func (x *ReapplyResult) GetHasRaisedVersions() bool {
-	if x != nil {
-		return x.HasRaisedVersions
-	}
-	return false
 }
 
 // CommandResult is a command.Code and, if that is CodeOK, a command.Result.
@@ -2566,12 +2557,11 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"list_after\x18\x03 \x01(\fR\tlistAfter\"\x98\x01\n" +
+	"list_after\x18\x03 \x01(\fR\tlistAfter\"h\n" +
 	"\rReapplyResult\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.twinkv.recovery.CommandResultR\aresults\x12\x1d\n" +
 	"\n" +
-	"led_shards\x18\x02 \x03(\rR\tledShards\x12.\n" +
-	"\x13has_raised_versions\x18\x03 \x01(\bR\x11hasRaisedVersions\"\xe7\x01\n" +
+	"led_shards\x18\x02 \x03(\rR\tledShards\"\xe7\x01\n" +
 	"\rCommandResult\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12\x1a\n" +

@@ -163,6 +163,12 @@ func (w *applyWindow) markOutdated(transactions TransactionSequence) Transaction
 // upgradePrerequisite follows version.UpgradeAdvice in a refusal.
 const upgradePrerequisite = "That needs both sites, so first " + controlpb.RejoinAdvice + ". After the upgrade, apply again"
 
+// isHeldSincePromotion reports whether the promotion that dropped transaction still holds the writes. Clients may have
+// written before the hold of a later one.
+func (w *applyWindow) isHeldSincePromotion(transaction *Transaction) bool {
+	return w.reapplier.AreWritesHeld() && cmp.Or(transaction.Generation, w.lastGeneration) == w.lastGeneration
+}
+
 // checkLegacyTransaction fails unless the checks of a cluster version below 4 find every conflict of transaction.
 func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	hasExpiry := func(write command.ExportedWrite) bool { return write.Expiry.IsSet() }
@@ -182,7 +188,7 @@ func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	mayDiverge := transaction.LastDiverged != 0 && !transaction.IsUnconditional
 	needsVersion3 := isEarlier || mayDiverge || needsHeldWrites && !w.reapplier.AreWritesHeld()
 	needsVersion4 := transaction.hasCondition() || transaction.hasUncheckedUpdate() && transaction.hasUnconditionalDelete()
-	if needsVersion3 && w.clusterVersion < version.V3 || needsVersion4 && !w.reapplier.AreWritesHeld() {
+	if needsVersion3 && w.clusterVersion < version.V3 || needsVersion4 && !w.isHeldSincePromotion(transaction) {
 		return fmt.Errorf("cluster version %d cannot check transaction=%d of shard=%d for conflicts; nothing is applied: %s. %s",
 			w.reapplier.GetClusterVersion(), transaction.Version, transaction.Shard, version.UpgradeAdvice, upgradePrerequisite)
 	}
@@ -287,10 +293,10 @@ func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transac
 
 // addCommand takes the last group. It calls handle once the result is known, at the latest in sendCommands.
 func (w *applyWindow) addCommand(group *shardGroup, next command.Reapplication, handle resultHandler) error {
-	if next.IsDryRun { // No check reads a value, so the log need not store them.
+	if next.IsDryRun { // No check reads a value, so the log need not store them. A ttl would start the shard's expiry clock.
 		next.Writes = slices.Clone(next.Writes)
 		for index := range next.Writes {
-			next.Writes[index].Value = nil
+			next.Writes[index].Value, next.Writes[index].Expiry = nil, command.Expiry{}
 		}
 	}
 	if w.isDryRun && !group.isWithheld {

@@ -20,10 +20,10 @@ func (w *applyWindow) checkExpiredWrites(transactions TransactionSequence) error
 		return err
 	}
 	return visitWholeTransactions(transactions, func(next *Transaction) error {
-		// Only the export shows the raise if every node has an earlier binary.
+		// The export also shows the raise of a shard whose nodes have not answered.
 		generationEnd := base.Version(cmp.Or(next.Generation, w.lastGeneration)) * base.VersionsPerGeneration
 		w.lacksExpiredWrites = w.lacksExpiredWrites || isRaised || next.Version >= generationEnd && !next.FollowsRestore
-		if !w.lacksExpiredWrites || w.reapplier.AreWritesHeld() {
+		if !w.lacksExpiredWrites || w.isHeldSincePromotion(next) {
 			return nil
 		}
 		return fmt.Errorf("%w; nothing is applied. Rejoin or remove the old site, %s. Then apply again",

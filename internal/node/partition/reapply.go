@@ -22,8 +22,6 @@ func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done fu
 		if r.leadership != nil {
 			result.LedShards = append(result.LedShards, uint32(r.shard))
 		}
-		last := r.group.GetLastID()
-		result.HasRaisedVersions = result.HasRaisedVersions || base.IsVersionBeyondGeneration(last.Term, last.Index)
 	}
 	responder := &reapplyResponder{result: result, pendingCount: len(commands) + 1, done: done}
 	refusals := map[uint32]*failoverpb.CommandResult{}

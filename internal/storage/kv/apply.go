@@ -82,6 +82,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if b.command.Stamp.Monotonic != 0 {
 		if !handle.clock.expiry.isStarted() {
 			handle.expiry.isLatestKnown.Store(true)
+			b.startExpiryTracking(handle, version)
 		}
 		handle.clock.expiry = handle.clock.expiry.advanceTo(entry.Term, b.command.Stamp.Monotonic)
 	}
@@ -112,6 +113,11 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return b.executeCommand(handle, version)
 	}
 	result, err := b.executeRequest(handle, command.ComputeFingerprint(entry.Data), version)
+	if err == nil && result.Status == command.StatusPartlyReverted {
+		if isExempt, err := b.isCommandExempt(handle); isExempt || err != nil {
+			return result, err
+		}
+	}
 	if err == nil && result.Status != command.StatusApplied {
 		err = b.recordRejection(handle)
 	}

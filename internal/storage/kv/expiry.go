@@ -124,7 +124,10 @@ func (b *Batch) recordExpiryTombstones(handle *shardHandle, deletes []command.Wr
 	deletesBySet := map[tombstoneSet][]command.Write{}
 	for _, write := range deletes {
 		version, err := b.readVersion(handle, write.Key)
-		set := tombstoneSet{deletedKey, handle.countPromotionsBefore(version)}
+		if err != nil {
+			return err
+		}
+		set, err := b.selectExpiryTombstones(handle, version)
 		if err == nil && deletesBySet[set] == nil { // Damage must be found before the first change.
 			_, _, err = b.loadTombstoneHeader(handle, set)
 		}

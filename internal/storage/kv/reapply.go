@@ -35,6 +35,7 @@ import (
 //   - a key, and then the byte 6, for an exportOverlap. The fingerprint is the version of the write. The same record for nothing
 //     is the position of the latest such write. They need version.V4.
 //   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
+//   - nothing, and then the byte 7, for the result of startExpiryTracking. The fingerprint is its version. It needs version.V4.
 //
 // The period also holds the tombstones.
 const reapplicationPeriod = 0

@@ -17,6 +17,7 @@ const (
 	rewindConflictSuffix
 	recordedPartsSuffix
 	overlapSuffix
+	expiryTrackingSuffix
 )
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {

@@ -81,16 +81,40 @@ func (b *Batch) storeSupersededRange(handle *shardHandle) error {
 	return nil
 }
 
-// storeLaterRewind executes b.command, which has IsLaterRewind, for the two generations whose exports can be applied.
-func (b *Batch) storeLaterRewind(handle *shardHandle) error {
-	var lists []*supersededList
+// loadSupersededLists returns the lists of the two generations whose exports can be applied.
+func (b *Batch) loadSupersededLists(handle *shardHandle) (lists []*supersededList, _ error) {
 	last := countPromotions(b.entry.Term)
 	for generation := max(last, 2) - 1; generation <= last; generation++ {
 		list, err := b.loadSupersededList(handle, generation)
-		if err != nil { // Damage must be found before the first change.
-			return err
+		if err != nil {
+			return nil, err
 		}
 		lists = append(lists, list)
+	}
+	return lists, nil
+}
+
+// isCommandExempt reports whether a range exempts a key that b.command writes. StatusPartlyReverted is then no rejection:
+// the restore has left the first attempt to a Reapplication, which must return with the other transactions of its tag.
+func (b *Batch) isCommandExempt(handle *shardHandle) (bool, error) {
+	lists, err := b.loadSupersededLists(handle)
+	for _, list := range lists {
+		for rangeIndex := range list.records {
+			for index := range b.command.Writes {
+				if isExempt, err := b.findExemption(list, rangeIndex, b.command.Writes[index].Key); isExempt || err != nil {
+					return isExempt, err
+				}
+			}
+		}
+	}
+	return false, err
+}
+
+// storeLaterRewind executes b.command, which has IsLaterRewind.
+func (b *Batch) storeLaterRewind(handle *shardHandle) error {
+	lists, err := b.loadSupersededLists(handle)
+	if err != nil { // Damage must be found before the first change.
+		return err
 	}
 	for _, list := range lists {
 		if slices.ContainsFunc(list.records, func(record command.RequestRecord) bool { return record.IsRevertedRange() }) {

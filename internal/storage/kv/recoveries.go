@@ -30,11 +30,3 @@ func (r *shardRecord) countPromotionsBefore(version base.Version) uint32 {
 	}
 	return count
 }
-
-// mayLackExpiryTombstones reports whether countPromotionsBefore may have selected a set that does not exist, for a value
-// that was written since the promotion and has expired.
-func (r reapplier) mayLackExpiryTombstones() bool {
-	recoveries := r.handle.listRecoveries()
-	isRecorded := len(recoveries) > 0 && countPromotions(recoveries[0].GetLastID().Term) < r.promotionCount
-	return !isRecorded && r.handle.clock.expiry.isStarted() && base.IsVersionBeyondGeneration(r.term, r.batch.entry.Index)
-}

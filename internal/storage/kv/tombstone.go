@@ -225,5 +225,9 @@ func (r reapplier) findTombstone(kind tombstoneKind, subject []byte) (isFound, i
 		}
 	}
 	// Without HasVersion4, the result must equal that of an earlier binary. The sender then requires held writes.
-	return false, kind != deletedKey || !r.HasVersion4 || !r.mayLackExpiryTombstones(), nil
+	if kind != deletedKey || !r.HasVersion4 {
+		return false, true, nil
+	}
+	isIncomplete, err := r.mayLackExpiryTombstones()
+	return false, !isIncomplete, err
 }

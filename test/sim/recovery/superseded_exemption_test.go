@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,15 @@ var outageRewindTests = map[string]struct {
 }{
 	"overwrite": { // The tag "outbox" returns whole. The restore has already decided "{pending}/a".
 		func(o outageRewinds) { o.requireCommand("restore", "outage", overwriteFlag) },
+		1, map[string]bool{"payment": true},
+	},
+	"overwrite-and-retry": {
+		func(o outageRewinds) {
+			o.requireCommand("restore", "outage", overwriteFlag)
+			if result := o.runCommand("txn", "deletes.json"); !strings.Contains(result.stderr, "partly_reverted") {
+				o.Failf("expected partly_reverted: %s", result)
+			}
+		},
 		1, map[string]bool{"payment": true},
 	},
 	"undo": {
@@ -121,7 +131,7 @@ func (o outageRewinds) runScript(runRewinds func(outageRewinds), expectedKeys ma
 	cut := &outage{scenario: o.scenario, primarySite: o.getPrimarySite()}
 	cut.blockNodes(o.GetSite(0), o.GetSite(1))
 	o.RunFor(30 * time.Second)
-	deletes := `{"writes": [{"key": "{outbox}/a", "delete": true}, {"key": "{outbox}/b", "delete": true}]}`
+	deletes := `{"request_id": "deletes", "writes": [{"key": "{outbox}/a", "delete": true}, {"key": "{outbox}/b", "delete": true}]}`
 	if err := os.WriteFile("deletes.json", []byte(deletes), 0o600); err != nil {
 		o.Failf("write the transaction: %v", err)
 	}

@@ -1,0 +1,44 @@
+package kv
+
+import "github.com/puvela/twinkv/internal/core/base"
+
+// After a promotion below version.V4 and a restore, countPromotionsBefore selects a tombstoneSet that does not exist, so an
+// expired value leaves no tombstone. A shard whose expiry clock is started by a Reapplication with HasVersion4 has had no
+// such value. It records the version of that entry, its tracking start, and keeps the tombstones of all later values.
+
+// makeExpiryTrackingKey uses generation 1, because the record applies to all generations.
+func makeExpiryTrackingKey(handle *shardHandle) []byte {
+	return append(reapplier{handle: handle, promotionCount: 1}.makeRecordKey(nil), expiryTrackingSuffix)
+}
+
+// startExpiryTracking takes the version of b.command, which starts the expiry clock.
+func (b *Batch) startExpiryTracking(handle *shardHandle, version base.Version) {
+	if b.command.Reapplication != nil && b.command.Reapplication.HasVersion4 {
+		record := requestRecord{fingerprint: uint64(version), epoch: b.epoch}
+		b.writes.Set(makeExpiryTrackingKey(handle), record.appendTo(nil), nil)
+	}
+}
+
+// selectExpiryTombstones returns the set for an expired value with version.
+func (b *Batch) selectExpiryTombstones(handle *shardHandle, version base.Version) (tombstoneSet, error) {
+	set, currentCount := tombstoneSet{deletedKey, handle.countPromotionsBefore(version)}, countPromotions(b.entry.Term)
+	if set.promotionCount <= currentCount {
+		return set, nil
+	}
+	start, isTracked, err := b.loadRequestRecord(makeExpiryTrackingKey(handle))
+	if isTracked && uint64(version) > start.fingerprint {
+		set.promotionCount = currentCount
+	}
+	return set, err
+}
+
+// mayLackExpiryTombstones reports whether a value that was written since the promotion may have expired without a tombstone.
+func (r reapplier) mayLackExpiryTombstones() (bool, error) {
+	recoveries := r.handle.listRecoveries()
+	isRecorded := len(recoveries) > 0 && countPromotions(recoveries[0].GetLastID().Term) < r.promotionCount
+	if isRecorded || !r.handle.clock.expiry.isStarted() || !base.IsVersionBeyondGeneration(r.term, r.batch.entry.Index) {
+		return false, nil
+	}
+	_, isTracked, err := r.batch.loadRequestRecord(makeExpiryTrackingKey(r.handle))
+	return !isTracked, err
+}
