@@ -26,7 +26,6 @@ func (w *applyWindow) checkExpiredWrites(transactions TransactionSequence) error
 		if !w.lacksExpiredWrites || w.isHeldSincePromotion(next) {
 			return nil
 		}
-		return fmt.Errorf("%w; nothing is applied. Rejoin or remove the old site, %s. Then apply again",
-			ErrExpiredWritesUnknown, version.UpgradeAdvice)
+		return fmt.Errorf("%w; nothing is applied: %s. %s", ErrExpiredWritesUnknown, version.UpgradeAdvice, upgradePrerequisite)
 	})
 }
