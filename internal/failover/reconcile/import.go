@@ -4,18 +4,21 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // ReadStoppedStore reads the logs of source for an import. It holds no file open.
 func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
-	stopped := failover.StoppedStore{SendShards: func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
-		return sendShards(source, shards, send)
-	}}
+	var stopped failover.StoppedStore
+	stopped.SendShards = func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
+		return sendShards(source, stopped.IsDamaged, shards, send)
+	}
 	stopped.Open = func() (failover.OpenStore, error) { return offline.OpenStore(source) }
 	err := offline.VisitStore(source, func(store *offline.Store) (err error) {
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
@@ -59,12 +62,18 @@ func listHeldShards(store *offline.Store, logs []failover.ReplicaLog) (shards []
 	return shards
 }
 
-// sendShards implements failover.StoppedStore.SendShards.
-func sendShards(source offline.Source, shards []base.ShardID, send failover.ChunkSender) (corruptShards []uint32, err error) {
+// sendShards implements failover.StoppedStore.SendShards. wasLogDamaged is the IsDamaged with which source was chosen.
+// Damage since then makes all of shards corrupt, because their logs may be shorter than the chosen ones.
+func sendShards(source offline.Source, wasLogDamaged bool, shards []base.ShardID, send failover.ChunkSender) (corruptShards []uint32, err error) {
 	if len(shards) == 0 {
 		return nil, nil
 	}
+	isOpened := false
 	err = offline.VisitStore(source, func(store *offline.Store) (failure error) {
+		if store.StateDamage != nil || store.LogDamage != nil && !wasLogDamaged {
+			return fmt.Errorf("store %s: %w", source.Name, errors.Join(store.StateDamage, store.LogDamage))
+		}
+		isOpened = true
 		for _, shard := range shards {
 			err := sendShard(store, shard, send)
 			if err == nil {
@@ -79,7 +88,14 @@ func sendShards(source offline.Source, shards []base.ShardID, send failover.Chun
 		}
 		return failure
 	})
+	if !isOpened && isCorruption(err) {
+		corruptShards = controlpb.ConvertIDs[uint32](shards)
+	}
 	return corruptShards, err
+}
+
+func isCorruption(err error) bool {
+	return errors.Is(err, kv.ErrCorrupt) || errors.Is(err, wal.ErrCorrupt)
 }
 
 func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSender) error {

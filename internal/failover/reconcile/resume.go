@@ -33,7 +33,7 @@ type Resumer struct {
 
 // fencedStore is the latest of Resumer.Sources that has the fenced generation.
 type fencedStore struct {
-	// StoppedStore is zero if there is none, or it is damaged. Its Logs omit the shards that had a layout when it was read.
+	// StoppedStore is zero if there is none, or its log is damaged. Its Logs omit the shards that were unreadable or had a layout.
 	failover.StoppedStore
 	// isLatest is set if it is intact, and every later source is known to be from after the promotion.
 	isLatest bool
@@ -113,13 +113,13 @@ func (r *Resumer) loadFencedStore(cluster *topology.Topology) error {
 		isSameCluster := stopped.ClusterID == cluster.ClusterID
 		isFenced := isSameCluster && stopped.Generation+1 == cluster.Generation
 		isLogRead := stopped.LastSequence != 0 || stopped.IsDamaged || errors.Is(err, wal.ErrCorrupt)
-		if err != nil && (isFenced || !isLogRead) {
+		if err != nil && (isFenced && !isCorruption(err) || !isLogRead) {
 			return err
 		}
 		if isFenced {
 			if !stopped.IsDamaged {
 				stopped.Logs = listUnplacedLogs(cluster, stopped.Logs)
-				fenced = &fencedStore{StoppedStore: stopped, isLatest: isLatest}
+				fenced = &fencedStore{StoppedStore: stopped, isLatest: isLatest && err == nil}
 			}
 			break
 		}

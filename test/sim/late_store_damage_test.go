@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"io"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/offline"
+)
+
+// copyDamagedLog returns the write-ahead log of storage with a damaged byte in a batch after its identity.
+func copyDamagedLog(t *testing.T, storage Storage) disk.FS {
+	names, err := storage.Log.ListFiles()
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := storage.Log.OpenFile(name)
+		require.NoError(t, err)
+		data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		for offset := 0; offset < len(data); offset += disk.SectorSize {
+			damaged := Storage{State: storage.State.Clone()}
+			for bitIndex := range 8 { // The log corrects a single bit.
+				damaged.State.Log.FlipBit(name, int64(8*offset+bitIndex))
+			}
+			if stopped, err := reconcile.ReadStoppedStore(offline.Source{Open: damaged.openCopy}); err == nil && stopped.IsDamaged {
+				return damaged.State.Log
+			}
+		}
+	}
+	require.Fail(t, "no batch follows the identity")
+	return nil
+}
+
+func TestGrantIsReleasedIfStoreIsDamagedAfterOffer(t *testing.T) {
+	for name, test := range map[string]struct{ isLogDamaged, isRestarted bool }{
+		"state": {}, "state and restart": {isRestarted: true}, "log": {isLogDamaged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runLateNodeTest(t, func(c *Cluster, voter, _ *Process) {
+				damagedLog := copyDamagedLog(t, voter.Storage)
+				voter.release()
+				c.RunFor(10 * time.Second)
+				resumer, isDamaged := voter.newResumer(nil), false
+				sources, openIntact := resumer.Sources, resumer.Sources[0].Open
+				sources[0].Open = func() (disk.FS, engine.Engine, func(), error) {
+					log, state, closeAll, err := openIntact()
+					if isDamaged && test.isLogDamaged {
+						log = damagedLog
+					} else if isDamaged {
+						state, err = nil, engine.ErrCorrupt
+					}
+					return log, state, closeAll, err
+				}
+				require.NoError(t, voter.runResumerRound(resumer))
+				require.NoError(t, c.readmitNode(voter))
+				c.RunFor(time.Second)
+				isDamaged = true
+				if test.isRestarted {
+					resumer = voter.newResumer(nil)
+					resumer.Sources = sources
+				}
+				require.ErrorContains(t, voter.runResumerRound(resumer), "dr import")
+				require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
+				_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+				require.NoError(t, err)
+			}, 0)
+		})
+	}
+}
