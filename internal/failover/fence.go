@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -67,7 +68,9 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		return nil, err
 	}
 
-	participants.reserveRevision(fence.Revision)
+	if err := participants.reserveRevision(fence.Revision); err != nil {
+		return nil, err
+	}
 	if err := participants.checkPromotable(options.ConfirmDataLoss); err != nil {
 		return nil, err
 	}
@@ -146,10 +149,16 @@ func findNextRevision(nodes []nodeResponse) (revision uint32) {
 }
 
 // reserveRevision stores revision on a majority before any node stores a fence with it. A later run thus has a higher
-// revision, even if this one reaches only a node that the later one misses.
-func (f *fenceParticipants) reserveRevision(revision uint32) {
+// revision, even if this one reaches only a node that the later one misses. A node that has reserved it for a concurrent run remains a participant.
+func (f *fenceParticipants) reserveRevision(revision uint32) error {
+	targets := slices.Clone(f.nodes)
 	observation := &failoverpb.PrimaryObservation{Generation: uint32(f.view.Generation), FenceRevision: revision}
 	f.runStep(&failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}})
+	reserved := f.nodes
+	f.nodes = slices.DeleteFunc(targets, func(node nodeResponse) bool {
+		return !containsNode(reserved, node.ID) && !strings.Contains(f.failures.Error(), "node "+node.Name+": "+revisionConflictPrefix)
+	})
+	return f.view.checkMajority(reserved, f.failures)
 }
 
 // findLatestFence returns the confirmation with the highest revision, or nil.

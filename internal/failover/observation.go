@@ -36,11 +36,14 @@ func (f *fenceParticipants) storeObservation(probedAt time.Time) {
 	f.runStep(&failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}})
 }
 
+// revisionConflictPrefix starts the refusal of a reserved revision, which reaches the Coordinator as text.
+const revisionConflictPrefix = "another fence is running: "
+
 // mergeObservation keeps the highest state ID and fence revision, and the latest time, of the node's generation.
 func (p *Participant) mergeObservation(state *failoverpb.NodeState, received *failoverpb.PrimaryObservation, done func(error)) {
 	stored := state.PrimaryObservation
 	if revision := received.GetFenceRevision(); revision != 0 && revision <= stored.GetFenceRevision() {
-		done(fmt.Errorf("revision=%d is not above the reserved revision=%d: another fence is running", revision, stored.FenceRevision))
+		done(fmt.Errorf(revisionConflictPrefix+"revision=%d is not above the reserved revision=%d", revision, stored.FenceRevision))
 		return
 	}
 	merged := &failoverpb.PrimaryObservation{

@@ -98,3 +98,21 @@ func TestFenceCountsNoReplicaOnHungDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestFenceIncludesNodeReservedByConcurrentFence(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 5}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.DestroySite(east)
+		fence, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetObserve().GetFenceRevision() != 0 {
+				replies := c.NewCoordinator(nil).Caller.CallNodes([]topology.Node{c.GetSiteNodes(west)[0].Spec}, request, timing.PromotionStepTimeout)
+				require.NoError(t, replies[0].Err)
+			}
+			return false
+		}).FencePrimary(noEvidence)
+		require.NoError(t, err)
+		require.Empty(t, fence.MissingNodes)
+		c.Promote(noEvidence)
+	})
+}
