@@ -75,6 +75,10 @@ func ApplyTransactions(
 	if err == nil && w.clusterVersion >= version.V4 {
 		w.reverts, err = indexReverts(transactions)
 	}
+	isLegacyPromotion := !w.lacksShards && version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) < version.V4
+	if err == nil && w.clusterVersion >= version.V3 && w.lastGeneration > 1 && isLegacyPromotion {
+		err = w.findOverlaps(transactions)
+	}
 	if err == nil {
 		err = w.findInterruptedReverts()
 	}
@@ -115,6 +119,7 @@ type applyWindow struct {
 	firstVersions  []base.Version
 	resumptions    []failover.Resumption
 	reverts        map[base.ShardID]shardReverts
+	overlaps       map[base.ShardID]*shardOverlap
 
 	groups []*shardGroup
 	size   int
@@ -202,14 +207,11 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 	} else if isVersionRetained(affected, transaction) && cmp.Or(transaction.Generation, w.lastGeneration) == w.lastGeneration {
 		w.summary.SkippedCount++
 		return nil
+	} else if w.overlaps[transaction.Shard].isSkipped(transaction.Version) {
+		w.summary.SkippedCount++
+		return nil
 	}
-	if len(w.groups) == 0 || w.groups[len(w.groups)-1].queue.Shard != transaction.Shard {
-		w.groups = append(w.groups, &shardGroup{
-			queue: failover.ReapplicationQueue{Shard: transaction.Shard}, conflictingKeys: keySet{}, previewedKeys: previewedKeys{},
-			previewedVersions: previewedVersions{},
-		})
-	}
-	group, followsRemoval := w.groups[len(w.groups)-1], transaction.After != 0
+	group, followsRemoval := w.selectGroup(transaction.Shard), transaction.After != 0
 	outcome := w.prepareTransaction(group, transaction)
 	w.prepareRevert(transaction, outcome)
 	isLarge, isRewind := !transaction.fitsOneCommand(), hasRewindRequest(&transaction.Reapplication)
@@ -235,6 +237,17 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 		}
 		w.summary.addOutcome(outcome)
 	})
+}
+
+// selectGroup returns the last group, which it first adds unless that is of shard.
+func (w *applyWindow) selectGroup(shard base.ShardID) *shardGroup {
+	if len(w.groups) == 0 || w.groups[len(w.groups)-1].queue.Shard != shard {
+		w.groups = append(w.groups, &shardGroup{
+			queue: failover.ReapplicationQueue{Shard: shard}, conflictingKeys: keySet{}, previewedKeys: previewedKeys{},
+			previewedVersions: previewedVersions{},
+		})
+	}
+	return w.groups[len(w.groups)-1]
 }
 
 // isVersionRetained reports whether the shard has resumed, after the export, from a log that holds transaction.
@@ -274,6 +287,8 @@ func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transac
 	case transaction.Generation != w.lastGeneration && (affected != nil || w.lacksShards) &&
 		transaction.Version > w.reverts[transaction.Shard].interruptedEnd:
 		outcome.withheldReason, transaction.After = ReasonLaterPromotion, 0
+	case w.overlaps[transaction.Shard].isWithheld(transaction.Version):
+		outcome.withheldReason, transaction.After = ReasonEarlierExport, 0
 	case transaction.Version > removedVersion:
 		transaction.After = max(transaction.After, removedVersion)
 	}

@@ -51,6 +51,9 @@ const (
 	// ReasonLaterPromotion means that a later promotion may have dropped a write or a rejection that conflicts with
 	// the transaction.
 	ReasonLaterPromotion Reason = "later_promotion"
+	// ReasonEarlierExport means that only the export of the promotion before may change the shard. It has the transaction,
+	// unless that was never acknowledged.
+	ReasonEarlierExport Reason = "earlier_export"
 )
 
 var reasonsByStatus = map[command.Status]Reason{
