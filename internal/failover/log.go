@@ -46,7 +46,7 @@ func DescribeLog(shard base.ShardID, group *raft.Group) (ReplicaLog, bool) {
 	log := ReplicaLog{Shard: shard, ID: group.GetID(), Committed: group.GetAppliedMeta()}
 	for _, entry := range group.GetEntries(log.Committed.Index+1, group.GetLastID().Index, math.MaxInt) {
 		if entry.Kind == raft.EntryNormal {
-			entry.Data, entry.Time = nil, 0
+			entry.Data, entry.Time, entry.HasExactTime = nil, 0, false
 		}
 		log.Tail = append(log.Tail, entry)
 	}

@@ -26,7 +26,7 @@ func (c *Cluster) restartHistory() {
 
 // deleteKeyAfterSalvage waits for the end of the refusals if the shard has lost every request ID.
 func (c *Cluster) deleteKeyAfterSalvage(shard base.ShardID, keyIndex int) {
-	const maxRefusalDuration = 11 * time.Minute
+	const maxRefusalDuration = 20 * time.Minute
 	for startedAt := c.now; ; c.RunFor(20 * time.Second) {
 		deletion := c.NewWrite(shard, command.Command{Writes: []command.Write{{Key: c.GetKey(shard, keyIndex), Delete: true}}})
 		c.RunOperations(time.Minute, deletion)

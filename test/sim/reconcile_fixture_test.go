@@ -106,11 +106,11 @@ func (s *reconciledShard) retryTransaction(original *Operation) command.Result {
 	return retry.Response.Result
 }
 
-// expireRequestIDs writes another key for 20 minutes, because only commands advance the clock of a shard.
+// expireRequestIDs writes another key for 40 minutes, because only commands advance the clock of a shard.
 func (s *reconciledShard) expireRequestIDs() {
 	first := s.commitTransaction(s.makePut("clock0", 0))
 	for range 40 {
-		s.RunFor(30 * time.Second)
+		s.RunFor(time.Minute)
 		s.commitTransaction(s.makePut("clock0", 0))
 	}
 	require.False(s.t, s.retryTransaction(first).Replayed)

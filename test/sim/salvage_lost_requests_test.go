@@ -41,9 +41,9 @@ func TestLostRequestIDsEndByElapsedTime(t *testing.T) {
 			p.WallOffset += time.Hour
 		}
 		require.Equal(t, command.StatusPartlyReverted, c.repeatWrite(write))
-		c.RunFor(9 * time.Minute)
+		c.RunFor(19 * time.Minute)
 		require.Equal(t, command.StatusPartlyReverted, c.repeatWrite(write))
-		c.RunFor(2 * time.Minute)
+		c.RunFor(time.Minute)
 		later := c.NewPut(0, 1)
 		c.RunOperations(time.Second, later)
 		require.Equal(t, command.StatusApplied, later.Response.Result.Status)
@@ -64,7 +64,7 @@ func TestVersion3ImportWaitsForRetriesOfLostRequestIDs(t *testing.T) {
 		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
 		require.ErrorContains(t, err, "repeat the command after")
 
-		c.RunFor(11 * time.Minute)
+		c.RunFor(20 * time.Minute)
 		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
 		var unconfirmed *failover.UnconfirmedLossError
 		require.ErrorAs(t, err, &unconfirmed)
@@ -87,7 +87,7 @@ func TestSalvageRefusesRequestIDsThatCanBeRetried(t *testing.T) {
 			require.Len(t, losses, 1)
 			return losses[0].Refusal
 		}
-		require.ErrorContains(t, findRefusal(10*time.Minute), "upgrade finalize")
-		require.NoError(t, findRefusal(11*time.Minute))
+		require.ErrorContains(t, findRefusal(19*time.Minute), "upgrade finalize")
+		require.NoError(t, findRefusal(20*time.Minute))
 	})
 }

@@ -1,5 +1,5 @@
 // Package inputage keeps a server from executing a request that has waited for minutes in a socket or in a paused process.
-// Its client may have repeated it elsewhere, and the shard remembers a request ID for only 10 minutes.
+// Its client may have repeated it elsewhere, and the shard remembers a request ID for only MaxDelay beyond the deduplication window.
 //
 // A request carries no time. The time since the connection's previous input covers a pause of either process and a
 // delay of the network, so input after a longer interval than the maximum age ends the connection.
@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// MaxAge applies in a forwarder's socket, in its handler, and on the way to the leader. Three times MaxAge is
-	// within the deduplication window.
+	// MaxAge applies in a forwarder's socket, in its handler, and on the way to the leader.
 	MaxAge = 3 * time.Minute
+	// MaxDelay is the longest time from the sending of a request to its arrival at the leader.
+	MaxDelay = 3 * MaxAge
 	// idleMargin is how long before its expiry an idle connection is closed.
 	idleMargin = 17 * time.Second
 	// backlogInterval is how long Read must block after a silence before the input counts as sent after it.

@@ -20,6 +20,9 @@ type leadership struct {
 
 	// unconfirmedIndex is that of the term's first entry, or zero once each member in the other site is known to hold it.
 	unconfirmedIndex base.LogIndex
+	// timestamp is the Time of the commands that are proposed before nextTimestampAt, below version.V4.
+	timestamp       uint32
+	nextTimestampAt env.Instant
 	// retriedAt starts the wait for the next probe of the members that have not acknowledged.
 	retriedAt env.Instant
 	// transferAt is when the last leadership transfer began, or zero.

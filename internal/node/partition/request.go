@@ -177,7 +177,7 @@ func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 		r.startExpiryClock()
 		data = command.AddStamp(data, r.partition.proposalStamp)
 	}
-	index, err := r.group.Propose(data, r.partition.proposalTime)
+	index, err := r.proposeWithTimestamp(data)
 	if err == nil {
 		r.recordArrival(r.group.GetEpoch())
 		r.leadership.deletionWatch.observeCommand(data)

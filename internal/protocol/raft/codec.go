@@ -23,6 +23,8 @@ const (
 	logOnlyIndexBit = 1 << 63
 	// recoveriesBit is set in the encoded NextSerial of a Config if its Recoveries follow.
 	recoveriesBit = 1 << 32
+	// exactTimeBit holds HasExactTime in the encoded Time of an Entry.
+	exactTimeBit = 1 << 32
 )
 
 func readIndex(reader *codec.Reader) base.LogIndex {
@@ -65,9 +67,13 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 		if entry.hasLegacyEncoding {
 			kind, data = EntryNoop, entry.encodeLegacyData()
 		}
+		flaggedTime := uint64(entry.Time)
+		if entry.HasExactTime {
+			flaggedTime |= exactTimeBit
+		}
 		buffer = codec.AppendUvarint(buffer, entry.Term)
 		buffer = codec.AppendUvarint(buffer, uint64(entry.Epoch)<<entryKindBits|uint64(kind))
-		buffer = codec.AppendUvarint(buffer, entry.Time)
+		buffer = codec.AppendUvarint(buffer, flaggedTime)
 		buffer = codec.AppendBytes(buffer, data)
 	}
 	return buffer
@@ -84,14 +90,16 @@ func ReadEntries(reader *codec.Reader, reuse []Entry) []Entry {
 	firstIndex := readIndex(reader)
 	for i := range count {
 		term, epochAndKind := reader.ReadUvarint(), reader.ReadBounded(uint64(base.MaxEpoch)<<entryKindBits-1)
+		flaggedTime := reader.ReadBounded(exactTimeBit | math.MaxUint32)
 		entry := Entry{
 			Index: firstIndex + base.LogIndex(i),
 			Term:  base.Term(term),
 			Kind:  EntryKind(epochAndKind % (1 << entryKindBits)),
 			Epoch: base.Epoch(epochAndKind >> entryKindBits),
-			Time:  uint32(reader.ReadBounded(math.MaxUint32)),
+			Time:  uint32(flaggedTime),
 			Data:  reader.ReadBytes(),
 		}
+		entry.HasExactTime = flaggedTime&exactTimeBit != 0
 		if len(entry.Data) == 0 {
 			entry.Data = nil
 		} else if entry.Kind == EntryNoop {

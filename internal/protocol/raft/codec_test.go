@@ -39,7 +39,7 @@ func FuzzReadMessage(f *testing.F) {
 		f.Add(AppendMessage(nil, &Message{
 			Type: messageType, From: makeTestID(0), To: makeTestID(1), Term: 2, Index: 1, LogTerm: 1, Commit: 4, Retain: 1, Context: 7,
 			Entries: []Entry{
-				{Index: 2, Term: 2, Time: 9, Data: []byte("value")},
+				{Index: 2, Term: 2, Time: 9, HasExactTime: true, Data: []byte("value")},
 				{Index: 3, Term: 2, Kind: EntryConfig, Data: AppendConfig(nil, makeBootstrapMeta().Config)},
 				{Index: 4, Term: 2, Kind: EntryMarker, Data: []byte{3}},
 			},

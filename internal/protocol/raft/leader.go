@@ -115,6 +115,15 @@ func (g *Group) ProposeNoop() error {
 	return nil
 }
 
+// ProposeWithExactTime is Propose for an entry with HasExactTime.
+func (g *Group) ProposeWithExactTime(data []byte, time uint32) (base.LogIndex, error) {
+	index, err := g.Propose(data, time)
+	if err == nil {
+		g.log.getRange(index-1, index)[0].HasExactTime = true
+	}
+	return index, err
+}
+
 // ProposeVerification appends an EntryVerification in the encoding of clusterVersion.
 func (g *Group) ProposeVerification(token uint64, clusterVersion version.Version) error {
 	return g.proposeTypedEntry(EntryVerification, codec.AppendUint64(nil, token), clusterVersion)

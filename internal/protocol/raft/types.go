@@ -33,6 +33,8 @@ type Entry struct {
 	// hasLegacyEncoding is set if the entry was proposed at a cluster version that lacks its Kind. The entry keeps that
 	// encoding in every log and frame, so that binaries of that version can read it.
 	hasLegacyEncoding bool
+	// HasExactTime is set by ProposeWithExactTime. It needs version.V4.
+	HasExactTime bool
 	// Time is the value passed to Propose. It is zero for other kinds than EntryNormal.
 	Time uint32
 	// Epoch is the epoch of the leader when it appended the entry (see Group.RaiseEpoch).

@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -112,7 +113,7 @@ func (s *backupService) ListKeys(request *adminpb.CopyShardRequest, stream expor
 	}
 	return s.runExport(request, stream, func(e *shardExport) error {
 		windowStart, err := awaitResult(stream.Context(), s.thread, func(done func(base.Snapshot)) {
-			done(s.node.GetSnapshotCatalog().FindByTime(e.last.GetTime().Add(-kv.DefaultDeduplicationWindow).UnixMilli()))
+			done(s.node.GetSnapshotCatalog().FindByTime(e.last.GetTime().Add(-kv.DefaultDeduplicationWindow - inputage.MaxDelay).UnixMilli()))
 		})
 		if err != nil {
 			return err

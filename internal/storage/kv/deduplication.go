@@ -15,6 +15,12 @@ const (
 	periodCount = 3
 	// rebuildStepCount is the number of records that one lookup adds to an incomplete filter.
 	rebuildStepCount = 512
+	// retentionFactor is the number of windows for which a request ID is remembered. A repetition may be sent until the
+	// end of the first, and the second covers its delay (see inputage.MaxDelay).
+	retentionFactor = 2
+	stepsPerWindow  = 20
+	// TimestampInterval is the minimum interval between the changes of Time in a term's entries without HasExactTime.
+	TimestampInterval = retentionFactor * DefaultDeduplicationWindow / stepsPerWindow
 )
 
 // deduplicationClock measures a shard's time from its log, and divides it into periods. The records of a
@@ -25,6 +31,10 @@ const (
 // one step, a twentieth of the window. Two periods last the window plus two steps. So a record lasts for
 // the window despite one forward jump of any size, and each further jump costs it at most one step. On a
 // shard with less than one command per step, records last longer.
+//
+// The clock is retentionFactor times slower than real time. It divides the time of an entry with HasExactTime. Replicas
+// below version.V4 cannot, so there the leader changes its timestamp once per TimestampInterval, which counts as one step.
+// The entries of an earlier release's leader count in full, as they do on its own replicas.
 type deduplicationClock struct {
 	lastTerm base.Term
 	lastTime uint32
@@ -44,7 +54,7 @@ const (
 	lostRequestsBit = 1 << 33
 )
 
-func computeStep(windowSeconds uint32) uint32 { return max(1, windowSeconds/20) }
+func computeStep(windowSeconds uint32) uint32 { return max(1, windowSeconds/stepsPerWindow) }
 
 func computePeriodLength(windowSeconds uint32) uint32 {
 	return (windowSeconds+1)/2 + computeStep(windowSeconds)
@@ -96,7 +106,11 @@ func readClock(reader *codec.Reader) deduplicationClock {
 func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 	clock, window := &handle.clock, b.store.windowSeconds
 	if entry.Term == clock.lastTerm && entry.Time > clock.lastTime {
-		clock.age += min(entry.Time-clock.lastTime, computeStep(window))
+		elapsed := entry.Time - clock.lastTime
+		if entry.HasExactTime {
+			elapsed = entry.Time/retentionFactor - clock.lastTime/retentionFactor
+		}
+		clock.age += min(elapsed, computeStep(window))
 	}
 	clock.lastTerm, clock.lastTime = entry.Term, entry.Time
 	if clock.age < computePeriodLength(window) {

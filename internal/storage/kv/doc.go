@@ -6,7 +6,7 @@
 //     alone. They do not depend on batching, restarts, images or the local clock.
 //   - A Batch is atomic, and includes the applied index of each shard that it changes. After a crash the
 //     store holds a prefix of the committed batches that includes all those before the last Flush.
-//   - A request ID is remembered for at least Options.DeduplicationWindow (see deduplicationClock).
+//   - A request ID is remembered for at least Options.DeduplicationWindow plus the delay of a repetition (see deduplicationClock).
 //   - A read at an epoch returns the state that the applied entries below it produced, or ErrHistoryExpired.
 //   - An image replaces a shard atomically, and only when all of its chunks have arrived.
 //   - A delta exchange yields the sender's image chunk, whatever the receiver's earlier copy of the shard holds.

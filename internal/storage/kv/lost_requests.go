@@ -55,9 +55,9 @@ func (l lostRequests) advanceTo(clock expiryClock, windowSeconds uint32) lostReq
 	return l
 }
 
-// computeRetryDuration returns the deduplication window plus two steps.
+// computeRetryDuration returns the time for which a retry can arrive, which is the window plus its delay, and two more steps.
 func computeRetryDuration(windowSeconds uint32) time.Duration {
-	return time.Duration(2*computePeriodLength(windowSeconds)) * time.Second
+	return time.Duration(retentionFactor*windowSeconds) * time.Second
 }
 
 // GetLostRequestsDuration returns the rest of the deduplication window of the request IDs that a salvage has dropped, or zero.

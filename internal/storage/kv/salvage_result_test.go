@@ -54,11 +54,11 @@ func TestRetryOfLostRequestIDFails(t *testing.T) {
 		return results[0].Status
 	}
 	require.Equal(t, command.StatusApplied, applyEntry(makePut(0, startTime, "other", "key", nil)))
-	for seconds := uint32(0); seconds <= 660; seconds += 5 {
+	for seconds := uint32(0); seconds <= 1200; seconds += 5 {
 		require.Equal(t, command.StatusPartlyReverted, applyEntry(makePut(0, startTime+seconds, "lost-1", "key", nil)), "seconds=%d", seconds)
 		applyEntry(raft.Entry{Data: command.AppendExpiration(nil, command.Stamp{Monotonic: 1 + 1000*int64(seconds)}, nil)})
 	}
-	require.Equal(t, command.StatusApplied, applyEntry(makePut(0, startTime+660, "lost-2", "key", nil)))
+	require.Equal(t, command.StatusApplied, applyEntry(makePut(0, startTime+1200, "lost-2", "key", nil)))
 }
 
 // putAfterSalvage loses every request ID that starts with "lost", of which only "lost-1" was used, and then applies a put of a

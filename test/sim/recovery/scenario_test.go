@@ -260,11 +260,11 @@ func (s *scenario) runTraffic() {
 	s.waitForCalls()
 }
 
-// skipTime lets 20 minutes to 3 hours pass, which costs no events while all processes are paused. A shard counts at most
-// 30 s between two writes towards the expiry of request IDs, so the pause has many parts, with writes between them.
+// skipTime lets 36 minutes to 3 hours pass, which costs no events while all processes are paused. A shard counts at most
+// 60 s between two writes towards the expiry of request IDs, so the pause has many parts, with writes between them.
 func (s *scenario) skipTime() {
 	const partCount = 36
-	partDuration := sim.DrawItem(s.Cluster, []time.Duration{35 * time.Second, 5 * time.Minute})
+	partDuration := sim.DrawItem(s.Cluster, []time.Duration{time.Minute, 5 * time.Minute})
 	s.recordEvent("SKIP %s", partCount*partDuration)
 	for range partCount {
 		for _, p := range s.Processes {

@@ -69,7 +69,7 @@ func (s *scenario) applyAfterSettlement(options settlementOptions) {
 	}
 	requireCommand("txn", "settlement.json")
 	for count := 0; count < 40 && options.expiresRequestIDs; count++ {
-		s.RunFor(30 * time.Second)
+		s.RunFor(time.Minute)
 		if result := s.runCommand("delete", droppedKey, "--if-version=1"); result.exitCode != exitConflicts {
 			s.Failf("expected a failed condition: %s", result)
 		}
