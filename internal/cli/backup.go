@@ -235,7 +235,9 @@ func (g *globalFlags) resolveBackupCluster(command *cobra.Command) (backup.Clust
 			err = g.recordAuditEvent(ctx, request)
 			return getExitCode(err) == exitUnreachable, err
 		},
-		WatchRecoveries: g.watchRecoveries,
+		WatchRecoveries: func(retryTimeout time.Duration, write func() error) error {
+			return g.watchRecoveries(command, retryTimeout, write)
+		},
 	}, err
 }
 

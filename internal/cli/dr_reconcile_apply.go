@@ -87,7 +87,6 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 			request := &twinkvv1.RecordBackupEventRequest{Detail: detail, Reconcile: true}
 			return globals.recordAuditEvent(context.WithoutCancel(command.Context()), request)
 		}
-		checkRecoveries := globals.watchRecoveries(command.Context())
 		if err := recordEvent("started to apply exports"); err != nil {
 			return fmt.Errorf("record the start in the audit log: %w; nothing is applied", err)
 		}
@@ -97,13 +96,22 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 			})
 		}
 		options.WaitForRetry = makeLeaderWait(command.Context())
-		summary, err := reconcile.ApplyTransactions(coordinator, plan, transactions, options)
+		var summary *reconcile.ApplySummary
+		applyTransactions := func() (err error) {
+			summary, err = reconcile.ApplyTransactions(coordinator, plan, transactions, options)
+			return err
+		}
+		if options.DryRun {
+			err = applyTransactions()
+		} else {
+			err = globals.watchRecoveries(command, bulkRetryTimeout, applyTransactions)
+		}
 		if errors.Is(err, reconcile.ErrConditionsMissing) {
 			err = fmt.Errorf("%w\nIf an earlier release wrote the file, export the disks again. Otherwise pass --ignore-missing-conditions, "+
 				"which can restore a transaction whose condition on another key no longer holds", err)
 		}
-		if recoveryError := checkRecoveries(); recoveryError != nil && !options.DryRun {
-			err = errors.Join(err, fmt.Errorf("%w: run it again", recoveryError))
+		if errors.Is(err, errRecoveredDuringCommand) {
+			err = fmt.Errorf("%w: run it again", err)
 		}
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
 			command.PrintErrln("Warning: the audit log may lack the end of this run:", escapeControls(auditError.Error()))

@@ -160,10 +160,13 @@ func newKeyImportCommand(globals *globalFlags) *cobra.Command {
 			if err := checkRegularFile(command, input); err != nil {
 				return newUsageError("%w; nothing was imported", err)
 			}
-			checkRecoveries := globals.watchRecoveries(ctx)
-			summary, err := bulk.Import(ctx, selectView(connected), input, options)
-			if recoveryError := checkRecoveries(); recoveryError != nil {
-				err = errors.Join(err, fmt.Errorf("%w: import all lines again", recoveryError))
+			var summary bulk.Summary
+			err := globals.watchRecoveries(command, 0, func() (err error) {
+				summary, err = bulk.Import(ctx, selectView(connected), input, options)
+				return err
+			})
+			if errors.Is(err, errRecoveredDuringCommand) {
+				err = fmt.Errorf("%w: import all lines again", err)
 			}
 			return printImportResult(session, summary, err)
 		})

@@ -4,37 +4,53 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
+	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 var errRecoveredDuringCommand = errors.New("a recovery during this command may have dropped its writes")
 
-// watchRecoveries returns a function that fails with errRecoveredDuringCommand if the audit log has gained a loss event.
-func (g *globalFlags) watchRecoveries(ctx context.Context) (checkRecoveries func() error) {
-	earlierEvent := g.fetchLastLossEvent(ctx)
-	return func() error {
-		if event := g.fetchLastLossEvent(ctx); event != nil && !proto.Equal(event, earlierEvent) {
-			return fmt.Errorf("%w (%s)", errRecoveredDuringCommand, event.Detail)
-		}
-		return nil
+// watchRecoveries calls write, and then fails with errRecoveredDuringCommand if the audit log has gained a loss event.
+// Writes need no controller, so it only warns if no controller leader answers within retryTimeout.
+func (g *globalFlags) watchRecoveries(command *cobra.Command, retryTimeout time.Duration, write func() error) error {
+	earlierEvent, earlierError := g.fetchLastLossEvent(command, retryTimeout)
+	if err := write(); err != nil {
+		return err
 	}
-}
-
-// fetchLastLossEvent returns the last event with controlpb.IsLossEvent. It returns nil if there is none or no controller answers,
-// because writes need no controller.
-func (g *globalFlags) fetchLastLossEvent(ctx context.Context) *twinkvv1.AuditEvent {
-	history, _ := callAdminWithContext(ctx, g, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
-		return admin.GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
-	})
-	for _, event := range slices.Backward(history.GetEvents()) {
-		if controlpb.IsLossEvent(event) {
-			return event
-		}
+	event, err := g.fetchLastLossEvent(command, retryTimeout)
+	switch isNew := event != nil && !proto.Equal(event, earlierEvent); {
+	case isNew && earlierError != nil:
+		return fmt.Errorf("%w, unless its time=%s precedes the command, which found no controller leader at its start (%s)",
+			errRecoveredDuringCommand, event.Time.AsTime().Format(time.RFC3339), event.Detail)
+	case isNew:
+		return fmt.Errorf("%w (%s)", errRecoveredDuringCommand, event.Detail)
+	case err != nil:
+		command.PrintErrln("Warning: check `twinkv history` for a forced recovery or a salvage during this command:", escapeControls(err.Error()))
 	}
 	return nil
+}
+
+// fetchLastLossEvent returns the last event with controlpb.IsLossEvent, or nil. With an error, it is that of a stale audit log.
+func (g *globalFlags) fetchLastLossEvent(command *cobra.Command, retryTimeout time.Duration) (lastEvent *twinkvv1.AuditEvent, err error) {
+	err = retry.RunAttempts(command.Context(), retryTimeout, func() (isRetryable bool, err error) {
+		history, err := callAdmin(g, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
+			return admin.GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
+		})
+		for _, event := range history.GetEvents() {
+			if controlpb.IsLossEvent(event) {
+				lastEvent = event
+			}
+		}
+		if history.GetStale() {
+			err = errors.New("no controller leader answered")
+		}
+		return retryTimeout > 0, err
+	})
+	return lastEvent, err
 }

@@ -40,9 +40,11 @@ func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func(
 
 // runAuditedWrites is runAudited for a run that changes keys. run itself notices no recovery of a shard that it has finished.
 func (f *nodeCaller) runAuditedWrites(ctx context.Context, operation string, run func() (Totals, error)) error {
-	checkRecoveries := f.WatchRecoveries(ctx)
-	return f.runAudited(ctx, operation, func() (Totals, error) {
-		totals, err := run()
-		return totals, errors.Join(err, checkRecoveries())
+	return f.runAudited(ctx, operation, func() (totals Totals, err error) {
+		err = f.WatchRecoveries(f.options.RetryTimeout, func() error {
+			totals, err = run()
+			return err
+		})
+		return totals, err
 	})
 }

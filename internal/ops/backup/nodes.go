@@ -48,8 +48,8 @@ type Cluster struct {
 	Version version.Version
 	// RecordEvent appends to the cluster's audit log, which needs the operator role.
 	RecordEvent func(ctx context.Context, detail string) (isRetryable bool, err error)
-	// WatchRecoveries returns a function that fails if a later forced recovery or salvage may have dropped writes.
-	WatchRecoveries func(context.Context) (checkRecoveries func() error)
+	// WatchRecoveries calls write, and fails if a forced recovery or a salvage during it may have dropped its writes.
+	WatchRecoveries func(retryTimeout time.Duration, write func() error) error
 }
 
 // nodeCaller sends calls of the Backup service to the nodes of a shard.

@@ -4,42 +4,86 @@ import (
 	"context"
 	"io"
 	"strings"
-	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/cli"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
-// makeLossEventInjector adds a forced recovery to the audit log that a command reads after its first event.
-func makeLossEventInjector() grpc.UnaryClientInterceptor {
-	var isStarted atomic.Bool
-	return func(
+// runWithEditedHistory runs a command whose reads of the audit log pass editHistory. readCount includes the current one.
+func (f *fixture) runWithEditedHistory(
+	editHistory func(history *twinkvv1.GetHistoryResponse, readCount int) error, arguments ...string,
+) (exitCode int, output string) {
+	readCount := 0
+	interceptCall := func(
 		ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 	) error {
-		if _, isEvent := request.(*twinkvv1.RecordBackupEventRequest); isEvent {
-			isStarted.Store(true)
-		}
 		err := invoke(ctx, method, request, response, connection, options...)
-		if history, isHistory := response.(*twinkvv1.GetHistoryResponse); isHistory && isStarted.Load() {
-			history.Events = append(history.Events, &twinkvv1.AuditEvent{Detail: controlpb.ForcePrefix + "1 shards"})
+		if history, isHistory := response.(*twinkvv1.GetHistoryResponse); isHistory && err == nil {
+			readCount++
+			return editHistory(history, readCount)
 		}
 		return err
 	}
+	var stderr strings.Builder
+	environment := cli.Environment{ConnectClient: client.Connect, DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptCall)}}
+	exitCode = environment.RunCommand(f.Context, append(arguments, "--config="+f.Cluster.GetClientConfigPath()), nil, io.Discard, &stderr)
+	return exitCode, stderr.String()
+}
+
+var errNoControllerLeader = status.Error(codes.Unavailable, "no controller leader answered")
+
+func appendLossEvent(history *twinkvv1.GetHistoryResponse, isAppended bool) {
+	if isAppended {
+		history.Events = append(history.Events, &twinkvv1.AuditEvent{Detail: controlpb.ForcePrefix + "1 shards"})
+	}
+}
+
+func TestRestoreRepeatsFailedReadsOfAuditLog(t *testing.T) {
+	f := startSmallFixture(t, 1)
+	path := f.backUpKeys()
+	for isEventEarlier, expectedCode := range map[bool]int{true: 0, false: 1} {
+		exitCode, output := f.runWithEditedHistory(func(history *twinkvv1.GetHistoryResponse, readCount int) error {
+			if readCount%2 == 1 {
+				return errNoControllerLeader
+			}
+			appendLossEvent(history, isEventEarlier || readCount > 2)
+			return nil
+		}, "restore", path)
+		require.Equal(t, expectedCode, exitCode, output)
+	}
+}
+
+func TestKnownIssueRestoreMissesRecoveryWithoutController(t *testing.T) {
+	f := startSmallFixture(t, 1)
+	exitCode, output := f.runWithEditedHistory(func(_ *twinkvv1.GetHistoryResponse, readCount int) error {
+		if readCount > 1 {
+			return errNoControllerLeader
+		}
+		return nil
+	}, "restore", f.backUpKeys(), "--retry-timeout=3s")
+	require.Contains(t, output, "check `twinkv history`")
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, exitCode, "the restore could not rule out a recovery") })
 }
 
 func TestBulkWritesFailAfterLossEvent(t *testing.T) {
 	f := startSmallFixture(t, 1)
 	checkCommand := func(arguments ...string) {
-		var stderr strings.Builder
-		environment := cli.Environment{ConnectClient: client.Connect, DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(makeLossEventInjector())}}
-		require.Equal(t, 1, environment.RunCommand(f.Context, append(arguments, "--config="+f.Cluster.GetClientConfigPath()), nil, io.Discard, &stderr), &stderr)
-		require.Contains(t, stderr.String(), "a recovery during this command may have dropped its writes")
+		exitCode, output := f.runWithEditedHistory(func(history *twinkvv1.GetHistoryResponse, readCount int) error {
+			appendLossEvent(history, readCount > 1)
+			return nil
+		}, arguments...)
+		require.Equal(t, 1, exitCode, output)
+		require.Contains(t, output, "a recovery during this command may have dropped its writes")
 		f.RunCommand(arguments...)
 	}
 	f.writeKeys("k", 1, "old")

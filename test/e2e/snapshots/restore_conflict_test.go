@@ -27,7 +27,7 @@ func (f *fixture) connectBackupCluster() backup.Cluster {
 			return twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{})
 		},
 		RecordEvent:     func(context.Context, string) (bool, error) { return false, nil },
-		WatchRecoveries: func(context.Context) func() error { return func() error { return nil } },
+		WatchRecoveries: func(_ time.Duration, write func() error) error { return write() },
 	}
 }
 
