@@ -86,6 +86,8 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 	if _, err := view.collectEvidence(fence, secondaries).computeBounds(); err != nil {
 		return nil, errors.Join(errors.New("the primary site is fenced, but promotion needs another fence with correct evidence"), err)
 	}
+	// The stored fence precedes the last step, so a promotion still waits for a node that has failed only that one.
+	fence.SecondaryNodes, fence.MissingNodes = listNames(secondaries), view.listMissing(view.getSecondarySite(), secondaries)
 	return fence, nil
 }
 

@@ -116,3 +116,20 @@ func TestFenceIncludesNodeReservedByConcurrentFence(t *testing.T) {
 		c.Promote(noEvidence)
 	})
 }
+
+func TestFenceListsNodeThatFailsLastStep(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 5}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.DestroySite(east)
+		failed := c.GetSiteNodes(west)[0]
+		fence, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetFence() != nil {
+				failed.holdDown()
+			}
+			return false
+		}).FencePrimary(noEvidence)
+		require.NoError(t, err)
+		require.Equal(t, []string{failed.Spec.Name}, fence.MissingNodes)
+	})
+}
