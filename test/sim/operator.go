@@ -26,14 +26,20 @@ func (c *Cluster) RunAdmin(request proto.Message) proto.Message {
 	return c.retryAdmin(request, func(error) bool { return true })
 }
 
-// retryAdmin returns the response, or nil after an error that does not satisfy isRetryable.
+// retryAdmin returns the response, or nil after an error that does not satisfy isRetryable. It tries every node before
+// it repeats one, because each paused node takes a twelfth of the time limit.
 func (c *Cluster) retryAdmin(request proto.Message, isRetryable func(error) bool) (response proto.Message) {
 	var lastError error
+	var untriedNodes []*Process
 	for deadline := c.now + 2*time.Minute; response == nil && (lastError == nil || isRetryable(lastError)); c.RunFor(pollInterval) {
 		if c.now > deadline {
 			c.Failf("liveness: %T{%v} did not succeed: %v", request, request, lastError)
 		}
-		p, isDone := DrawItem(c, c.GetNodes()), false
+		if len(untriedNodes) == 0 {
+			untriedNodes = slices.Clone(c.GetNodes())
+		}
+		p, isDone := DrawItem(c, untriedNodes), false
+		untriedNodes = slices.DeleteFunc(untriedNodes, func(other *Process) bool { return other == p })
 		p.SubmitAdmin(request, func(result proto.Message, err error) {
 			if isDone, lastError = true, err; err == nil {
 				response = result
