@@ -135,8 +135,9 @@ func TestReplacedStoresDoNotLetOutdatedReplicasResumeShard(t *testing.T) {
 	})
 }
 
-// The survivors are down during the rebuild, so only the learner's log names the voter's last store.
-func TestReplacedStoreUnknownToSurvivorsDoesNotResumeShard(t *testing.T) {
+// runUnknownReplacementTest calls script once the late voter has lost its last store. The survivors were down during
+// the rebuild, so only the learner's log names that store.
+func runUnknownReplacementTest(t *testing.T, script func(c *Cluster, voter *Process)) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 9, ShardCount: 1}, func(c *Cluster) {
 		c.WaitUntilSettled()
@@ -155,6 +156,12 @@ func TestReplacedStoreUnknownToSurvivorsDoesNotResumeShard(t *testing.T) {
 		c.promoteAfterRefusal(west, evidence)
 		require.Equal(t, 1+base.StoreSerialGap, c.GetTopology().FindNode(layout[2].Spec.ID).StoreSerial)
 		layout[2].deleteCurrentStore()
+		script(c, layout[2])
+	})
+}
+
+func TestReplacedStoreUnknownToSurvivorsDoesNotResumeShard(t *testing.T) {
+	runUnknownReplacementTest(t, func(c *Cluster, _ *Process) {
 		c.RestoreSite(west)
 		c.RunResumers(20*time.Second, nil)
 		require.Zero(t, c.GetTopology().Layouts[0])
