@@ -39,8 +39,7 @@ func (n *Node) receiveProbe(header *wire.Header, payload []byte) error {
 		sender.ReceiveProbeResponse(n.now, probe)
 	} else {
 		sender.ReceiveProbeRequest(n.now, probe)
-		probe.IsResponse = true
-		n.sendProbe(sender, probe)
+		n.sendProbe(sender, n.peers.detector.MakeProbeResponse(n.now, probe))
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 // maxPacketSize is the largest payload that passes a path with a wrong MTU.
@@ -29,6 +30,27 @@ func TestNodeWithWrongMTUAcrossLinkLosesItsRoles(t *testing.T) {
 		}
 		require.Equal(t, roles, c.describeRoles())
 		c.Network.Filter = nil
+	})
+}
+
+func TestWrongMTUOfWholeLinkMovesNoLeader(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, ShardCount: 16}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(timing.StableAfter)
+		leader := c.FindLeader(0)
+		term := leader.GetGroup(0).GetTerm()
+		c.Network.Filter = func(frame *Frame) bool {
+			// Only leader has load, so the small frames of the other nodes wait behind no large one.
+			isBlocked := frame.From == leader && frame.Lane != env.LaneControl
+			return frame.From.Spec.Site == frame.To.Spec.Site || !isBlocked && len(frame.Payload) <= maxPacketSize
+		}
+		for range 30 {
+			c.RunFor(100 * time.Millisecond)
+			require.Equal(t, term, leader.GetGroup(0).GetTerm())
+		}
+		c.Network.Filter = nil
+		c.Converge()
 	})
 }
 

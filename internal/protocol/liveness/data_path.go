@@ -24,6 +24,8 @@ type Probe struct {
 	// IsMTUProbe marks the result of MakeMTUProbe.
 	IsMTUProbe bool
 	sentAt     env.Instant
+	// linkCheckAge, in a response, is the age of the responder's latest answered padded probe across the link, or zero.
+	linkCheckAge time.Duration
 	// padding is empty, or starts with the requester's getPunctualRate as a varint.
 	padding []byte
 }
@@ -31,14 +33,16 @@ type Probe struct {
 // AppendProbe appends the encoding of probe to buffer.
 func AppendProbe(buffer []byte, probe Probe) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(buffer, probe.IsResponse), probe.IsMTUProbe)
-	return codec.AppendBytes(codec.AppendUvarint(buffer, probe.sentAt), probe.padding)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, probe.sentAt), probe.linkCheckAge)
+	return codec.AppendBytes(buffer, probe.padding)
 }
 
 // DecodeProbe decodes the output of AppendProbe.
 func DecodeProbe(payload []byte) (Probe, error) {
 	reader := codec.MakeReader(payload)
 	probe := Probe{IsResponse: reader.ReadBool(), IsMTUProbe: reader.ReadBool()}
-	probe.sentAt, probe.padding = env.Instant(reader.ReadUvarint()), reader.ReadBytes()
+	probe.sentAt, probe.linkCheckAge = env.Instant(reader.ReadUvarint()), time.Duration(reader.ReadUvarint())
+	probe.padding = reader.ReadBytes()
 	return probe, reader.Finish()
 }
 
@@ -58,6 +62,11 @@ type dataPath struct {
 	request       Contact
 	// isRequestPadded is set if that request was padded, so the peer has had a late probe.
 	isRequestPadded bool
+	// linkCheck is when the latest link check was sent to the peer, and answeredPaddedAt the latest padded request with a response.
+	linkCheck        Contact
+	answeredPaddedAt env.Instant
+	// linkVerifiedAt is a lower bound of when the peer sent its latest answered padded probe across the link, or zero.
+	linkVerifiedAt env.Instant
 }
 
 func (p *dataPath) getDelay(now env.Instant) time.Duration {
@@ -72,7 +81,7 @@ func (p *dataPath) getSilence(now env.Instant) time.Duration {
 // messages to p so far.
 //
 // After any late probe, those within the site are padded. Those across the link are padded only while the former get
-// no response, so a congested link gets no further load.
+// no response, or as a link check, so a congested link gets no further load.
 func (d *Detector) PrepareProbe(now env.Instant, p *Peer, sentSize uint64) (probe Probe, isDue bool) {
 	path := &p.dataPath
 	isPadded := d.lateProbe.IsLive(now, timing.DegradedAfter) &&
@@ -81,7 +90,8 @@ func (d *Detector) PrepareProbe(now env.Instant, p *Peer, sentSize uint64) (prob
 		*path = dataPath{}
 		return Probe{}, false
 	}
-	if !isPadded && now.Sub(path.probedAt) < timing.DataProbeInterval {
+	isLinkCheck := d.isLinkCheckDue(now, p)
+	if !isPadded && !isLinkCheck && now.Sub(path.probedAt) < timing.DataProbeInterval {
 		return Probe{}, false
 	}
 	probe.sentAt, path.probedAt = now, now
@@ -92,6 +102,9 @@ func (d *Detector) PrepareProbe(now env.Instant, p *Peer, sentSize uint64) (prob
 	}
 	if isPadded {
 		probe.padding, path.paddedSince = append(probe.padding, make([]byte, probePaddingSize)...), cmp.Or(path.paddedSince, now)
+	} else if isLinkCheck {
+		probe.padding = make([]byte, probePaddingSize)
+		path.linkCheck.RecordMessage(now)
 	}
 	return probe, true
 }
@@ -112,6 +125,12 @@ func (p *Peer) ReceiveProbeResponse(now env.Instant, response Probe) {
 	} else if path := &p.dataPath; path.startedAt <= response.sentAt && response.sentAt <= path.probedAt {
 		path.pendingSince, path.paddedSince, path.roundTrip = 0, 0, now.Sub(response.sentAt)
 		path.delivery.observeResponse(now, response.sentAt)
+		if len(response.padding) >= probePaddingSize {
+			path.answeredPaddedAt = response.sentAt
+		}
+		if response.linkCheckAge > 0 {
+			path.linkVerifiedAt = response.sentAt.Add(-response.linkCheckAge)
+		}
 	}
 }
 

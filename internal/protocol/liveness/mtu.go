@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/env"
@@ -45,12 +46,42 @@ func (d *Detector) PrepareMTUProbe(now env.Instant, p *Peer) (isDue bool) {
 	return isDue
 }
 
-// suspectsOwnRoute reports whether a peer in the other site answers heartbeats but no probe, while a peer in this site has no
-// late probe. The latter keeps MTU probes off a link that is congested for all nodes.
+// suspectsOwnRoute reports whether a peer in the other site answers heartbeats but no probe, although a link check of a peer in
+// this site has passed since that probe became late. A lost MTU probe also blocks the heartbeats behind it. If the whole link
+// dropped large packets, the first node to send one would therefore hand over to nodes that cannot commit either.
 func (d *Detector) suspectsOwnRoute(now env.Instant) bool {
-	return slices.ContainsFunc(d.peers, func(p *Peer) bool {
-		return p.Site != d.site && p.health.Has(membership.Steady) && p.dataPath.getSilence(now) >= timing.LateProbeAfter
-	}) && slices.ContainsFunc(d.peers, func(p *Peer) bool {
-		return p.Site == d.site && p.dataPath.request.IsLive(now, timing.SuspectTimeout) && !p.dataPath.isRequestPadded
+	var verifiedAt env.Instant
+	for _, p := range d.peers {
+		if p.Site == d.site {
+			verifiedAt = max(verifiedAt, p.dataPath.linkVerifiedAt)
+		}
+	}
+	return now.Sub(verifiedAt) < timing.SuspectTimeout && slices.ContainsFunc(d.peers, func(p *Peer) bool {
+		return p.Site != d.site && p.health.Has(membership.Steady) && p.dataPath.getSilence(verifiedAt) >= timing.LateProbeAfter
 	})
+}
+
+// isLinkCheckDue reports whether p must get a link check: a padded probe across the link, on behalf of a peer in this site that
+// has a late probe. A node with a late probe of its own sends none, which keeps them off a link that is congested for all nodes.
+func (d *Detector) isLinkCheckDue(now env.Instant, p *Peer) bool {
+	if p.Site == d.site || !p.health.Has(membership.Steady) || d.lateProbe.IsLive(now, timing.DegradedAfter) {
+		return false
+	}
+	return slices.ContainsFunc(d.peers, func(other *Peer) bool {
+		return other.Site == d.site && other.dataPath.isRequestPadded && other.dataPath.request.IsLive(now, timing.SuspectTimeout)
+	}) && !slices.ContainsFunc(d.peers, func(other *Peer) bool {
+		return other.dataPath.linkCheck.IsLive(now, timing.DataProbeInterval)
+	})
+}
+
+// MakeProbeResponse returns the response to request.
+func (d *Detector) MakeProbeResponse(now env.Instant, request Probe) Probe {
+	var verifiedAt env.Instant
+	for _, p := range d.peers {
+		if p.Site != d.site {
+			verifiedAt = max(verifiedAt, p.dataPath.answeredPaddedAt)
+		}
+	}
+	request.IsResponse, request.linkCheckAge = true, now.Sub(cmp.Or(verifiedAt, now))
+	return request
 }
