@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -14,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // TestMarkerWaitsForBacklogInConnections ends a maintenance while 8 s of writes are queued for the link.
@@ -268,4 +270,31 @@ func TestCutAfterCongestionEndsStallBeforeDeadline(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A full FIFO queue also drops heartbeats, which TCP retransmits with exponential backoff.
+func TestKnownIssueSaturatedLinkWithLossStartsAsync(t *testing.T) {
+	t.Parallel()
+	const lossRate, retransmissionTimeout = 0.25, 200 * time.Millisecond
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1, CheckpointSize: 16 << 20}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		crossesLink := func(frame *Frame) bool { return frame.From.Spec.Site != frame.To.Spec.Site }
+		c.limitSelectedConnections(200_000, crossesLink)
+		getQueueDelay := c.Network.GetExtraDelay
+		c.Network.GetExtraDelay = func(frame *Frame) time.Duration {
+			delay := getQueueDelay(frame)
+			for timeout := retransmissionTimeout; crossesLink(frame) && timeout < time.Second && c.DrawChance(lossRate); timeout *= 2 {
+				delay += timeout
+			}
+			return delay
+		}
+		for deadline := c.now + 40*time.Second; c.now < deadline && c.GetStateID() == base.InitialStateID; c.RunFor(100 * time.Millisecond) {
+			if leader := c.FindLeader(0); leader != nil {
+				if allowance, _ := leader.GetNode().GetAllowances(); allowance.StartSize > 0 {
+					c.StartAttempt(leader, c.newIncompressiblePut(100_000), c.CompleteOperation)
+				}
+			}
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, base.InitialStateID, c.GetStateID()) })
+	})
 }

@@ -4,23 +4,29 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // maxPacketSize is the largest payload that passes a path with a wrong MTU.
 const maxPacketSize = 1400
 
+func (c *Cluster) dropLargePacketsAcrossLink(victim *Process) {
+	c.Network.Filter = func(frame *Frame) bool {
+		isAffected := (frame.From == victim || frame.To == victim) && frame.From.Spec.Site != frame.To.Spec.Site
+		// Under load, each frame of the other lanes waits behind a large one.
+		return !isAffected || frame.Lane == env.LaneControl && len(frame.Payload) <= maxPacketSize
+	}
+}
+
 func TestNodeWithWrongMTUAcrossLinkLosesItsRoles(t *testing.T) {
 	runWithVictim(t, "route", func(t *testing.T, c *Cluster, victim *Process) {
-		c.Network.Filter = func(frame *Frame) bool {
-			isAffected := (frame.From == victim || frame.To == victim) && frame.From.Spec.Site != frame.To.Spec.Site
-			// Under load, each frame of the other lanes waits behind a large one.
-			return !isAffected || frame.Lane == env.LaneControl && len(frame.Payload) <= maxPacketSize
-		}
+		c.dropLargePacketsAcrossLink(victim)
 		require.Less(t, c.measureWriteLatency(), 1500*time.Millisecond)
 		c.RunFor(10 * time.Second)
 		roles := c.describeRoles()
@@ -95,5 +101,23 @@ func TestWrongMTUOfAllControllersChangesNoLeader(t *testing.T) {
 			require.Equal(t, leader.Spec.Name, c.GetControllerLeader().Spec.Name)
 		}
 		c.Network.Filter = nil
+	})
+}
+
+func TestKnownIssueSwitchoverAcceptsNodeWithWrongMTU(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 3, ShardCount: 16}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		victim := c.GetSiteNodes(west)[0]
+		c.dropLargePacketsAcrossLink(victim)
+		c.RunFor(10 * time.Second)
+		c.startSwitchoverToWest()
+		c.RunFor(30 * time.Second)
+		remainingCount := c.GetSummary().UnsettledShardCount
+		knownissue.ExpectFailure(t, func(t assert.TestingT) {
+			assert.Zero(t, remainingCount, "an accepted switchover must settle every shard")
+		})
+		c.Network.Filter = nil
+		c.Converge()
 	})
 }

@@ -1,0 +1,13 @@
+# A saturated narrow link with a FIFO queue starts async (open)
+
+**Found by** a model-run independent test of failure detection.
+
+**Symptom.** A link of 15 Mbit/s with one FIFO queue got 38 Mbit/s of writes. Async started after 4 to 27 s in 7 of 8 runs, and in 2 of 2 at cluster version 3. No write was lost.
+A saturated link of 100 Mbit/s stayed in sync in both runs.
+
+**Cause**, inferred from logs. Heartbeats share the queue and its drops, so their retransmissions make healthy peers time out. The link emulator drops nothing, which hides it.
+
+**Attempt.** Only the reproduction in the simulator, which models the drops as retransmission delays. No fix was tried, for lack of time.
+Counting any frame of a peer as contact is a candidate, but must still detect a one-way cut.
+
+**Test.** `TestKnownIssueSaturatedLinkWithLossStartsAsync`, expected to fail.
