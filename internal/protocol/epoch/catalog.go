@@ -52,15 +52,6 @@ func (c *Catalog) replaceWith(next Catalog) {
 	*c = next
 }
 
-// FindInPreviousGeneration is FindByTime for the generation before the last promotion. It finds nothing after the newest
-// known snapshot, because the node may have missed later ones.
-func (c *Catalog) FindInPreviousGeneration(unixMilli int64) base.Snapshot {
-	if p := c.previous; p != nil && p.cluster == c.cluster && p.generation+1 == c.generation && unixMilli <= p.GetNewest().UnixMilli {
-		return p.FindByTime(unixMilli)
-	}
-	return base.Snapshot{}
-}
-
 func (c *Catalog) makeSnapshot(r record) base.Snapshot {
 	return base.Snapshot{Cluster: c.cluster, Generation: c.generation, Epoch: r.epoch, UnixMilli: r.unixMilli}
 }
@@ -169,8 +160,20 @@ func (c *Catalog) addRecords(storage Records, added []record) {
 			c.records = append(c.records, r)
 		}
 	}
+	c.saveChunks(storage, previousCount)
+}
+
+// insertRecord adds and saves a record whose epoch the catalog lacks.
+func (c *Catalog) insertRecord(storage Records, inserted record) {
+	index := c.countThrough(inserted.epoch)
+	c.records = slices.Insert(c.records, index, inserted)
+	c.saveChunks(storage, index)
+}
+
+// saveChunks saves the chunks that have the records from firstIndex on.
+func (c *Catalog) saveChunks(storage Records, firstIndex int) {
 	c.saveOverflow(storage)
-	for start := previousCount; start < len(c.records); start += chunkLength {
+	for start := firstIndex; start < len(c.records); start += chunkLength {
 		start -= start % chunkLength
 		index := start / chunkLength
 		storage.SaveRecord(makeChunkKey((c.firstChunk+index)%chunkCount), c.encodeChunk(index), nil)
@@ -213,9 +216,13 @@ func (c *Catalog) loadChunks(storage Records) error {
 // fetchRecords asks source for its snapshots if its newest one, sourceEpoch, is not in the catalog.
 func (m *Machine) fetchRecords(source base.NodeID, sourceEpoch base.Epoch) {
 	if newest := m.catalog.GetNewest().Epoch; newest < sourceEpoch && m.now >= m.fetchAt {
-		m.fetchAt = m.now.Add(timing.SnapshotRetryInterval)
-		m.sendMessage(source, message{kind: kindFetch, epoch: newest})
+		m.sendFetch(source, newest)
 	}
+}
+
+func (m *Machine) sendFetch(source base.NodeID, after base.Epoch) {
+	m.fetchAt = m.now.Add(timing.SnapshotRetryInterval)
+	m.sendMessage(source, message{kind: kindFetch, epoch: after})
 }
 
 func (m *Machine) sendRecords(to base.NodeID, after base.Epoch) {
@@ -227,11 +234,19 @@ func (m *Machine) sendRecords(to base.NodeID, after base.Epoch) {
 	m.sendMessage(to, message{kind: kindRecords, epoch: after, id: uint64(previous.Epoch), data: appendRecords(nil, records)})
 }
 
-func (m *Machine) handleRecords(received *message) {
+func (m *Machine) handleRecords(from base.NodeID, received *message) {
 	reader := codec.MakeReader(received.data)
 	records := readRecords(&reader)
 	if reader.Finish() == nil && received.epoch <= m.catalog.GetNewest().Epoch { // Otherwise they would leave a gap.
-		m.lineage.markUncommitted(base.Epoch(received.id), records)
+		previous := base.Epoch(received.id)
+		if after := m.lineage.findRefetchEpoch(previous, records); after != 0 {
+			m.sendFetch(from, after)
+			return
+		}
+		if m.lineage.isFromLongerCatalog(previous, records) {
+			m.lineage.markUncommitted(previous, records)
+			m.lineage.restoreCommitted(records)
+		}
 		m.catalog.addRecords(m.records, records)
 		m.fetchAt = 0
 		// A forced recovery makes a leader without the votes that would pass the epoch on.

@@ -57,9 +57,6 @@ func (m *Machine) handleRecordSupport(from base.NodeID, support *message) {
 // markUncommitted saves the snapshots of the catalog that are skipped by a longer one, in which records follow the epoch
 // previous. It must precede the addition of records.
 func (l *Lineage) markUncommitted(previous base.Epoch, records []record) {
-	if previous == 0 || len(records) == 0 || records[len(records)-1].epoch <= l.catalog.GetNewest().Epoch {
-		return
-	}
 	var skipped []base.Snapshot
 	for _, r := range l.catalog.records[l.catalog.countThrough(previous):] {
 		if !slices.Contains(records, r) {
@@ -71,6 +68,38 @@ func (l *Lineage) markUncommitted(previous base.Epoch, records []record) {
 	}
 }
 
+// findRefetchEpoch returns the epoch after which to fetch again, if records follow the epoch previous in a longer catalog
+// and this node lacks that record or has marked it as uncommitted. Otherwise, or if one answer might not pass the node's
+// newest record, it returns zero.
+func (l *Lineage) findRefetchEpoch(previous base.Epoch, records []record) base.Epoch {
+	known := l.FindCommitted(l.catalog.FindByEpoch(previous)).Epoch
+	if !l.isFromLongerCatalog(previous, records) || known == previous || l.catalog.GetNewest().Epoch-known >= maxFetchCount {
+		return 0
+	}
+	return known
+}
+
+// isFromLongerCatalog reports whether records pass the catalog's newest one, and their sender has named their predecessor.
+func (l *Lineage) isFromLongerCatalog(previous base.Epoch, records []record) bool {
+	return previous != 0 && len(records) > 0 && records[len(records)-1].epoch > l.catalog.GetNewest().Epoch
+}
+
+// restoreCommitted inserts or unmarks the records of a longer catalog that do not extend this one. A coordinator can
+// return and commit its record, if the successor that skipped it has failed before its own was committed.
+func (l *Lineage) restoreCommitted(records []record) {
+	for _, r := range records {
+		if r.epoch > l.catalog.GetNewest().Epoch {
+			return
+		}
+		if snapshot := l.catalog.makeSnapshot(r); l.IsUncommitted(snapshot) {
+			l.uncommitted.snapshots = slices.DeleteFunc(l.uncommitted.snapshots, func(s base.Snapshot) bool { return s == snapshot })
+			l.uncommitted.addSnapshots(l.storage, nil)
+		} else if l.catalog.FindByEpoch(r.epoch).Epoch != r.epoch {
+			l.catalog.insertRecord(l.storage, r)
+		}
+	}
+}
+
 // IsUncommitted reports whether snapshot is in the catalog although a later coordinator has skipped it.
 func (l *Lineage) IsUncommitted(snapshot base.Snapshot) bool {
 	return slices.Contains(l.uncommitted.snapshots, snapshot)
@@ -78,8 +107,22 @@ func (l *Lineage) IsUncommitted(snapshot base.Snapshot) bool {
 
 // FindCommitted returns snapshot, or its newest predecessor in the catalog for which IsUncommitted is false.
 func (l *Lineage) FindCommitted(snapshot base.Snapshot) base.Snapshot {
+	return l.findCommittedIn(l.catalog, snapshot)
+}
+
+func (l *Lineage) findCommittedIn(catalog *Catalog, snapshot base.Snapshot) base.Snapshot {
 	for l.IsUncommitted(snapshot) {
-		snapshot = l.catalog.FindByEpoch(snapshot.Epoch - 1)
+		snapshot = catalog.FindByEpoch(snapshot.Epoch - 1)
 	}
 	return snapshot
+}
+
+// FindInPreviousGeneration returns the committed snapshot that unixMilli selects in the generation before the last promotion.
+// It finds nothing after the newest known snapshot, because the node may have missed later ones.
+func (l *Lineage) FindInPreviousGeneration(unixMilli int64) base.Snapshot {
+	c := l.catalog
+	if p := c.previous; p != nil && p.cluster == c.cluster && p.generation+1 == c.generation && unixMilli <= p.GetNewest().UnixMilli {
+		return l.findCommittedIn(p, p.FindByTime(unixMilli))
+	}
+	return base.Snapshot{}
 }

@@ -167,7 +167,7 @@ func (m *Machine) handleMessage(from base.NodeID, received *message) {
 	case kindFetch:
 		m.sendRecords(from, received.epoch)
 	case kindRecords:
-		m.handleRecords(received)
+		m.handleRecords(from, received)
 	case kindRelay:
 		m.sendMessage(base.NodeID(received.id), message{kind: kindRelayed, id: uint64(from), data: received.data})
 	}
