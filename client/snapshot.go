@@ -32,7 +32,7 @@ func (s Snapshot) String() string { return s.id.String() }
 func (s Snapshot) GetTime() time.Time { return s.id.GetTime() }
 
 // CreateSnapshot returns a snapshot that has every write that was acknowledged before the call. It needs a leader
-// for every shard. In a view of [Client.WithBothSites], it waits for both sites as a read does.
+// for every shard. In a view of [Client.WithBothSites], it waits until both sites hold the snapshot, also in sync mode.
 func (c *Client) CreateSnapshot(ctx context.Context) (Snapshot, error) {
 	return c.requestSnapshot(ctx, command.Query{Kind: command.QueryCreateSnapshot})
 }

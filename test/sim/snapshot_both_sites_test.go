@@ -38,3 +38,17 @@ func TestBothSitesSnapshotCreationWaitsForFloor(t *testing.T) {
 		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
 	})
 }
+
+// The snapshot would have every write that has stalled behind the cut link, and that later commits in async.
+func TestBothSitesSnapshotCreationFailsInSyncBehindCutLink(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		heal := c.Network.CutLink()
+		require.Equal(t, base.ModeSync, c.GetStateID().GetMode())
+		request := command.Request{Query: command.Query{Kind: command.QueryCreateSnapshot}, RequireBothSites: true}
+		code, _ := c.FindLeader(command.CoordinatorShard).runSnapshotRequest(request)
+		require.Equal(t, command.CodeSecondaryUnavailable, code)
+		heal()
+	})
+}

@@ -165,8 +165,8 @@ func (c *secondarySnapshot) updateStalls(progress []epoch.Progress, now env.Inst
 	c.stalls = stalls
 }
 
-// takeFloorChange reports whether responses may be waiting for a change of the floor since the last call. In sync none
-// does, so the floor travels only with the periodic reports and their answers.
+// takeFloorChange reports whether responses may be waiting for a change of the floor since the last call. In sync only
+// the creation of a snapshot does, so the floor travels only with the periodic reports and their answers.
 func (l *Leader) takeFloorChange() bool {
 	if l.state.Mode.ActiveID.GetMode() == base.ModeSync {
 		return false

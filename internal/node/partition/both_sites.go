@@ -13,7 +13,7 @@ import (
 // No promotion may remove an entry that a response with BothSites reflects (I15).
 //
 //   - In sync, every committed entry is on a voter in each site, and has an epoch below the first one of the next async
-//     state. A consistent promotion keeps all those entries, so the response does not wait.
+//     state. A consistent promotion keeps all those entries, so the response does not wait, unless it creates a snapshot.
 //   - In any other state, the response waits until the confirmed floor (see package epoch) exceeds the entry's epoch.
 //   - The floor describes only the secondary site, which can have a shard's majority after a switchover. So the response
 //     also waits until its leader knows that the primary site holds the entry.
@@ -62,6 +62,8 @@ type exposedLog struct {
 	// leader has produced the response in term. It is nil once the primary site is known to hold index.
 	leader *replica
 	term   base.Term
+	// isSnapshot is set for the logs of a new snapshot, whose entries can be uncommitted, and commit in a later state.
+	isSnapshot bool
 }
 
 func (r *replica) makeExposedLog() exposedLog {
@@ -102,7 +104,7 @@ func (p *Partition) isInSync() bool { return p.identity.StateID.GetMode() == bas
 
 // isInBothSites reports whether the primary site holds exposed, and every promotion keeps it.
 func (p *Partition) isInBothSites(exposed *exposedLog) bool {
-	return p.isInSync() || exposed.checkPrimaryCopy() && p.isBelowFloor(exposed.epoch)
+	return p.isInSync() && !exposed.isSnapshot || exposed.checkPrimaryCopy() && p.isBelowFloor(exposed.epoch)
 }
 
 // isFloorStale reports whether a write that was appended timing.MaxFloorLag ago would still wait for the floor.

@@ -187,7 +187,7 @@ func (h epochHost) PublishSnapshot(snapshot base.Snapshot, roundNumber uint64) {
 		if creation.roundNumber > roundNumber {
 			return false
 		}
-		response, exposed := h.makeResponse(command.CodeOK), exposedLog{epoch: snapshot.Epoch - 1}
+		response, exposed := h.makeResponse(command.CodeOK), exposedLog{epoch: snapshot.Epoch - 1, isSnapshot: true}
 		response.Page, response.BothSites = command.MakeSnapshotPage(snapshot), creation.requireBothSites
 		if creation.requireBothSites && !h.isInBothSites(&exposed) {
 			h.waitForFloor(&creation.waiter, response, exposed, 0, false)
