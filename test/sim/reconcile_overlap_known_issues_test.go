@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+)
+
+// exportUncommittedCommand returns the exports of two promotions. The first drops the writes of commitDropped. The second
+// is in sync, and drops only uncommitted.
+func (s *reconciledShard) exportUncommittedCommand(commitDropped func() (uncommitted *Operation)) (file, secondFile []byte) {
+	restoreLink := s.cutLinkUntilAsync()
+	uncommitted := commitDropped()
+	file = s.exportBeforeClientWrite()
+	restoreLink()
+	s.Rejoin(east)
+	s.WaitUntilSettled()
+	s.RunFor(5 * time.Second)
+	s.commitTransaction(s.makePut("committed0", 0))
+	restoreLink = s.Network.CutLink()
+	s.SubmitAttempt(s.FindLeader(0), uncommitted)
+	s.RunFor(300 * time.Millisecond)
+	s.promoteAfterLoss(west, heldPromotion)
+	restoreLink()
+	secondFile, _ = s.exportDisks(s.GetSiteNodes(west)...)
+	require.NotEmpty(s.t, secondFile)
+	return file, secondFile
+}
+
+// Each export has a transaction that requires and deletes the same version of a key.
+func TestKnownIssueEarlierExportIgnoresReappliedDelete(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		key, version := s.makeKey("voucher0"), s.commitTransaction(s.makePut("voucher0", 0)).Response.Result.Version
+		makeRedemption := func(name string) *Operation {
+			return s.NewWrite(0, command.Command{
+				Conditions: []command.Condition{{Key: key, Version: version}},
+				Writes:     []command.Write{{Key: key, Delete: true}, s.makePut(name, 0)},
+			})
+		}
+		file, secondFile := s.exportUncommittedCommand(func() *Operation {
+			first := makeRedemption("first0")
+			s.RunOperations(time.Minute, first)
+			require.Equal(t, command.StatusApplied, first.Response.Result.Status)
+			return makeRedemption("second0")
+		})
+		reasons := slices.Concat(s.applyExport(secondFile), s.applyExport(file))
+		values := []string{s.readValue("first0"), s.readValue("second0")}
+		require.NotEmpty(t, values[0]+values[1])
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, values, "", "conflicts=%v", reasons) })
+	})
+}
+
+func TestKnownIssueVersion3UncommittedRetryIsAppliedTwice(t *testing.T) {
+	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
+		file, secondFile := s.exportUncommittedCommand(func() *Operation {
+			original := s.commitTransaction(s.makePut("job0", 0))
+			s.commitTransaction(command.Write{Key: s.makeKey("job0"), Delete: true})
+			return &Operation{Command: original.Command, request: command.Request{Command: original.request.Command}}
+		})
+		require.Empty(t, s.applyExport(file))
+		require.Empty(t, s.readValue("job0"))
+		s.applyExport(secondFile)
+		value := s.readValue("job0")
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, value) })
+	})
+}
+
+func TestKnownIssueVersion3RefusalBlocksInterruptedTransaction(t *testing.T) {
+	options := reconcileVersion3Options
+	options.CheckpointSize = 64 << 20
+	runReconcileTest(t, options, func(s *reconciledShard) {
+		s.skipVersions()
+		s.CreateSnapshot(time.Minute)
+		last := s.commitTransaction(command.Write{Key: s.makeKey("absent0"), Delete: true}).Response.Result.Version
+		s.promoteAfterLoss(east, heldPromotion)
+		var writes []command.Write
+		for index := range largeKeyCount {
+			writes = append(writes, s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
+		}
+		file := s.encodeExport(last, command.ReapplicationRules{}, writes)
+		s.Rejoin(east)
+		s.WaitUntilSettled()
+		s.applyFirstParts(file)
+		s.RunFor(5 * time.Second)
+		s.promoteAfterLoss(west, heldPromotion)
+		require.Equal(t, []base.ShardID{0}, s.listPartlyAppliedShards())
+		_, err := s.tryApply(file, false)
+		keyCount := len(s.readContents())
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, largeKeyCount, keyCount, "err=%v", err) })
+	})
+}
