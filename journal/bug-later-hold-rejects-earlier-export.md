@@ -6,4 +6,4 @@
 - **Fix.** Only the hold of the export's own promotion counts. Otherwise `apply` refuses to start, and succeeds after the finalization.
 - **Elsewhere.** The check for conditions and unconditional deletes under cluster version 3 had the same mistake, and has the same fix.
 - **Test.** test/sim: `TestVersion3ApplyRefusesEarlierExportDespiteHeldWrites`.
-- **Cost.** Such an export needs the finalization even if both promotions have held the writes throughout.
+- **Cost.** Such an export needs the finalization, [unless no client has written to its shards](bug-version-3-refusal-blocks-interrupted-transaction.md).

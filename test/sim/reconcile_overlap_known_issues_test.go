@@ -73,7 +73,7 @@ func TestKnownIssueVersion3UncommittedRetryIsAppliedTwice(t *testing.T) {
 	})
 }
 
-func TestKnownIssueVersion3RefusalBlocksInterruptedTransaction(t *testing.T) {
+func TestVersion3CompletesInterruptedTransactionAfterSecondPromotion(t *testing.T) {
 	options := reconcileVersion3Options
 	options.CheckpointSize = 64 << 20
 	runReconcileTest(t, options, func(s *reconciledShard) {
@@ -93,7 +93,8 @@ func TestKnownIssueVersion3RefusalBlocksInterruptedTransaction(t *testing.T) {
 		s.promoteAfterLoss(west, heldPromotion)
 		require.Equal(t, []base.ShardID{0}, s.listPartlyAppliedShards())
 		_, err := s.tryApply(file, false)
-		keyCount := len(s.readContents())
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, largeKeyCount, keyCount, "err=%v", err) })
+		require.NoError(t, err)
+		require.Len(t, s.readContents(), largeKeyCount)
+		require.Empty(t, s.listPartlyAppliedShards())
 	})
 }

@@ -52,7 +52,7 @@ func ApplyTransactions(
 	w := applyWindow{
 		reapplier: reapplier, summary: &ApplySummary{}, isDryRun: options.DryRun,
 		lastGeneration: base.Generation(plan.Report.Generation - 1), affectedShards: indexAffectedShards(plan),
-		removalPath: plan.Report.Removal.GetExportPath(), lacksShards: plan.Choices == nil,
+		removalPath: plan.Report.Removal.GetExportPath(), lacksShards: plan.Choices == nil, unchangedShards: map[base.ShardID]bool{},
 	}
 	if err == nil {
 		w.firstVersions, err = failover.ListFirstVersions(plan)
@@ -120,6 +120,8 @@ type applyWindow struct {
 	resumptions    []failover.Resumption
 	reverts        map[base.ShardID]shardReverts
 	overlaps       map[base.ShardID]*shardOverlap
+	// unchangedShards caches the results of isHeldSincePromotion for the export of the promotion before the last.
+	unchangedShards map[base.ShardID]bool
 
 	groups []*shardGroup
 	size   int
@@ -168,12 +170,6 @@ func (w *applyWindow) markOutdated(transactions TransactionSequence) Transaction
 // upgradePrerequisite follows version.UpgradeAdvice in a refusal.
 const upgradePrerequisite = "That needs both sites, so first " + controlpb.RejoinAdvice + ". After the upgrade, apply again"
 
-// isHeldSincePromotion reports whether the promotion that dropped transaction still holds the writes. Clients may have
-// written before the hold of a later one.
-func (w *applyWindow) isHeldSincePromotion(transaction *Transaction) bool {
-	return w.reapplier.AreWritesHeld() && cmp.Or(transaction.Generation, w.lastGeneration) == w.lastGeneration
-}
-
 // checkLegacyTransaction fails unless the checks of a cluster version below 4 find every conflict of transaction.
 func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	hasExpiry := func(write command.ExportedWrite) bool { return write.Expiry.IsSet() }
@@ -193,7 +189,14 @@ func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	mayDiverge := transaction.LastDiverged != 0 && !transaction.IsUnconditional
 	needsVersion3 := isEarlier || mayDiverge || needsHeldWrites && !w.reapplier.AreWritesHeld()
 	needsVersion4 := transaction.hasCondition() || transaction.hasUncheckedUpdate() && transaction.hasUnconditionalDelete()
-	if needsVersion3 && w.clusterVersion < version.V3 || needsVersion4 && !w.isHeldSincePromotion(transaction) {
+	canCheck := !needsVersion3 || w.clusterVersion >= version.V3
+	if canCheck && needsVersion4 {
+		var err error
+		if canCheck, err = w.isHeldSincePromotion(transaction); err != nil {
+			return err
+		}
+	}
+	if !canCheck {
 		return fmt.Errorf("cluster version %d cannot check transaction=%d of shard=%d for conflicts; nothing is applied: %s. %s",
 			w.reapplier.GetClusterVersion(), transaction.Version, transaction.Shard, version.UpgradeAdvice, upgradePrerequisite)
 	}

@@ -23,8 +23,11 @@ func (w *applyWindow) checkExpiredWrites(transactions TransactionSequence) error
 		// The export also shows the raise of a shard whose nodes have not answered.
 		generationEnd := base.Version(cmp.Or(next.Generation, w.lastGeneration)) * base.VersionsPerGeneration
 		w.lacksExpiredWrites = w.lacksExpiredWrites || isRaised || next.Version >= generationEnd && !next.FollowsRestore
-		if !w.lacksExpiredWrites || w.isHeldSincePromotion(next) {
+		if !w.lacksExpiredWrites {
 			return nil
+		}
+		if isHeld, err := w.isHeldSincePromotion(next); isHeld || err != nil {
+			return err
 		}
 		return fmt.Errorf("%w; nothing is applied: %s. %s", ErrExpiredWritesUnknown, version.UpgradeAdvice, upgradePrerequisite)
 	})
