@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
 // exportUncommittedCommand returns the exports of two promotions. The first drops the writes of commitDropped. The second
@@ -58,7 +59,7 @@ func TestKnownIssueEarlierExportIgnoresReappliedDelete(t *testing.T) {
 	})
 }
 
-func TestKnownIssueVersion3UncommittedRetryIsAppliedTwice(t *testing.T) {
+func TestVersion3UncommittedRetryIsAppliedOnce(t *testing.T) {
 	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
 		file, secondFile := s.exportUncommittedCommand(func() *Operation {
 			original := s.commitTransaction(s.makePut("job0", 0))
@@ -67,9 +68,8 @@ func TestKnownIssueVersion3UncommittedRetryIsAppliedTwice(t *testing.T) {
 		})
 		require.Empty(t, s.applyExport(file))
 		require.Empty(t, s.readValue("job0"))
-		s.applyExport(secondFile)
-		value := s.readValue("job0")
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, value) })
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonEarlierExport}, s.applyExport(secondFile))
+		require.Empty(t, s.readValue("job0"))
 	})
 }
 

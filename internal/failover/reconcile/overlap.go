@@ -17,7 +17,8 @@ type shardOverlap struct {
 	isUnrecorded bool
 	// appliedVersions has the transactions that the earlier export has put back.
 	appliedVersions map[base.Version]bool
-	// uncheckedVersions has the conditional transactions of clients whose keys the earlier export may have written since.
+	// uncheckedVersions has the transactions of clients whose conditions the earlier export may have falsified since, or whose
+	// request IDs it may have executed.
 	uncheckedVersions map[base.Version]bool
 }
 
@@ -52,7 +53,7 @@ func (w *applyWindow) findOverlaps(transactions TransactionSequence) error {
 		switch promotionCount := countPromotionsBetween(highest, position); {
 		case promotionCount == 1: // The version of an older write is no position in the earlier export.
 			return w.queryOverlap(queries, next, highest)
-		case promotionCount == 0 && !next.IsUnconditional:
+		case promotionCount == 0 && (!next.IsUnconditional || len(next.Requests) > 0):
 			return queries.addCommand(queries.selectGroup(next.Shard), makeStartQuery(w.lastGeneration-1, 1),
 				func(_ *command.Reapplication, result *command.Result) {
 					overlap.uncheckedVersions[position] = result.Replayed
