@@ -123,6 +123,9 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 		if r.isLegacy() {
 			isChanged = current >= write.Version || r.IsPart && r.hasClientCommand()
 		}
+		if err == nil && !isChanged && current == 0 {
+			isChanged, err = r.findLaterDelete(write.Key)
+		}
 		isKnown := true
 		if err == nil && !isChanged && current == 0 && r.hasClientCommand() {
 			isChanged, isKnown, err = r.findDelete(write)

@@ -127,3 +127,23 @@ func (r reapplier) recordOverlap(overlap *exportOverlap, isLaterPart bool) {
 		}
 	}
 }
+
+func (r reapplier) makeLaterDeleteKey(key []byte) []byte {
+	return append(r.makeRecordKey(key), laterDeleteSuffix)
+}
+
+// recordLaterDelete records a client's delete or ttl in the export of the last promotion for the export of the one before.
+// The absent key has no version that shows the write.
+func (r reapplier) recordLaterDelete(write *command.ExportedWrite) {
+	if r.HasVersion4 && r.promotionCount > 1 && (write.Delete || write.Expiry.IsSet()) && !r.mayBeInOtherExport(*write) {
+		r.saveRecord(r.selectPromotion(r.promotionCount-1).makeLaterDeleteKey(write.Key), 0)
+	}
+}
+
+// findLaterDelete reports whether the export of the next promotion has called recordLaterDelete for key.
+func (r reapplier) findLaterDelete(key []byte) (isFound bool, err error) {
+	if r.HasVersion4 && r.promotionCount < countPromotions(r.term) {
+		_, isFound, err = r.batch.loadRequestRecord(r.makeLaterDeleteKey(key))
+	}
+	return isFound, err
+}

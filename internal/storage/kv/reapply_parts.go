@@ -18,6 +18,7 @@ const (
 	recordedPartsSuffix
 	overlapSuffix
 	expiryTrackingSuffix
+	laterDeleteSuffix
 )
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {

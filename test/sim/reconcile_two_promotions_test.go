@@ -2,16 +2,13 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -37,7 +34,7 @@ func (s *reconciledShard) exportUncommittedCommand(commitDropped func() (uncommi
 }
 
 // Each export has a transaction that requires and deletes the same version of a key.
-func TestKnownIssueEarlierExportIgnoresReappliedDelete(t *testing.T) {
+func TestEarlierExportConflictsWithReappliedDelete(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		key, version := s.makeKey("voucher0"), s.commitTransaction(s.makePut("voucher0", 0)).Response.Result.Version
 		makeRedemption := func(name string) *Operation {
@@ -52,10 +49,10 @@ func TestKnownIssueEarlierExportIgnoresReappliedDelete(t *testing.T) {
 			require.Equal(t, command.StatusApplied, first.Response.Result.Status)
 			return makeRedemption("second0")
 		})
-		reasons := slices.Concat(s.applyExport(secondFile), s.applyExport(file))
-		values := []string{s.readValue("first0"), s.readValue("second0")}
-		require.NotEmpty(t, values[0]+values[1])
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, values, "", "conflicts=%v", reasons) })
+		require.Empty(t, s.applyExport(secondFile))
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(file))
+		require.Empty(t, s.readValue("first0"))
+		require.NotEmpty(t, s.readValue("second0"))
 	})
 }
 
