@@ -4,5 +4,7 @@
 - **Trigger.** A node that missed a promotion restarts during its import, its latest quarantine directory is deleted, and an earlier one of the same generation remains.
 - **Symptom.** 50 of 51 sync writes were absent, although the report had the retained versions of the granted log.
 - **Cause.** A grant names only shards and the importing store. A restarted `Resumer` takes the latest remaining store of the fenced generation, and nothing compares its log with the granted one.
-- **Status.** Open, and no fix was attempted. Untested idea: Name the offered store and its last entry in the grant, and release the grant if they differ.
-- **Test.** `TestKnownIssueGrantImportsReplacedStore`.
+- **Fix.** The answer to an offer has the granted logs, from the promotion record. The node compares the replica and the last entry before it sends a chunk, and releases the grant if they differ or it has no replica.
+- **Elsewhere.** `dr import` also reopens its stores, within one command. It detects damage and an absent replica, but compares no logs.
+- **Cost.** `ImportGrant` has the field `logs`, which is not stored. A node or controller leader with a binary of cluster version 3 omits the comparison.
+- **Test.** sim: `TestGrantIsReleasedIfOnlyReplacedStoreRemains`.

@@ -12,4 +12,4 @@
   `TestReplacedStoreUnknownToSurvivorsDoesNotResumeShard`. On real processes, each trigger kept all 51 writes.
 - **Cost.** `ShardOffer` has the field `earlier_store`, which is not stored. If the event is trimmed or from cluster version 3, the node's current store serial is the bound,
   so a node that has replaced a store since the promotion needs `dr import`.
-  If no survivor had heard of the replacement, `dr readmit` treats the replaced store as a rolled-back one, and can continue from it.
+  If no survivor had heard of the replacement and the last store is deleted, `dr readmit` treats the replaced store as a rolled-back one, and can continue from it.

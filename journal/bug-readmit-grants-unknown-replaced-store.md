@@ -5,5 +5,8 @@
 - **Symptom.** `dr readmit` exited 0, and 50 of 51 sync writes were absent. The report's missing members named only the learner.
 - **Cause.** `mayBeReplacedStore` compares with the survivors' topology, which has the replaced store as the last one. `readmitNodes` grants an incomplete offer.
   With a damaged last store this is a regression of [offering earlier stores](bug-readmit-ignores-earlier-quarantine.md), which [its fix](bug-readmit-from-replaced-store.md) left.
-- **Status.** Open, and no fix was attempted. Untested idea: Grant no log of a store that is followed by an unidentified one. That does not cover a deleted store.
+- **Fix, for a damaged last store.** The offer has `may_be_replaced` if an unidentified store follows the offered one, and the controller grants none of its logs.
+  `TestLateNodeOffersStoreBeforeCorruptStore` expected that grant, and now expects the refusal and a `dr import` without a loss.
+- **Cost.** The shard also needs `dr import` if the unidentified store was from after the promotion. A controller with a binary of cluster version 3 ignores the field.
+- **Status.** Open for a deleted last store: it leaves no directory, so that fix does not detect it. Untested idea: Record in a quarantine directory that its store was replaced in its own generation.
 - **Test.** `TestKnownIssueReadmissionGrantsReplacedStoreUnknownToSurvivors`.

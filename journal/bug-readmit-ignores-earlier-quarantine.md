@@ -5,7 +5,7 @@
   writes that the voter's first quarantined store had.
 - **Cause.** The node read only its last quarantine directory.
 - **Fix.** `Resumer` takes the newest store of the fenced generation. If a later store has an unknown generation, the offer is incomplete, because that one may have replaced it
-  before the promotion. The shard then waits for `dr readmit`, which takes the best log. An error that may be transient skips no store.
+  before the promotion. The shard then [waits for `dr import`](bug-readmit-grants-unknown-replaced-store.md). An error that may be transient skips no store.
 - **Elsewhere.** After a restart, a grant was imported from the last store without any check of it. Now the grant is released if the offered store may be damaged. `dr import` and
   `dr reconcile` search all directories. `offline.Basis` reads the last two stores, which only saves a transfer.
 - **Tests.** sim: `TestLateNodeOffersStoreBeforeRetiredStore`, `TestLateNodeOffersStoreBeforeCorruptStore` and `TestGrantIsReleasedIfOfferedStoreMayBeCorrupt`.

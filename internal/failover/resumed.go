@@ -40,6 +40,15 @@ func RecordResumedLogs(record *controlpb.PromotionRecord, logs []ReplicaLog) {
 	}
 }
 
+// SelectResumedLogs returns the encoded logs that RecordResumedLogs has noted for shards. record may be nil.
+func SelectResumedLogs(record *controlpb.PromotionRecord, shards []uint32) []byte {
+	if len(shards) == 0 {
+		return nil
+	}
+	recorded, _ := decodeLogs(record.GetResumedLogs(), math.MaxInt32) // RecordResumedLogs has encoded them.
+	return EncodeLogs(slices.DeleteFunc(recorded, func(log ReplicaLog) bool { return !slices.Contains(shards, uint32(log.Shard)) })...)
+}
+
 // announceResumedLogs gives the promoted nodes the record that the controllers have just committed, so that an
 // export which follows at once does not list the imported writes as dropped. It amends the report if one of logs is
 // shorter than the one that the promotion retained.

@@ -53,9 +53,13 @@ func TestLateNodeOffersStoreBeforeCorruptStore(t *testing.T) {
 		resumer := voter.newResumerWithUnreadableStore(wal.ErrCorrupt)
 		require.NoError(t, voter.runResumerRound(resumer))
 		require.Zero(t, c.GetTopology().Layouts[0], "the corrupt store may be from before the promotion")
-		require.NoError(t, c.readmitNode(learner))
-		require.NoError(t, voter.runResumerRound(resumer))
-		c.RunResumers(5*time.Second, nil)
+		require.NoError(t, c.readmitNode(learner), "the learner has the best log of another shard")
+		require.NoError(t, learner.runResumerRound(learner.newResumer(nil)))
+		require.NoError(t, learner.runResumerRound(learner.newResumer(nil)))
+		require.Zero(t, c.GetTopology().Layouts[0])
+		require.ErrorContains(t, c.readmitNode(voter), "may have been replaced")
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
 	}, 0)
 }
 

@@ -40,10 +40,13 @@ func runDeletedGrantTest(t *testing.T, prepareVoter func(*Process), script func(
 	})
 }
 
-func TestKnownIssueGrantImportsReplacedStore(t *testing.T) {
-	runDeletedGrantTest(t, (*Process).rebuildStore, func(_ *Cluster, voter *Process) {
+func TestGrantIsReleasedIfOnlyReplacedStoreRemains(t *testing.T) {
+	runDeletedGrantTest(t, (*Process).rebuildStore, func(c *Cluster, voter *Process) {
 		isImported := voter.GetGroup(0) != nil
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isImported, "shard=0 continues from the replaced store") })
+		require.False(t, isImported, "shard=0 continues from the replaced store")
+		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
 	})
 }
 
@@ -69,7 +72,7 @@ func TestKnownIssueReadmissionGrantsReplacedStoreUnknownToSurvivors(t *testing.T
 	})
 }
 
-func TestKnownIssueImportOfEmptiedStorePanics(t *testing.T) {
+func TestImportReportsEmptiedStoreAsCorrupt(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
 		c.WaitUntilSettled()
@@ -85,11 +88,8 @@ func TestKnownIssueImportOfEmptiedStorePanics(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, stopped.Logs, 1)
 		storage = voter.makeEmptyStorage()
-		knownissue.ExpectFailure(t, func(expected assert.TestingT) {
-			assert.NotPanics(expected, func() {
-				_, err := stopped.SendShards([]base.ShardID{0}, func(base.ShardID, *failoverpb.ImportChunk) error { return nil })
-				require.Error(t, err)
-			})
-		})
+		corruptShards, err := stopped.SendShards([]base.ShardID{0}, func(base.ShardID, *failoverpb.ImportChunk) error { return nil })
+		require.ErrorContains(t, err, "does not have the log")
+		require.Equal(t, []uint32{0}, corruptShards)
 	})
 }

@@ -162,7 +162,9 @@ type ShardOffer struct {
 	// Set if the node may have had later logs than these: the store is damaged, rolled back or not of the fenced generation.
 	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The earlier store, even if logs is empty. Zero if none has been read, or the node has a binary of cluster version 3.
-	EarlierStore  uint32 `protobuf:"varint,6,opt,name=earlier_store,json=earlierStore,proto3" json:"earlier_store,omitempty"`
+	EarlierStore uint32 `protobuf:"varint,6,opt,name=earlier_store,json=earlierStore,proto3" json:"earlier_store,omitempty"`
+	// Set if a store that was quarantined after earlier_store is not known to be from after the promotion.
+	MayBeReplaced bool `protobuf:"varint,7,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,11 +241,21 @@ func (x *ShardOffer) GetEarlierStore() uint32 {
 	return 0
 }
 
+func (x *ShardOffer) GetMayBeReplaced() bool {
+	if x != nil {
+		return x.MayBeReplaced
+	}
+	return false
+}
+
 // ImportGrant lets one store import shards that have no replica. It is the answer to a ShardOffer.
 type ImportGrant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Store  uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The encoded failover.ReplicaLog from which each of shards must continue. Only an answer has it, and not one
+	// from a binary of cluster version 3.
+	Logs          []byte `protobuf:"bytes,3,opt,name=logs,proto3" json:"logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +300,13 @@ func (x *ImportGrant) GetStore() uint32 {
 func (x *ImportGrant) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ImportGrant) GetLogs() []byte {
+	if x != nil {
+		return x.Logs
 	}
 	return nil
 }
@@ -408,7 +427,7 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\fpiped_stores\x18\a \x03(\rR\vpipedStores\x12#\n" +
 	"\rsynced_stores\x18\b \x03(\rR\fsyncedStores\x123\n" +
 	"\x15exported_fingerprints\x18\x14 \x03(\x06R\x14exportedFingerprints\x12/\n" +
-	"\x13synced_fingerprints\x18\x15 \x03(\x06R\x12syncedFingerprints\"\xcb\x01\n" +
+	"\x13synced_fingerprints\x18\x15 \x03(\x06R\x12syncedFingerprints\"\xf3\x01\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
@@ -418,10 +437,12 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12#\n" +
-	"\rearlier_store\x18\x06 \x01(\rR\fearlierStore\";\n" +
+	"\rearlier_store\x18\x06 \x01(\rR\fearlierStore\x12&\n" +
+	"\x0fmay_be_replaced\x18\a \x01(\bR\rmayBeReplaced\"O\n" +
 	"\vImportGrant\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xe9\x02\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
+	"\x04logs\x18\x03 \x01(\fR\x04logs\"\xe9\x02\n" +
 	"\x0ePromotionState\x127\n" +
 	"\x06record\x18\x01 \x01(\v2\x1f.twinkv.control.PromotionRecordR\x06record\x123\n" +
 	"\x06grants\x18\x02 \x03(\v2\x1b.twinkv.control.ImportGrantR\x06grants\x12#\n" +

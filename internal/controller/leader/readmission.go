@@ -29,7 +29,7 @@ type shardOffer struct {
 	importedShards []uint32
 	corruptShards  []uint32
 	isIncomplete   bool
-	// isReplaced is the result of mayBeReplacedStore for the store of logs. It implies isIncomplete.
+	// isReplaced is set if the node or mayBeReplacedStore reports that for the store of logs. It implies isIncomplete.
 	isReplaced bool
 }
 
@@ -92,14 +92,14 @@ func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (
 	if len(logs) > 0 {
 		earlierStore = logs[0].ID.GetStore()
 	}
-	isReplaced := earlierStore != 0 && l.mayBeReplacedStore(l.state.Topology.FindNode(from), earlierStore)
+	isReplaced := message.MayBeReplaced || earlierStore != 0 && l.mayBeReplacedStore(l.state.Topology.FindNode(from), earlierStore)
 	l.lateNodes.offers[from] = &shardOffer{
 		store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards,
 		isIncomplete: message.Incomplete || isReplaced, isReplaced: isReplaced,
 	}
 	l.lateNodes.isChanged = true
-	return &controlpb.ImportGrant{Store: message.Store,
-		Shards: findGrant(l.state.Stored.Promotion, store).GetShards()}, nil
+	shards := findGrant(l.state.Stored.Promotion, store).GetShards()
+	return &controlpb.ImportGrant{Store: message.Store, Shards: shards, Logs: failover.SelectResumedLogs(l.getPromotionRecord(), shards)}, nil
 }
 
 // findOffer returns the offer of a late node that is up with the store that made it, or nil.

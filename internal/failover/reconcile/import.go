@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
+
+// errChosenLogMissing makes sendShards report a shard as corrupt, because a retry cannot import it either.
+var errChosenLogMissing = errors.New("the store does not have the log that was chosen for the import")
 
 // ReadStoppedStore reads the logs of source for an import. It holds no file open.
 func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
@@ -80,7 +84,7 @@ func sendShards(source offline.Source, wasLogDamaged bool, shards []base.ShardID
 				continue
 			}
 			failure = errors.Join(failure, fmt.Errorf("store %s: shard=%d: %w", source.Name, shard, err))
-			if !errors.Is(err, kv.ErrCorrupt) { // Damage in one shard leaves the others readable.
+			if !errors.Is(err, kv.ErrCorrupt) && !errors.Is(err, errChosenLogMissing) { // Damage in one shard leaves the others readable.
 				corruptShards = nil
 				break
 			}
@@ -101,7 +105,7 @@ func isCorruption(err error) bool {
 func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSender) error {
 	group, err := store.LoadGroup(shard)
 	if group == nil {
-		return errors.Join(errors.New("the store has no replica"), err)
+		return cmp.Or(err, errChosenLogMissing)
 	}
 	log, _ := failover.DescribeLog(shard, group)
 	if err := offline.ApplyWholeLog(store.State, shard, group); err != nil {

@@ -37,6 +37,8 @@ type fencedStore struct {
 	failover.StoppedStore
 	// isLatest is set if it is intact, and every later source is known to be from after the promotion.
 	isLatest bool
+	// mayBeReplaced is set if a later source is not known to be from after the promotion.
+	mayBeReplaced bool
 }
 
 // RunRound makes an offer, imports the granted shards, and releases the grants of the corrupt ones.
@@ -61,7 +63,14 @@ func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err err
 	granted := slices.DeleteFunc(grant.Shards, func(shard uint32) bool {
 		return slices.Contains(offer.ImportedShards, shard) || slices.Contains(r.corruptShards, shard)
 	})
+	grantedLogs, err := failover.DecodeLogs(grant.Logs, len(cluster.Layouts))
+	if err != nil {
+		return false, err
+	}
 	sendChunk := func(_ base.ShardID, chunk *failoverpb.ImportChunk) error {
+		if err := checkGrantedLog(chunk, grantedLogs, len(cluster.Layouts)); err != nil {
+			return err
+		}
 		chunk.MinEpoch = 1 // No epoch is skipped: the missing shard has prevented every snapshot of this generation.
 		return call(&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}}).Err
 	}
@@ -74,6 +83,20 @@ func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err err
 		return false, errors.Join(fmt.Errorf("%w; run `twinkv dr import` on the directories of all replicas", err), releaseError)
 	}
 	return len(grant.Shards) == 0 && !slices.Contains(cluster.Layouts, topology.Layout{}), err
+}
+
+// checkGrantedLog fails if the log of chunk has another replica or last entry than that of its shard in grantedLogs.
+func checkGrantedLog(chunk *failoverpb.ImportChunk, grantedLogs []failover.ReplicaLog, shardCount int) error {
+	logs, err := failover.DecodeLogs(chunk.Log, shardCount)
+	for _, log := range logs {
+		for _, granted := range grantedLogs {
+			if granted.Shard == log.Shard && (granted.ID != log.ID || granted.GetLastID() != log.GetLastID()) {
+				return fmt.Errorf("%w: replica=%s has last entry=%v, expected replica=%s and last entry=%v",
+					errChosenLogMissing, log.ID, log.GetLastID(), granted.ID, granted.GetLastID())
+			}
+		}
+	}
+	return err
 }
 
 func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Response) (*controlpb.ShardOffer, error) {
@@ -94,6 +117,7 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 		return nil, err
 	}
 	offer.EarlierStore, offer.Incomplete = uint32(r.fenced.ID), !r.fenced.isLatest || r.fenced.IsRolledBack
+	offer.MayBeReplaced = r.fenced.mayBeReplaced
 	offer.Logs = failover.EncodeLogs(listUnplacedLogs(cluster, r.fenced.Logs)...)
 	return offer, nil
 }
@@ -119,7 +143,7 @@ func (r *Resumer) loadFencedStore(cluster *topology.Topology) error {
 		if isFenced {
 			if !stopped.IsDamaged {
 				stopped.Logs = listUnplacedLogs(cluster, stopped.Logs)
-				fenced = &fencedStore{StoppedStore: stopped, isLatest: isLatest && err == nil}
+				fenced = &fencedStore{StoppedStore: stopped, isLatest: isLatest && err == nil, mayBeReplaced: !isLatest}
 			}
 			break
 		}

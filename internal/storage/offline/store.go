@@ -184,8 +184,11 @@ func (s *Store) ComputeLogEndBound(shard base.ShardID) raft.EntryID {
 // called once for each shard, and the group accepts no input.
 func (s *Store) LoadGroup(shard base.ShardID) (*raft.Group, error) {
 	logged := s.logged[shard]
+	if !logged.OwnsAppliedState() { // State is nil if the write-ahead log is empty.
+		return nil, nil
+	}
 	state, exists := s.State.GetShardState(shard)
-	if !logged.OwnsAppliedState() || !exists {
+	if !exists {
 		return nil, nil
 	}
 	logged.Applied = state.Applied
