@@ -7,3 +7,4 @@
 - **Elsewhere.** A value with a `ttl` gets the same record, because it can expire. A shard of cluster version 3 cannot store it, so a later export that is applied before `upgrade finalize` is not covered.
 - **Test.** sim: `TestEarlierExportConflictsWithReappliedDelete`.
 - **Cost.** One record for each such key in the export of a second or later promotion, and one more read for each absent key of the earlier export.
+- **Open.** The bug remains with `upgrade finalize` between the two runs: `TestKnownIssueEarlierExportIgnoresVersion3Delete`. No fix for that case was tried.

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -33,22 +35,39 @@ func (s *reconciledShard) exportUncommittedCommand(commitDropped func() (uncommi
 	return file, secondFile
 }
 
-// Each export has a transaction that requires and deletes the same version of a key.
+// exportRedemptions returns two exports that each require and delete the same version of a key.
+func (s *reconciledShard) exportRedemptions() (file, secondFile []byte) {
+	key, version := s.makeKey("voucher0"), s.commitTransaction(s.makePut("voucher0", 0)).Response.Result.Version
+	makeRedemption := func(name string) *Operation {
+		return s.NewWrite(0, command.Command{
+			Conditions: []command.Condition{{Key: key, Version: version}},
+			Writes:     []command.Write{{Key: key, Delete: true}, s.makePut(name, 0)},
+		})
+	}
+	return s.exportUncommittedCommand(func() *Operation {
+		first := makeRedemption("first0")
+		s.RunOperations(time.Minute, first)
+		require.Equal(s.t, command.StatusApplied, first.Response.Result.Status)
+		return makeRedemption("second0")
+	})
+}
+
+func TestKnownIssueEarlierExportIgnoresVersion3Delete(t *testing.T) {
+	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
+		file, secondFile := s.exportRedemptions()
+		require.Empty(t, s.applyExport(secondFile))
+		require.NotEmpty(t, s.readValue("second0"))
+		s.Rejoin(west)
+		s.upgradeAndFinalize()
+		s.applyExport(file)
+		value := s.readValue("first0")
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, value) })
+	})
+}
+
 func TestEarlierExportConflictsWithReappliedDelete(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
-		key, version := s.makeKey("voucher0"), s.commitTransaction(s.makePut("voucher0", 0)).Response.Result.Version
-		makeRedemption := func(name string) *Operation {
-			return s.NewWrite(0, command.Command{
-				Conditions: []command.Condition{{Key: key, Version: version}},
-				Writes:     []command.Write{{Key: key, Delete: true}, s.makePut(name, 0)},
-			})
-		}
-		file, secondFile := s.exportUncommittedCommand(func() *Operation {
-			first := makeRedemption("first0")
-			s.RunOperations(time.Minute, first)
-			require.Equal(t, command.StatusApplied, first.Response.Result.Status)
-			return makeRedemption("second0")
-		})
+		file, secondFile := s.exportRedemptions()
 		require.Empty(t, s.applyExport(secondFile))
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(file))
 		require.Empty(t, s.readValue("first0"))
