@@ -1,20 +1,23 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 )
 
-// switchToEarlierControllers finishes a switchover to west, whose controllers send no other_site_set, as in cluster version 3.
-func switchToEarlierControllers(t *testing.T, c *Cluster) {
+// omitSetsFromWest makes west's controllers send no other_site_set, as in cluster version 3.
+func omitSetsFromWest(t *testing.T, c *Cluster) {
 	c.WaitUntilSettled()
 	c.Network.Filter = func(frame *Frame) bool {
 		if frame.Header.Kind != wire.KindControl || frame.From.Spec.Site != west {
@@ -31,6 +34,11 @@ func switchToEarlierControllers(t *testing.T, c *Cluster) {
 		frame.data = wire.EncodeFrame(&frame.Header, controlpb.Marshal(&envelope))
 		return true
 	}
+}
+
+// switchToEarlierControllers finishes a switchover to west under omitSetsFromWest.
+func switchToEarlierControllers(t *testing.T, c *Cluster) {
+	omitSetsFromWest(t, c)
 	c.startSwitchoverToWest()
 	c.waitForSwitchoverEnd(west)
 	c.RunFor(5 * time.Second)
@@ -66,5 +74,52 @@ func TestFenceInNextSwitchoverOfEarlierLeaderNeedsConfirmation(t *testing.T) {
 		c.WaitUntil("a node set in west", time.Minute, func() bool { return len(agent.GetSiteSet().GetNodes()) > 0 })
 		require.Equal(t, west, c.GetTopology().PrimarySite)
 		require.ErrorIs(t, fenceWestWithoutConfirmation(c), failover.ErrPromotionPossible)
+	})
+}
+
+func TestKnownIssueRestartedSiteForgetsNextSwitchover(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 3}, func(c *Cluster) {
+		switchToEarlierControllers(t, c)
+		for _, p := range c.GetControllers() {
+			if p.Spec.Site == east {
+				p.holdDown()
+			}
+		}
+		// Without the leases of west, the switchover stays in step 1.
+		omitSets, westNodes := c.Network.Filter, c.GetSiteNodes(west)
+		c.Network.Filter = func(frame *Frame) bool {
+			return (frame.Header.Kind != wire.KindControl || !slices.Contains(westNodes, frame.To)) && omitSets(frame)
+		}
+		node := c.GetSiteNodes(east)[0]
+		node.SubmitAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[east]}, func(_ proto.Message, err error) { require.NoError(t, err) })
+		c.WaitUntil("the switchover in east's status", time.Minute, func() bool {
+			return node.GetNode().GetAgent().GetLeaderSummary().GetSwitchoverRunning()
+		})
+		c.DestroySite(east)
+		c.Network.Filter = omitSets
+		c.WaitUntil("a node set in west", time.Minute, func() bool { return len(westNodes[0].GetNode().GetAgent().GetSiteSet().GetNodes()) > 0 })
+		c.DestroySite(west)
+		c.RestoreSite(east)
+		c.RunFor(5 * time.Second)
+		err := fenceWestWithoutConfirmation(c)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, failover.ErrPromotionPossible) })
+	})
+}
+
+func TestKnownIssueFenceRefusesJustAfterSwitchoverOfEarlierLeader(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 3}, func(c *Cluster) {
+		omitSetsFromWest(t, c)
+		c.startSwitchoverToWest()
+		c.WaitUntil("an empty node set in west", time.Minute, func() bool {
+			set := c.GetSiteNodes(west)[0].GetNode().GetAgent().GetSiteSet()
+			return set.GetVersion() > 0 && len(set.GetNodes()) == 0
+		})
+		c.RunFor(500 * time.Millisecond)
+		c.DestroySite(west)
+		c.RunFor(5 * time.Second)
+		err := fenceWestWithoutConfirmation(c)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, failover.ErrPromotionPossible) })
 	})
 }

@@ -121,3 +121,23 @@ func TestKnownIssueSwitchoverAcceptsNodeWithWrongMTU(t *testing.T) {
 		c.Converge()
 	})
 }
+
+func TestKnownIssueWrongMTUOfOneNodePerSiteStartsAsync(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 3, ShardCount: 16}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(timing.StableAfter)
+		stateID := c.GetSummary().StateId
+		c.dropLargePacketsAcrossLink(c.GetSiteNodes(east)[0])
+		eastFilter := c.Network.Filter
+		c.dropLargePacketsAcrossLink(c.GetSiteNodes(west)[0])
+		westFilter := c.Network.Filter
+		c.Network.Filter = func(frame *Frame) bool { return eastFilter(frame) && westFilter(frame) }
+		latency := c.measureWriteLatency()
+		c.RunFor(10 * time.Second)
+		laterStateID := c.GetSummary().StateId
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateID, laterStateID, "latency=%s", latency) })
+		c.Network.Filter = nil
+		c.Converge()
+	})
+}

@@ -2,7 +2,9 @@ package snapshots_test
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -98,4 +100,21 @@ func TestBulkWritesFailAfterLossEvent(t *testing.T) {
 	promoteWest(f.Fixture)
 	f.WaitForStatus(func(current *twinkvv1.Status) bool { return current.Promotion != nil })
 	checkCommand("dr", "reconcile", "apply", writeInputFile(t, f.RunCommand("dr", "reconcile", f.getDataPath(""))))
+}
+
+func TestKnownIssueFailedImportMissesRecovery(t *testing.T) {
+	f := startSmallFixture(t, 1)
+	reader, writer, err := os.Pipe() // An invalid line of a regular file prevents all writes.
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = writer.WriteString(`{"key": "a", "value": "1"}` + "\ninvalid\n")
+	require.NoError(t, err)
+	defer writer.Close()
+	exitCode, output := f.runWithEditedHistory(func(history *twinkvv1.GetHistoryResponse, readCount int) error {
+		appendLossEvent(history, readCount > 1)
+		return nil
+	}, "import", fmt.Sprint("/dev/fd/", reader.Fd()))
+	require.NotZero(t, exitCode)
+	require.Contains(t, output, "the first 1 lines were processed")
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, output, "import all lines again") })
 }
