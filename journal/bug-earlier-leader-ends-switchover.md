@@ -1,4 +1,4 @@
-# A finished switchover made a later fence refuse
+# A finished switchover made a later fence refuse (open)
 
 **Found by** an independent test of the operator's tools (model-labelled).
 
@@ -6,13 +6,11 @@
 
 **Cause.** Nodes store the other site's node set from the leader's directives. The new leader had sent it in step 1, and the earlier leader never sent the empty one.
 
-**Fix.** A controller that does not lead adds its committed set to the evidence with which it answers a report. While the leader sends no set and the stored one shows a switchover,
+**Attempt, undone.** A controller that does not lead adds its committed set to the evidence with which it answers a report. While the leader sends no set and the stored one shows a switchover,
 a node reports to all controllers, and uses the highest version. A first fix asked them only after the leader's timeout, so a prompt fence still refused. The earlier leader can start another switchover
 without sending a set, so the node does not store that evidence, drops it once only the leader answers, and ignores an empty set while the leader's last status shows a switchover.
 If no upgraded controller of the surviving site runs, nothing proves the end, and the fence still asks for the confirmation.
 
-**Elsewhere.** The report's summary uses the same flag. The evidence also reveals step 1 of a switchover that an earlier leader runs.
+That still refused in the first second after the end, and it [allowed a false verdict](bug-restarted-site-forgets-next-switchover.md), which is worse than a needless refusal.
 
-**Tests.** `TestFenceAfterSwitchoverOfEarlierLeaderNeedsNoConfirmation`. `TestFenceInNextSwitchoverOfEarlierLeaderNeedsConfirmation` and `TestOutdatedControllerEvidenceEndsNoSwitchover` check that the refusal remains.
-
-**Cost.** One protobuf field, which earlier binaries ignore.
+**Test.** `TestKnownIssueFenceRefusesAfterSwitchoverOfEarlierLeader`. `TestFenceInNextSwitchoverOfEarlierLeaderNeedsConfirmation` has a refusal that any fix must keep.

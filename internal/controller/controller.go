@@ -149,7 +149,6 @@ func (c *Controller) receiveFromNode(node *topology.Node, header *wire.Header, e
 	case envelope.Report != nil:
 		evidence := &controlpb.ControllerEvidence{
 			Witness: c.replica.GetState().FindRecord(node.ID).Witness, Removed: node.State == topology.NodeRemoved,
-			OtherSiteSet: metadata.EncodeOtherSiteSet(&c.replica.GetState().Mode, node.Site),
 		}
 		c.replica.SendEnvelope(node.ID, &controlpb.Envelope{Evidence: evidence})
 	}

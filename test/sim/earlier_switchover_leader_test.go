@@ -28,9 +28,6 @@ func omitSetsFromWest(t *testing.T, c *Cluster) {
 		if envelope.Directive != nil {
 			envelope.Directive.OtherSiteSet = nil
 		}
-		if envelope.Evidence != nil {
-			envelope.Evidence.OtherSiteSet = nil
-		}
 		frame.data = wire.EncodeFrame(&frame.Header, controlpb.Marshal(&envelope))
 		return true
 	}
@@ -57,11 +54,12 @@ func fenceWestWithoutConfirmation(c *Cluster) error {
 	return err
 }
 
-func TestFenceAfterSwitchoverOfEarlierLeaderNeedsNoConfirmation(t *testing.T) {
+func TestKnownIssueFenceRefusesAfterSwitchoverOfEarlierLeader(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, ShardCount: 3}, func(c *Cluster) {
 		switchToEarlierControllers(t, c)
-		require.NoError(t, fenceWestWithoutConfirmation(c))
+		err := fenceWestWithoutConfirmation(c)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, failover.ErrPromotionPossible) })
 	})
 }
 
@@ -77,7 +75,7 @@ func TestFenceInNextSwitchoverOfEarlierLeaderNeedsConfirmation(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestartedSiteForgetsNextSwitchover(t *testing.T) {
+func TestRestartedSiteNeedsConfirmationAfterNextSwitchover(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, ShardCount: 3}, func(c *Cluster) {
 		switchToEarlierControllers(t, c)
@@ -102,24 +100,6 @@ func TestKnownIssueRestartedSiteForgetsNextSwitchover(t *testing.T) {
 		c.DestroySite(west)
 		c.RestoreSite(east)
 		c.RunFor(5 * time.Second)
-		err := fenceWestWithoutConfirmation(c)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, failover.ErrPromotionPossible) })
-	})
-}
-
-func TestKnownIssueFenceRefusesJustAfterSwitchoverOfEarlierLeader(t *testing.T) {
-	t.Parallel()
-	runScenario(t, Options{Seed: 1, ShardCount: 3}, func(c *Cluster) {
-		omitSetsFromWest(t, c)
-		c.startSwitchoverToWest()
-		c.WaitUntil("an empty node set in west", time.Minute, func() bool {
-			set := c.GetSiteNodes(west)[0].GetNode().GetAgent().GetSiteSet()
-			return set.GetVersion() > 0 && len(set.GetNodes()) == 0
-		})
-		c.RunFor(500 * time.Millisecond)
-		c.DestroySite(west)
-		c.RunFor(5 * time.Second)
-		err := fenceWestWithoutConfirmation(c)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, failover.ErrPromotionPossible) })
+		require.ErrorIs(t, fenceWestWithoutConfirmation(c), failover.ErrPromotionPossible)
 	})
 }

@@ -116,8 +116,10 @@ func (l *Leader) addUpdates(node *topology.Node, s *session, directive *controlp
 	}
 	if len(set.Nodes) > 0 {
 		directive.PreparedId = uint64(l.modeMachine.GetPreparedID())
+		if otherSet := state.Mode.Sets[node.Site.GetOther()]; otherSet.Version > 0 {
+			directive.OtherSiteSet = metadata.EncodeNodeSet(otherSet)
+		}
 	}
-	directive.OtherSiteSet = metadata.EncodeOtherSiteSet(&state.Mode, node.Site)
 	if s.recoveredID == state.Mode.ActiveID {
 		directive.RecoveredCount = s.recoveredCount
 	}

@@ -80,11 +80,3 @@ func decodeMode(stored *controlpb.ModeState) mode.State {
 	}
 	return state
 }
-
-// EncodeOtherSiteSet returns the node set of the other site, or nil if site has none or the other site never had one.
-func EncodeOtherSiteSet(state *mode.State, site base.SiteID) *controlpb.NodeSet {
-	if otherSet := state.Sets[site.GetOther()]; len(state.Sets[site].Nodes) > 0 && otherSet.Version > 0 {
-		return EncodeNodeSet(otherSet)
-	}
-	return nil
-}

@@ -191,13 +191,12 @@ func (a *Agent) hasMissedAnswer(now env.Instant) bool {
 	return now.Sub(a.leader.heardAt) > timing.DirectiveTimeout
 }
 
-// sendEnvelope sends to the controller leader, or to every controller if no leader has answered lately or the node
-// needs their evidence.
+// sendEnvelope sends to the controller leader, or to every controller if no leader has answered lately.
 func (a *Agent) sendEnvelope(now env.Instant, envelope *controlpb.Envelope) {
 	header := a.host.MakeHeader(wire.KindControl)
 	envelope.PromotionUnixNs = a.getPromotionUnixNs(header.Generation)
 	frame := wire.EncodeFrame(&header, controlpb.Marshal(envelope))
-	if a.hasLeader(now) && (envelope.Report == nil || !a.evidence.needsOtherSiteSet) {
+	if a.hasLeader(now) {
 		a.environment.SendFrame(a.leader.node, env.LaneControl, frame)
 		return
 	}

@@ -11,16 +11,7 @@ import (
 // of the two promotions drop each other's frames, and the nodes of the earlier one fence themselves.
 
 // IsOtherSitePromotable reports whether the other site had a node set when the node last heard of it.
-//
-// A leader below cluster version 4 sends no such set, so only the evidence of another controller shows that it has ended a
-// switchover. That evidence is not stored, because the same leader can start the next one.
-func (a *Agent) IsOtherSitePromotable() bool {
-	stored, reported := a.record.OtherSiteSet, a.GetControllerEvidence().otherSiteSet
-	if reported.GetVersion() <= stored.GetVersion() {
-		return len(stored.GetNodes()) > 0
-	}
-	return len(reported.Nodes) > 0 || a.lastStatus.GetSwitchoverRunning() // The controllers can be behind the leader.
-}
+func (a *Agent) IsOtherSitePromotable() bool { return len(a.record.OtherSiteSet.GetNodes()) > 0 }
 
 // IsPromotionSuperseded reports whether the node must fence itself, because the other site's promotion is the later one.
 func (a *Agent) IsPromotionSuperseded() bool { return a.isPromotionSuperseded }

@@ -53,7 +53,6 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	}
 	// The record precedes the admission in the log, so no admitted disk lacks the prepared state.
 	a.updateRecord(header, directive)
-	a.updateSetEvidence(directive)
 	a.host.ReceiveDiskDirective(directive.Disk)
 	if a.admittedGeneration != header.Generation {
 		return a.acceptAdmission(header, directive.Admission)

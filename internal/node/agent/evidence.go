@@ -3,8 +3,6 @@ package agent
 import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
 
@@ -16,11 +14,6 @@ type ControllerEvidence struct {
 	StateID base.StateID
 	// RollbackWitness has seen a write that this node's disk lacks. It is nil if they know of none.
 	RollbackWitness *controlpb.Witness
-	// otherSiteSet is the newest that any of them has sent, last at otherSiteSetAt, or nil.
-	otherSiteSet   *controlpb.NodeSet
-	otherSiteSetAt env.Instant
-	// needsOtherSiteSet is set while the stored set shows a switchover, and the leader sends no set.
-	needsOtherSiteSet bool
 }
 
 // GetControllerEvidence returns the evidence about the node's current generation.
@@ -41,21 +34,9 @@ func (a *Agent) receiveEvidence(header *wire.Header, identity *Identity, message
 	}
 	a.evidence = a.GetControllerEvidence()
 	a.evidence.StateID = max(a.evidence.StateID, header.StateID)
-	if message.OtherSiteSet.GetVersion() >= a.evidence.otherSiteSet.GetVersion() {
-		a.evidence.otherSiteSet, a.evidence.otherSiteSetAt = message.OtherSiteSet, a.environment.GetInstant()
-	}
 	if a.isRolledBack(identity, message.Witness) {
 		a.evidence.RollbackWitness = message.Witness
 	}
-}
-
-// updateSetEvidence drops a set that the sender of directive can have replaced since.
-func (a *Agent) updateSetEvidence(directive *controlpb.Directive) {
-	a.evidence = a.GetControllerEvidence()
-	if a.environment.GetInstant().Sub(a.evidence.otherSiteSetAt) > timing.DirectiveTimeout {
-		a.evidence.otherSiteSet = nil
-	}
-	a.evidence.needsOtherSiteSet = directive.OtherSiteSet == nil && len(a.record.Set.GetNodes()) > 0 && len(a.record.OtherSiteSet.GetNodes()) > 0
 }
 
 // isRolledBack reports whether witness, which may be nil, names the node's disk and a batch that it lacks.
