@@ -20,20 +20,21 @@ var errRecoveredDuringCommand = errors.New("a recovery during this command may h
 // Writes need no controller, so it only warns if no controller leader answers within retryTimeout.
 func (g *globalFlags) watchRecoveries(command *cobra.Command, retryTimeout time.Duration, write func() error) error {
 	earlierEvent, earlierError := g.fetchLastLossEvent(command, retryTimeout)
-	if err := write(); err != nil {
-		return err
+	writeError := write()
+	if writeError != nil {
+		retryTimeout = 0 // The command fails in any case.
 	}
 	event, err := g.fetchLastLossEvent(command, retryTimeout)
 	switch isNew := event != nil && !proto.Equal(event, earlierEvent); {
 	case isNew && earlierError != nil:
-		return fmt.Errorf("%w, unless its time=%s precedes the command, which found no controller leader at its start (%s)",
-			errRecoveredDuringCommand, event.Time.AsTime().Format(time.RFC3339), event.Detail)
+		return errors.Join(writeError, fmt.Errorf("%w, unless its time=%s precedes the command, which found no controller leader at its start (%s)",
+			errRecoveredDuringCommand, event.Time.AsTime().Format(time.RFC3339), event.Detail))
 	case isNew:
-		return fmt.Errorf("%w (%s)", errRecoveredDuringCommand, event.Detail)
-	case err != nil:
+		return errors.Join(writeError, fmt.Errorf("%w (%s)", errRecoveredDuringCommand, event.Detail))
+	case err != nil && writeError == nil:
 		command.PrintErrln("Warning: check `twinkv history` for a forced recovery or a salvage during this command:", escapeControls(err.Error()))
 	}
-	return nil
+	return writeError
 }
 
 // fetchLastLossEvent returns the last event with controlpb.IsLossEvent, or nil. With an error, it is that of a stale audit log.

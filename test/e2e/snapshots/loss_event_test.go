@@ -102,7 +102,7 @@ func TestBulkWritesFailAfterLossEvent(t *testing.T) {
 	checkCommand("dr", "reconcile", "apply", writeInputFile(t, f.RunCommand("dr", "reconcile", f.getDataPath(""))))
 }
 
-func TestKnownIssueFailedImportMissesRecovery(t *testing.T) {
+func TestFailedImportReportsRecovery(t *testing.T) {
 	f := startSmallFixture(t, 1)
 	reader, writer, err := os.Pipe() // An invalid line of a regular file prevents all writes.
 	require.NoError(t, err)
@@ -116,5 +116,5 @@ func TestKnownIssueFailedImportMissesRecovery(t *testing.T) {
 	}, "import", fmt.Sprint("/dev/fd/", reader.Fd()))
 	require.NotZero(t, exitCode)
 	require.Contains(t, output, "the first 1 lines were processed")
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, output, "import all lines again") })
+	require.Contains(t, output, "import all lines again")
 }
