@@ -45,7 +45,7 @@ var outageRewindTests = map[string]struct {
 		func(o outageRewinds) {
 			o.revertKeys("", o.beforeOutage)
 			o.revertKeys("", o.afterPromotion)
-			for range 30 { // Each write lets the request IDs and rewinds of its shard expire.
+			for range 40 { // Each write lets the request IDs and rewinds of its shard expire.
 				o.RunFor(time.Minute)
 				o.requireCommand("delete", "{payment}/absent")
 			}
