@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
@@ -174,7 +175,15 @@ func (r *restorer) runPhases(ctx context.Context) error {
 // importRewinds tells every shard of the target that the restore replaces its earlier writes.
 func (r *restorer) importRewinds(ctx context.Context, phase string, isFinished bool) error {
 	return r.runTargetShards(ctx, phase, func(ctx context.Context, shard int) (Totals, error) {
-		_, err := r.nodes.importRequests(ctx, shard, r.makeImportRequest(encodeRewinds(r.plans[shard].listRewinds(isFinished)...)))
+		rewinds := r.plans[shard].listRewinds(isFinished)
+		// Below version.V4, a shard takes the exact rewind for a client's retry of an inexact one in the same command.
+		if exactIndex := len(rewinds) - 1; r.nodes.Version < version.V4 && r.plans[shard].historyStart > 0 {
+			if _, err := r.nodes.importRequests(ctx, shard, r.makeImportRequest(encodeRewinds(rewinds[:exactIndex]...))); err != nil {
+				return Totals{}, err
+			}
+			rewinds = rewinds[exactIndex:]
+		}
+		_, err := r.nodes.importRequests(ctx, shard, r.makeImportRequest(encodeRewinds(rewinds...)))
 		return Totals{}, err
 	})
 }

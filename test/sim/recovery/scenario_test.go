@@ -86,7 +86,7 @@ func runScenario(seed uint64) seedResult {
 		if *scriptName == "revert-with-lagging-shard" {
 			options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 4, 4, time.Hour
 		}
-		if *scriptName == "apply-after-version-3-restore" {
+		if containsAny(*scriptName, "version-3") {
 			options.Versions = version.Range{Min: version.V3, Max: version.V3}
 		}
 		if *printsLog {

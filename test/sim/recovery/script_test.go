@@ -13,14 +13,15 @@ import (
 
 // scripts replace the random steps, and have a history_retention of an hour. The key is the value of -script.
 var scripts = map[string]func(*scenario){
-	"base-on-restarted-node":        func(s *scenario) { s.continueBackupAfterCrash(true) },
-	"base-on-stopped-node":          func(s *scenario) { s.continueBackupAfterCrash(false) },
-	"apply-after-restore":           func(s *scenario) { s.applyAfterRewind(true) },
-	"apply-after-version-3-restore": func(s *scenario) { s.applyAfterRewind(true) },
-	"apply-after-revert":            func(s *scenario) { s.applyAfterRewind(false) },
-	"revert-after-removal":          (*scenario).revertAfterRemoval,
-	"revert-to-late-time":           (*scenario).revertToUnreplicatedTime,
-	"revert-with-lagging-shard":     (*scenario).revertWithLaggingShard,
+	"base-on-restarted-node":          func(s *scenario) { s.continueBackupAfterCrash(true) },
+	"base-on-stopped-node":            func(s *scenario) { s.continueBackupAfterCrash(false) },
+	"apply-after-restore":             func(s *scenario) { s.applyAfterRewind(true) },
+	"apply-after-version-3-restore":   func(s *scenario) { s.applyAfterRewind(true) },
+	"apply-after-revert":              func(s *scenario) { s.applyAfterRewind(false) },
+	"revert-after-removal":            (*scenario).revertAfterRemoval,
+	"revert-to-late-time":             (*scenario).revertToUnreplicatedTime,
+	"revert-with-lagging-shard":       (*scenario).revertWithLaggingShard,
+	"short-history-version-3-restore": (*scenario).restoreWithShortHistory,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
 		for range 3 {
