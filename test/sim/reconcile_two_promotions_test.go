@@ -15,8 +15,8 @@ import (
 )
 
 // exportUncommittedCommand returns the exports of two promotions. The first drops the writes of commitDropped. The second
-// is in sync, and drops only uncommitted.
-func (s *reconciledShard) exportUncommittedCommand(commitDropped func() (uncommitted *Operation)) (file, secondFile []byte) {
+// is in sync, and drops only uncommitted. The steps run between the promotions.
+func (s *reconciledShard) exportUncommittedCommand(commitDropped func() (uncommitted *Operation), steps ...func()) (file, secondFile []byte) {
 	restoreLink := s.cutLinkUntilAsync()
 	uncommitted := commitDropped()
 	file = s.exportBeforeClientWrite()
@@ -25,6 +25,9 @@ func (s *reconciledShard) exportUncommittedCommand(commitDropped func() (uncommi
 	s.WaitUntilSettled()
 	s.RunFor(5 * time.Second)
 	s.commitTransaction(s.makePut("committed0", 0))
+	for _, runStep := range steps {
+		runStep()
+	}
 	restoreLink = s.Network.CutLink()
 	s.SubmitAttempt(s.FindLeader(0), uncommitted)
 	s.RunFor(300 * time.Millisecond)
@@ -112,5 +115,31 @@ func TestVersion3CompletesInterruptedTransactionAfterSecondPromotion(t *testing.
 		require.NoError(t, err)
 		require.Len(t, s.readContents(), largeKeyCount)
 		require.Empty(t, s.listPartlyAppliedShards())
+	})
+}
+
+// The first export makes a key with a ttl permanent. The second requires that the key has expired.
+func TestKnownIssueEarlierExportIgnoresReappliedCondition(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		hold := s.makePut("hold0", 0)
+		hold.Expiry = command.MakeExpiry(30*time.Second, time.Time{})
+		version := s.commitTransaction(hold).Response.Result.Version
+		file, secondFile := s.exportUncommittedCommand(func() *Operation {
+			first := s.NewWrite(0, command.Command{
+				Conditions: []command.Condition{{Key: hold.Key, Version: version}},
+				Writes:     []command.Write{s.makePut("hold0", 0), s.makePut("first0", 0)},
+			})
+			s.RunOperations(time.Minute, first)
+			require.Equal(t, command.StatusApplied, first.Response.Result.Status)
+			return s.NewWrite(0, command.Command{Conditions: []command.Condition{{Key: hold.Key}}, Writes: []command.Write{s.makePut("second0", 0)}})
+		}, func() {
+			s.RunFor(time.Minute)
+			require.Empty(t, s.readValue("hold0"))
+		})
+		require.Empty(t, s.applyExport(secondFile))
+		require.NotEmpty(t, s.readValue("second0"))
+		s.applyExport(file)
+		value := s.readValue("first0")
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, value) })
 	})
 }
