@@ -19,12 +19,12 @@ var errRecoveredDuringCommand = errors.New("a recovery during this command may h
 // watchRecoveries calls write, and then fails with errRecoveredDuringCommand if the audit log has gained a loss event.
 // Writes need no controller, so it only warns if no controller leader answers within retryTimeout.
 func (g *globalFlags) watchRecoveries(command *cobra.Command, retryTimeout time.Duration, write func() error) error {
-	earlierEvent, earlierError := g.fetchLastLossEvent(command, retryTimeout)
+	earlierEvent, earlierError := g.fetchLastEvent(command, retryTimeout, controlpb.IsLossEvent)
 	writeError := write()
 	if writeError != nil {
 		retryTimeout = 0 // The command fails in any case.
 	}
-	event, err := g.fetchLastLossEvent(command, retryTimeout)
+	event, err := g.fetchLastEvent(command, retryTimeout, controlpb.IsLossEvent)
 	switch isNew := event != nil && !proto.Equal(event, earlierEvent); {
 	case isNew && earlierError != nil:
 		return errors.Join(writeError, fmt.Errorf("%w, unless its time=%s precedes the command, which found no controller leader at its start (%s)",
@@ -37,14 +37,16 @@ func (g *globalFlags) watchRecoveries(command *cobra.Command, retryTimeout time.
 	return writeError
 }
 
-// fetchLastLossEvent returns the last event with controlpb.IsLossEvent, or nil. With an error, it is that of a stale audit log.
-func (g *globalFlags) fetchLastLossEvent(command *cobra.Command, retryTimeout time.Duration) (lastEvent *twinkvv1.AuditEvent, err error) {
+// fetchLastEvent returns the last event with isMatch, or nil. With an error, it is that of a stale audit log.
+func (g *globalFlags) fetchLastEvent(
+	command *cobra.Command, retryTimeout time.Duration, isMatch func(*twinkvv1.AuditEvent) bool,
+) (lastEvent *twinkvv1.AuditEvent, err error) {
 	err = retry.RunAttempts(command.Context(), retryTimeout, func() (isRetryable bool, err error) {
 		history, err := callAdmin(g, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
 			return admin.GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
 		})
 		for _, event := range history.GetEvents() {
-			if controlpb.IsLossEvent(event) {
+			if isMatch(event) {
 				lastEvent = event
 			}
 		}

@@ -73,7 +73,11 @@ func (s *importSalvage) importShards() error {
 		if len(image.Loss) == 0 {
 			return s.sendImage(shard, image)
 		}
-		if end := image.ComputeUnprotectedRetryEnd(); end.After(s.coordinator.GetWallTime()) {
+		end, err := image.ComputeUnprotectedRetryEnd(s.options.FetchRequestImportTime)
+		if err != nil {
+			return err
+		}
+		if end.After(s.coordinator.GetWallTime()) {
 			return fmt.Errorf("below cluster version %d, a retry with a lost request ID would apply again: repeat the command after %s",
 				version.V4, end.UTC().Format(time.RFC3339))
 		}

@@ -24,6 +24,7 @@ func (c *Cluster) NewSalvageCoordinator() *salvage.Coordinator {
 		return nil
 	}}
 	coordinator.RecordSkippedRemoval = c.NewCoordinator(nil).RecordSkippedRemoval
+	coordinator.FetchRequestImportTime = fetchNoImportTime
 	for _, p := range c.GetNodes() {
 		if p.GetNode() != nil {
 			coordinator.Nodes[p.Spec.ID] = salvageNode{p}
@@ -31,6 +32,9 @@ func (c *Cluster) NewSalvageCoordinator() *salvage.Coordinator {
 	}
 	return coordinator
 }
+
+// fetchNoImportTime omits the audit log. The tests of package recovery run the command line, which reads it.
+func fetchNoImportTime() (time.Time, error) { return time.Time{}, nil }
 
 // awaitCall runs start on the node's thread, and the simulation until that has called done.
 func (n salvageNode) awaitCall(start func(running *node.Node, done func(error))) error {

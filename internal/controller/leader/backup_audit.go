@@ -13,7 +13,6 @@ import (
 
 const (
 	maxBackupDetailSize = 4 << 10
-	backupEventPrefix   = "backup: "
 	// maxCommandDuration is how long the start of a command without an end, such as a killed one, covers its caller's calls.
 	maxCommandDuration = 24 * time.Hour
 	// maxAccessReportDelay is how long the end of a command covers them, because nodes report a call asynchronously.
@@ -25,9 +24,9 @@ const (
 // planBackupEvent returns a change that has no effect but its audit event. The prefix keeps the operator's
 // text from imitating any other event.
 func planBackupEvent(request *twinkvv1.RecordBackupEventRequest) (*controlpb.Change, string, error) {
-	detail, prefix := request.Detail, backupEventPrefix
+	detail, prefix := request.Detail, controlpb.BackupEventPrefix
 	if request.Reconcile {
-		prefix = "reconcile: "
+		prefix = controlpb.ReconcileEventPrefix
 	}
 	if len(detail) == 0 || len(detail) > maxBackupDetailSize {
 		return nil, "", status.Errorf(codes.InvalidArgument, "detail size=%d, expected from 1 to %d",
@@ -44,7 +43,7 @@ func isAccessCovered(events []*twinkvv1.AuditEvent, now time.Time, actor, detail
 	caller := actor[:strings.LastIndexByte(actor, ':')+1] // Each connection has another port.
 	runningCount := 0
 	for _, event := range events {
-		recorded, isBackupEvent := strings.CutPrefix(event.Detail, backupEventPrefix)
+		recorded, isBackupEvent := strings.CutPrefix(event.Detail, controlpb.BackupEventPrefix)
 		switch age := now.Sub(event.Time.AsTime()); {
 		case !isBackupEvent || !strings.HasPrefix(event.Actor, caller) || age > maxCommandDuration:
 		case recorded == detail && age < accessEventInterval:

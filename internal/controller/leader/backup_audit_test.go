@@ -8,13 +8,14 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 )
 
 func TestShardAccessIsAuditedOnlyOutsideRecordedCommand(t *testing.T) {
 	var events []*twinkvv1.AuditEvent
 	now := time.Unix(1_800_000_000, 0)
 	addEvent := func(detail string) {
-		events = append(events, &twinkvv1.AuditEvent{Time: timestamppb.New(now), Actor: "a@host:1", Detail: backupEventPrefix + detail})
+		events = append(events, &twinkvv1.AuditEvent{Time: timestamppb.New(now), Actor: "a@host:1", Detail: controlpb.BackupEventPrefix + detail})
 	}
 	requireCoverage := func(delay time.Duration, expected bool) {
 		t.Helper()

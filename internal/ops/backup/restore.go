@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -113,7 +114,7 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 	if err := r.planVersions(ctx, whole); err != nil {
 		return nil, err
 	}
-	operation := fmt.Sprintf("a restore (overwrite=%t) of %s, snapshot=%q, prefix=%.200q, delete_extra_keys=%t",
+	operation := controlpb.RestoreOperationPrefix + fmt.Sprintf("(overwrite=%t) of %s, snapshot=%q, prefix=%.200q, delete_extra_keys=%t",
 		options.Overwrite, r.report.formatName(), r.report.Snapshot, options.Prefix, options.DeleteExtraKeys)
 	err = r.nodes.runAuditedWrites(ctx, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
 	r.report.HighestStateID = r.nodes.observeStateID(0)

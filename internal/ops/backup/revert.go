@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/ops/retry"
@@ -114,7 +115,7 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	if err := r.report.Split.checkSplit(options.AllowPartialTransactions); err != nil || options.IsDryRun {
 		return &r.report, err
 	}
-	operation := fmt.Sprintf("a revert of prefix=%.200q from %s to %s",
+	operation := controlpb.RevertOperationPrefix + fmt.Sprintf("of prefix=%.200q from %s to %s",
 		options.Prefix, r.current.GetTime().Format(time.RFC3339Nano), r.past.GetTime().Format(time.RFC3339Nano))
 	return &r.report, r.nodes.runAuditedWrites(ctx, operation, func() (Totals, error) {
 		totals, err := r.runPass(ctx, "reverted", false)

@@ -55,6 +55,8 @@ type Coordinator struct {
 	// MaxLostRequestsEnd, unless it is zero, refuses a shard that would lose a request ID which clients may retry after that time.
 	// It is the current time below version.V4, where a shard cannot fail such a retry.
 	MaxLostRequestsEnd time.Time
+	// FetchRequestImportTime returns the time of the last event with controlpb.IsRequestImportEvent, or zero.
+	FetchRequestImportTime func() (time.Time, error)
 }
 
 // ShardLoss is what the salvage of one shard would lose.
@@ -153,11 +155,18 @@ func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err er
 }
 
 func (c *Coordinator) checkLostRequests(loss kv.Loss, replicas []*replica) error {
+	if c.MaxLostRequestsEnd.IsZero() {
+		return nil
+	}
 	var ends []time.Time
 	for _, r := range replicas {
-		ends = append(ends, r.ComputeLostRequestsEnd(loss))
+		end, err := r.ComputeLostRequestsEnd(loss, c.FetchRequestImportTime)
+		if err != nil {
+			return err
+		}
+		ends = append(ends, end)
 	}
-	if end := slices.MaxFunc(ends, time.Time.Compare); !c.MaxLostRequestsEnd.IsZero() && end.After(c.MaxLostRequestsEnd) {
+	if end := slices.MaxFunc(ends, time.Time.Compare); end.After(c.MaxLostRequestsEnd) {
 		return fmt.Errorf("a retry with a lost request ID would apply again: run 'twinkv upgrade finalize', or send the shard no write until %s",
 			end.UTC().Format(time.RFC3339))
 	}

@@ -67,10 +67,17 @@ func (s *Image) GetLostRequestsDuration() time.Duration {
 
 // ComputeLostRequestsEnd returns the end of the deduplication window of the request IDs in loss that the replica has applied or
 // logged, according to the wall clock of its leader. It is zero if loss has none.
-func (s *Survey) ComputeLostRequestsEnd(loss Loss) time.Time {
+//
+// A reapplication and an import store request IDs without setting deduplicationClock.lastTime, which replicas of every release
+// must compute alike. fetchImportTime returns a time that follows the first call of each such ID, or zero if there is none.
+func (s *Survey) ComputeLostRequestsEnd(loss Loss, fetchImportTime func() (time.Time, error)) (time.Time, error) {
 	patch := SalvagePatch{Loss: loss, result: s.record}
 	if patch.computeLostRequests(s.windowSeconds).ranges == "" {
-		return time.Time{}
+		return time.Time{}, nil
+	}
+	importTime, err := fetchImportTime()
+	if err != nil {
+		return time.Time{}, err
 	}
 	lastTime := s.record.clock.lastTime
 	var decoded command.Command
@@ -79,7 +86,7 @@ func (s *Survey) ComputeLostRequestsEnd(loss Loss) time.Time {
 			lastTime = max(lastTime, entry.Time)
 		}
 	}
-	return time.Unix(int64(lastTime), 0).Add(computeRetryDuration(s.windowSeconds))
+	return time.Unix(max(int64(lastTime), importTime.Unix()), 0).Add(computeRetryDuration(s.windowSeconds)), nil
 }
 
 // computeLostRequests returns the lostRequests of the shard after p.

@@ -98,12 +98,12 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 }
 
 // ComputeUnprotectedRetryEnd returns the time until which a retry with a request ID in Loss would apply again. It is zero if the
-// image fails such retries, which needs version.V4.
-func (m *MergedImage) ComputeUnprotectedRetryEnd() time.Time {
+// image fails such retries, which needs version.V4. fetchImportTime is that of Survey.ComputeLostRequestsEnd.
+func (m *MergedImage) ComputeUnprotectedRetryEnd(fetchImportTime func() (time.Time, error)) (time.Time, error) {
 	if m.header.record.clock.lost == m.patch.computeLostRequests(m.target.windowSeconds) {
-		return time.Time{}
+		return time.Time{}, nil
 	}
-	return m.target.ComputeLostRequestsEnd(m.Loss)
+	return m.target.ComputeLostRequestsEnd(m.Loss, fetchImportTime)
 }
 
 func (m *MergedImage) mergeSources(sources []*SalvageSource, log *logSuffix) (err error) {

@@ -82,32 +82,6 @@ func TestKnownIssueSalvageRefusesNewRequestIDs(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplied, status) })
 }
 
-// Before version.V4, only a refusal of the salvage until ComputeLostRequestsEnd prevents a second execution.
-func TestKnownIssueVersion3SalvageDropsReappliedRequestIDs(t *testing.T) {
-	const writeTime = 100_000
-	computeRefusalEnd := func(data []byte) int64 {
-		shard := newPromotedShard(t)
-		shard.store.RaiseVersion(version.V3)
-		shard.applyCommand(command.AppendPromotionMarker(nil))
-		state, _ := shard.store.GetShardState(0)
-		entry := raft.Entry{Index: state.Applied.Index + 1, Term: state.Applied.Term, Epoch: shard.epoch, Time: writeTime, Data: data}
-		batch, results := shard.store.NewBatch(), make([]command.Result, 1)
-		require.NoError(t, batch.Apply(0, []raft.Entry{entry}, results))
-		require.NoError(t, batch.Commit())
-		require.Equal(t, command.StatusApplied, results[0].Status)
-		require.Positive(t, shard.countRequestRecords())
-		state, _ = shard.store.GetShardState(0)
-		survey := shard.store.MakeSurvey(0, state.Applied)
-		end := survey.ComputeLostRequestsEnd(Loss{makePrefixRange(makeRequestLossKey(survey.record.clock.period, nil))})
-		require.NotZero(t, end)
-		return end.Unix()
-	}
-	expectedEnd := computeRefusalEnd(makePut(0, writeTime, "lost", "key", nil).Data)
-	require.Greater(t, expectedEnd, int64(writeTime))
-	end := computeRefusalEnd(command.AppendReapplication(nil, makeReapplication(1, "lost", conditionalRules)))
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.GreaterOrEqual(t, end, expectedEnd) })
-}
-
 // Only the record of a request ID has the sums of both counters.
 func TestSalvageMakesNoCounterPermanent(t *testing.T) {
 	expiring, permanent := makeAddition(1, 0), makeAddition(1, 0)

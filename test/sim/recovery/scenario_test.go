@@ -86,6 +86,9 @@ func runScenario(seed uint64) seedResult {
 		if *scriptName == "revert-with-lagging-shard" {
 			options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 4, 4, time.Hour
 		}
+		if containsAny(*scriptName, "salvage-after", "import-after") {
+			options.NodeCount, options.ShardCount = 3, 1
+		}
 		if containsAny(*scriptName, "version-3") {
 			options.Versions = version.Range{Min: version.V3, Max: version.V3}
 		}

@@ -22,6 +22,8 @@ var scripts = map[string]func(*scenario){
 	"revert-to-late-time":             (*scenario).revertToUnreplicatedTime,
 	"revert-with-lagging-shard":       (*scenario).revertWithLaggingShard,
 	"short-history-version-3-restore": (*scenario).restoreWithShortHistory,
+	"version-3-salvage-after-apply":   (*scenario).salvageAfterApply,
+	"version-3-import-after-restore":  (*scenario).importAfterRestore,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
 		for range 3 {
