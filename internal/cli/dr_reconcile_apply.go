@@ -108,7 +108,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		}
 		if errors.Is(err, reconcile.ErrConditionsMissing) {
 			err = fmt.Errorf("%w\nIf an earlier release wrote the file, export the disks again. Otherwise pass --ignore-missing-conditions, "+
-				"which can restore a transaction whose condition on another key no longer holds", err)
+				"which can restore a transaction whose condition no longer holds", err)
 		}
 		if errors.Is(err, errRecoveredDuringCommand) {
 			err = fmt.Errorf("%w: run it again", err)

@@ -1,30 +1,46 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
-// exportUncommittedCommand returns the exports of two promotions. The first drops the writes of commitDropped. The second
-// is in sync, and drops only uncommitted. The steps run between the promotions.
+// exportUncommittedCommand is exportTwoPromotions with clients' writes between the promotions.
 func (s *reconciledShard) exportUncommittedCommand(commitDropped func() (uncommitted *Operation), steps ...func()) (file, secondFile []byte) {
+	commitWrite := func() { s.commitTransaction(s.makePut("committed0", 0)) }
+	return s.exportTwoPromotions(commitDropped, s.exportBeforeClientWrite, append([]func(){commitWrite}, steps...)...)
+}
+
+// exportFromIdleShard is exportTwoPromotions without a committed write between the promotions.
+func (s *reconciledShard) exportFromIdleShard(commitDropped func() (uncommitted *Operation)) (file, secondFile []byte) {
+	return s.exportTwoPromotions(commitDropped, func() []byte {
+		s.promoteAfterLoss(east, failover.PromoteOptions{})
+		exported, _ := s.exportDisks(s.GetSiteNodes(east)...)
+		return exported
+	})
+}
+
+// exportTwoPromotions returns the exports of two promotions. The first drops the writes of commitDropped. The second
+// is in sync, and drops only uncommitted. The steps run between the promotions.
+func (s *reconciledShard) exportTwoPromotions(
+	commitDropped func() (uncommitted *Operation), exportFirst func() []byte, steps ...func(),
+) (file, secondFile []byte) {
 	restoreLink := s.cutLinkUntilAsync()
 	uncommitted := commitDropped()
-	file = s.exportBeforeClientWrite()
+	file = exportFirst()
 	restoreLink()
 	s.Rejoin(east)
 	s.WaitUntilSettled()
 	s.RunFor(5 * time.Second)
-	s.commitTransaction(s.makePut("committed0", 0))
 	for _, runStep := range steps {
 		runStep()
 	}
@@ -55,16 +71,15 @@ func (s *reconciledShard) exportRedemptions() (file, secondFile []byte) {
 	})
 }
 
-func TestKnownIssueEarlierExportIgnoresVersion3Delete(t *testing.T) {
+func TestEarlierExportConflictsWithVersion3Delete(t *testing.T) {
 	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
 		file, secondFile := s.exportRedemptions()
 		require.Empty(t, s.applyExport(secondFile))
 		require.NotEmpty(t, s.readValue("second0"))
 		s.Rejoin(west)
 		s.upgradeAndFinalize()
-		s.applyExport(file)
-		value := s.readValue("first0")
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, value) })
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonPossiblyDeleted}, s.applyExport(file))
+		require.Empty(t, s.readValue("first0"))
 	})
 }
 
@@ -119,7 +134,7 @@ func TestVersion3CompletesInterruptedTransactionAfterSecondPromotion(t *testing.
 }
 
 // The first export makes a key with a ttl permanent. The second requires that the key has expired.
-func TestKnownIssueEarlierExportIgnoresReappliedCondition(t *testing.T) {
+func TestEarlierExportConflictsWithReappliedCondition(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		hold := s.makePut("hold0", 0)
 		hold.Expiry = command.MakeExpiry(30*time.Second, time.Time{})
@@ -138,8 +153,72 @@ func TestKnownIssueEarlierExportIgnoresReappliedCondition(t *testing.T) {
 		})
 		require.Empty(t, s.applyExport(secondFile))
 		require.NotEmpty(t, s.readValue("second0"))
-		s.applyExport(file)
-		value := s.readValue("first0")
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, value) })
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyInCondition}, s.applyExport(file))
+		require.Empty(t, s.readValue("first0"))
+	})
+}
+
+func TestEarlierExportFollowsUnrelatedLaterExport(t *testing.T) {
+	for name, options := range map[string]Options{"version=3": reconcileVersion3Options, "version=4": {}} {
+		t.Run(name, func(t *testing.T) {
+			runReconcileTest(t, options, func(s *reconciledShard) {
+				s.commitTransaction(s.makeAddition("counter0", 1))
+				file, secondFile := s.exportUncommittedCommand(func() *Operation {
+					for range 2 {
+						s.commitTransaction(s.makeAddition("counter0", 1), s.makeAddition("created0", 1))
+					}
+					s.commitTransaction(command.Write{Key: s.makeKey("absent0"), Delete: true})
+					return s.makeWriteUnlessPresent("second0", "unwritten0")
+				})
+				require.Empty(t, s.applyExport(secondFile))
+				if name == "version=3" {
+					s.Rejoin(west)
+					s.upgradeAndFinalize()
+				}
+				require.Empty(t, s.applyExport(file))
+				require.Equal(t, []string{"3", "2"}, []string{s.readValue("counter0"), s.readValue("created0")})
+			})
+		})
+	}
+}
+
+func (s *reconciledShard) makeWriteUnlessPresent(writtenName, absentName string) *Operation {
+	conditions := []command.Condition{{Key: s.makeKey(absentName)}}
+	return s.NewWrite(0, command.Command{Conditions: conditions, Writes: []command.Write{s.makePut(writtenName, 0)}})
+}
+
+// The later export writes, or has a condition on, the key of the second command of a revert.
+func TestLaterExportDoesNotSplitRevertOfEarlierExport(t *testing.T) {
+	for _, names := range [][]string{{"reverted-last0", "unrelated0"}, {"unrelated0", "reverted-last0"}} {
+		t.Run("written="+names[0], func(t *testing.T) {
+			runReconcileTest(t, Options{}, func(s *reconciledShard) {
+				first := s.CreateSnapshot(time.Minute).Epoch
+				file, secondFile := s.exportFromIdleShard(func() *Operation {
+					s.commitRewind("reverted", first, true, s.makePut("reverted-first0", 0), s.makePut("reverted-last0", 0))
+					return s.makeWriteUnlessPresent(names[0], names[1])
+				})
+				require.Empty(t, s.applyExport(secondFile))
+				expected := s.readContents()
+				require.Contains(t, s.applyExport(file), reconcile.ReasonRestoreDropped)
+				require.Equal(t, expected, s.readContents())
+			})
+		})
+	}
+}
+
+func TestEarlierExportWithoutConditionsIsRefusedAfterLaterExport(t *testing.T) {
+	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
+		s.commitTransaction(s.makeAddition("counter0", 1))
+		file, secondFile := s.exportFromIdleShard(func() *Operation {
+			s.commitTransaction(s.makeAddition("counter0", 1))
+			return s.NewWrite(0, command.Command{Writes: []command.Write{s.makePut("second0", 0)}})
+		})
+		file = bytes.ReplaceAll(file, []byte(`"lists_conditions":true`), []byte(`"lists_conditions":false`))
+		_, err := s.tryApply(file, true)
+		require.NoError(t, err)
+		require.Empty(t, s.applyExport(secondFile))
+		_, err = s.tryApply(file, false)
+		require.ErrorIs(t, err, reconcile.ErrConditionsMissing)
+		require.Equal(t, "1", s.readValue("counter0"))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
@@ -28,11 +29,43 @@ func (t *Transaction) mayHaveUncheckedConditions() bool {
 	return command.ComputeFingerprint(command.AppendCommand(nil, &unconditional)) != t.Requests[0].Fingerprint
 }
 
-// checkMissingConditions asks each shard about its last such transaction. It changes nothing, and needs version.V3.
+// mayContradictLaterExport reports whether a client's transaction in the export of the last promotion can have falsified a
+// condition that transaction does not list. A shard does not count that export as a client's write.
+func (w *applyWindow) mayContradictLaterExport(transaction *Transaction) bool {
+	if cmp.Or(transaction.Generation, w.lastGeneration) == w.lastGeneration || w.affectedShards[transaction.Shard] != nil || w.lacksShards {
+		return false
+	}
+	return transaction.ComparedAt != 0 || transaction.LacksConditions && transaction.Pieces != nil || transaction.mayHaveUncheckedConditions()
+}
+
+// checkMissingConditions changes nothing, and needs version.V3.
 func (w *applyWindow) checkMissingConditions(transactions TransactionSequence) error {
-	var queues []*failover.ReapplicationQueue
+	queues, err := w.queryLastTransactions(transactions, (*Transaction).mayHaveUncheckedConditions)
+	for _, queue := range queues {
+		if queue.Results[0].Status == command.StatusShardChanged || !w.reapplier.AreWritesHeld() {
+			return fmt.Errorf("transaction=%d of shard=%d: %w; nothing is applied", queue.Commands[0].Version, queue.Shard, ErrConditionsMissing)
+		}
+	}
+	if err != nil || w.lastGeneration == 1 {
+		return err
+	}
+	queues, err = w.queryLastTransactions(transactions, w.mayContradictLaterExport, makeStartQuery(w.lastGeneration, 1))
+	for _, queue := range queues {
+		if queue.Results[1].Replayed {
+			return fmt.Errorf("transaction=%d of shard=%d: %w, because the export of generation=%d has been applied; nothing is applied",
+				queue.Commands[0].Version, queue.Shard, ErrConditionsMissing, w.lastGeneration)
+		}
+	}
+	return err
+}
+
+// queryLastTransactions asks each shard about its last transaction for which isSelected holds, and then sends it otherQueries.
+// It returns the queues of the shards that have not started that transaction.
+func (w *applyWindow) queryLastTransactions(
+	transactions TransactionSequence, isSelected func(*Transaction) bool, otherQueries ...command.Reapplication,
+) (queues []*failover.ReapplicationQueue, _ error) {
 	err := visitWholeTransactions(transactions, func(next *Transaction) error {
-		if !next.mayHaveUncheckedConditions() || next.IsUnproven || w.affectedShards[next.Shard].GetUnavailable() {
+		if !isSelected(next) || next.IsUnproven || w.affectedShards[next.Shard].GetUnavailable() {
 			return nil
 		}
 		if len(queues) == 0 || queues[len(queues)-1].Shard != next.Shard {
@@ -40,19 +73,14 @@ func (w *applyWindow) checkMissingConditions(transactions TransactionSequence) e
 		}
 		query := makeStartQuery(cmp.Or(next.Generation, w.lastGeneration), next.Version)
 		query.IsPart = true
-		queues[len(queues)-1].Commands = []command.Reapplication{query}
+		queues[len(queues)-1].Commands = append([]command.Reapplication{query}, otherQueries...)
 		return nil
 	})
 	if err == nil {
 		err = w.reapplier.RunQueues(queues)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, queue := range queues {
-		if result := queue.Results[0]; !result.Replayed && (result.Status == command.StatusShardChanged || !w.reapplier.AreWritesHeld()) {
-			return fmt.Errorf("transaction=%d of shard=%d: %w; nothing is applied", queue.Commands[0].Version, queue.Shard, ErrConditionsMissing)
-		}
-	}
-	return nil
+	return slices.DeleteFunc(queues, func(queue *failover.ReapplicationQueue) bool { return queue.Results[0].Replayed }), nil
 }

@@ -36,7 +36,8 @@ import (
 //     is the position of the latest such write. They need version.V4.
 //   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
 //   - nothing, and then the byte 7, for the result of startExpiryTracking. The fingerprint is its version. It needs version.V4.
-//   - a key, and then the byte 8, for recordLaterDelete. It needs version.V4.
+//   - a key, and then the byte 8 or 9, for a delete or a condition in recordLaterAccess, and nothing, and then the byte 10,
+//     for any access. They need version.V4.
 //
 // The period also holds the tombstones.
 const reapplicationPeriod = 0
@@ -160,11 +161,11 @@ func (r reapplier) performWrites(isLaterPart bool) error {
 }
 
 func (r reapplier) performWrite(write *command.ExportedWrite) error {
+	r.recordLaterAccess(write)
 	if !write.IsCondition {
 		if r.HasVersion4 && r.LastDiverged != 0 && (write.Delete || write.Expiry.IsSet()) {
 			r.saveRecord(r.makeAbsenceKey(write.Key), 0)
 		}
-		r.recordLaterDelete(write)
 		return r.batch.writeKey(r.handle, &write.Write, write.Version)
 	}
 	if !write.IsAbsent {

@@ -51,7 +51,7 @@ func (r reapplier) findConflict(conflicts []requestRecord, position base.Version
 	if result.Status == command.StatusApplicable && err == nil && !r.isLegacy() {
 		result.Status, err = r.checkShard(position)
 	}
-	if result.Status == command.StatusApplicable && err == nil && r.HasVersion4 && r.hasClientCommand() {
+	if result.Status == command.StatusApplicable && err == nil && r.HasVersion4 {
 		result, err = r.checkClientConditions()
 	}
 	if result.Status == command.StatusApplicable && err == nil && r.IsMerged && r.hasClientCommand() {
@@ -67,7 +67,11 @@ func (r reapplier) checkClientConditions() (command.Result, error) {
 		if r.Writes[index].IsCondition {
 			continue
 		}
-		if isFound, _, err := r.findTombstone(conditionKey, r.Writes[index].Key); isFound || err != nil {
+		isFound, err := r.findLaterAccess(r.Writes[index].Key, laterConditionSuffix)
+		if !isFound && err == nil && r.hasClientCommand() {
+			isFound, _, err = r.findTombstone(conditionKey, r.Writes[index].Key)
+		}
+		if isFound || err != nil {
 			return command.Result{Status: command.StatusKeyInCondition, FailedCondition: index}, err
 		}
 	}
@@ -123,12 +127,14 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 		if r.isLegacy() {
 			isChanged = current >= write.Version || r.IsPart && r.hasClientCommand()
 		}
-		if err == nil && !isChanged && current == 0 {
-			isChanged, err = r.findLaterDelete(write.Key)
-		}
 		isKnown := true
 		if err == nil && !isChanged && current == 0 && r.hasClientCommand() {
 			isChanged, isKnown, err = r.findDelete(write)
+		}
+		if err == nil && !isChanged && current == 0 {
+			var isRecorded bool
+			isChanged, isRecorded, err = r.findLaterDelete(write)
+			isKnown = isKnown && isRecorded
 		}
 		switch {
 		case isChanged || err != nil:
@@ -153,14 +159,19 @@ func (r reapplier) isAbsenceReapplied(key []byte, current base.Version) (isFound
 }
 
 // findDelete is findTombstone for a write whose key is absent. If its required value has expired, a client's transaction may
-// rely on that. Only the condition tombstones tell, which a promotion below version.V4 does not start. A merged
-// transaction of such a promotion has no conditions to check.
+// rely on that. Only the condition tombstones tell, which a promotion below version.V4 does not start.
 func (r reapplier) findDelete(write *command.ExportedWrite) (isFound, isKnown bool, err error) {
 	isFound, isKnown, err = r.findTombstone(deletedKey, write.Key)
-	if isKnown && !isFound && r.HasVersion4 && write.IsUpdate && !r.IsMerged && r.handle.clock.expiry.isStarted() {
+	if isKnown && !isFound && r.requiresValue(write) && r.handle.clock.expiry.isStarted() {
 		_, isKnown, err = r.findTombstone(conditionKey, nil)
 	}
 	return isFound, isKnown, err
+}
+
+// requiresValue reports whether write is known to depend on a value of its key. A merged transaction of a promotion below
+// version.V4 has no conditions to check.
+func (r reapplier) requiresValue(write *command.ExportedWrite) bool {
+	return r.HasVersion4 && write.IsUpdate && !r.IsMerged
 }
 
 // isDiverged reports whether write was computed without the retained entry that gave its key the version current.

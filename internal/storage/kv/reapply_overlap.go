@@ -128,22 +128,40 @@ func (r reapplier) recordOverlap(overlap *exportOverlap, isLaterPart bool) {
 	}
 }
 
-func (r reapplier) makeLaterDeleteKey(key []byte) []byte {
-	return append(r.makeRecordKey(key), laterDeleteSuffix)
-}
-
-// recordLaterDelete records a client's delete or ttl in the export of the last promotion for the export of the one before.
-// The absent key has no version that shows the write.
-func (r reapplier) recordLaterDelete(write *command.ExportedWrite) {
-	if r.HasVersion4 && r.promotionCount > 1 && (write.Delete || write.Expiry.IsSet()) && !r.mayBeInOtherExport(*write) {
-		r.saveRecord(r.selectPromotion(r.promotionCount-1).makeLaterDeleteKey(write.Key), 0)
+// recordLaterAccess records a client's write or condition in the export of the last promotion for the export of the one before.
+// Unlike a client's command, a Reapplication leaves no tombstone and does not advance the clock.
+func (r reapplier) recordLaterAccess(write *command.ExportedWrite) {
+	if !r.HasVersion4 || r.promotionCount < 2 || r.mayBeInOtherExport(*write) {
+		return
+	}
+	previous := r.selectPromotion(r.promotionCount - 1)
+	r.saveRecord(append(previous.makeRecordKey(nil), laterTransactionSuffix), 0)
+	if write.IsCondition {
+		r.saveRecord(append(previous.makeRecordKey(write.Key), laterConditionSuffix), 0)
+	} else if write.Delete || write.Expiry.IsSet() { // The absent key has no version that shows the write.
+		r.saveRecord(append(previous.makeRecordKey(write.Key), laterDeleteSuffix), 0)
 	}
 }
 
-// findLaterDelete reports whether the export of the next promotion has called recordLaterDelete for key.
-func (r reapplier) findLaterDelete(key []byte) (isFound bool, err error) {
+// findLaterAccess reports whether recordLaterAccess has stored key with suffix for the export of r.
+func (r reapplier) findLaterAccess(key []byte, suffix byte) (isFound bool, err error) {
 	if r.HasVersion4 && r.promotionCount < countPromotions(r.term) {
-		_, isFound, err = r.batch.loadRequestRecord(r.makeLaterDeleteKey(key))
+		_, isFound, err = r.batch.loadRequestRecord(append(r.makeRecordKey(key), suffix))
 	}
 	return isFound, err
+}
+
+// findLaterDelete is findDelete for the export of the next promotion. Below version.V4 that export has left no records. r then
+// counts as following it, which is impossible if write required a value of its absent key.
+func (r reapplier) findLaterDelete(write *command.ExportedWrite) (isFound, isKnown bool, err error) {
+	isFound, err = r.findLaterAccess(write.Key, laterDeleteSuffix)
+	if isFound || err != nil || !r.requiresValue(write) || r.promotionCount == countPromotions(r.term) {
+		return isFound, true, err
+	}
+	next := r.selectPromotion(r.promotionCount + 1)
+	if position, err := next.loadRecord(nil); position.result.Version == 0 || err != nil {
+		return false, true, err
+	}
+	firstCommand, err := next.loadSuffixedRecord(recordedPartsSuffix)
+	return false, firstCommand.result.Version != 0, err
 }

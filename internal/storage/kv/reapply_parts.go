@@ -19,6 +19,8 @@ const (
 	overlapSuffix
 	expiryTrackingSuffix
 	laterDeleteSuffix
+	laterConditionSuffix
+	laterTransactionSuffix
 )
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {

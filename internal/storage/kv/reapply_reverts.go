@@ -9,8 +9,8 @@ import (
 type revertRecords struct {
 	// Each is the record with that suffix, or the zero value.
 	partialRevert, firstConflict, rewindConflict requestRecord
-	// hasSupersededRange is loaded only for IsWithinRevert.
-	hasSupersededRange bool
+	// These are loaded only for IsWithinRevert. hasLaterTransaction is the record with laterTransactionSuffix.
+	hasSupersededRange, hasLaterTransaction bool
 }
 
 func (r reapplier) loadRevertRecords() (records revertRecords, err error) {
@@ -26,6 +26,9 @@ func (r reapplier) loadRevertRecords() (records revertRecords, err error) {
 	if records.rewindConflict, err = r.loadSuffixedRecord(rewindConflictSuffix); err != nil || !r.IsWithinRevert {
 		return records, err
 	}
+	if records.hasLaterTransaction, err = r.findLaterAccess(nil, laterTransactionSuffix); err != nil {
+		return records, err
+	}
 	list, err := r.batch.loadSupersededList(r.handle, r.promotionCount)
 	records.hasSupersededRange = err == nil && list.hasEffectiveRange()
 	return records, err
@@ -33,7 +36,7 @@ func (r reapplier) loadRevertRecords() (records revertRecords, err error) {
 
 // mayConflictLater reports whether the keys of a command after r can have a conflict.
 func (r reapplier) mayConflictLater(records *revertRecords) bool {
-	return records.firstConflict.result.Version != 0 || records.hasSupersededRange || r.hasClientCommand()
+	return records.firstConflict.result.Version != 0 || records.hasSupersededRange || records.hasLaterTransaction || r.hasClientCommand()
 }
 
 // refusesRewind reports whether r has the first write of a revert whose other writes can have a conflict, or a write or an
