@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
 // This file holds the order of docs/operating/runbook-primary-loss.md. Each function returns the steps that may follow
@@ -118,20 +119,37 @@ func makeApplyStep(command *cobra.Command, report *twinkvv1.PromotionReport, dro
 
 func makeResumeOrRejoinStep(command *cobra.Command, report *twinkvv1.PromotionReport) nextStep {
 	if report.HoldWrites {
-		return nextStep{"let clients write", formatCommandLine(command, "dr", "resume-writes")}
+		return makeResumeStep(command)
 	}
 	return makeRejoinStep(command, report.Fence.FencedSite)
 }
 
-func chooseStepAfterApply(command *cobra.Command, report *twinkvv1.PromotionReport, isDryRun bool, conflictCount int) nextStep {
-	if isDryRun {
-		return makeStepAfterDryRun(command)
+func makeResumeStep(command *cobra.Command) nextStep {
+	return nextStep{"let clients write", formatCommandLine(command, "dr", "resume-writes")}
+}
+
+// listStepsAfterApply takes the hold and the rejoin from report only if current is nil or stale, because an apply can follow both.
+func listStepsAfterApply(
+	command *cobra.Command, report *twinkvv1.PromotionReport, current *twinkvv1.Status, conflicts []reconcile.Conflict,
+) []nextStep {
+	step := makeStepAfterResume(command, current)
+	if current == nil || current.Stale {
+		step = makeResumeOrRejoinStep(command, report)
+	} else if current.Settings.GetWritesHeld() {
+		step = makeResumeStep(command)
 	}
-	step := makeResumeOrRejoinStep(command, report)
-	if conflictCount > 0 {
+	if len(conflicts) > 0 {
 		step.description = "keep the list of conflicts, which only the application can resolve; then " + step.description
 	}
-	return step
+	if !slices.ContainsFunc(conflicts, func(conflict reconcile.Conflict) bool { return conflict.Reason == reconcile.ReasonEarlierExport }) {
+		return []nextStep{step}
+	}
+	step.description = "if that export was applied before this run, " + step.description
+	return []nextStep{{
+		fmt.Sprintf("apply the export of generation %d, and then these files again; first set the Bash array EARLIER_FILES to its files",
+			report.Generation-2),
+		formatCommandLine(command, "dr", "reconcile", "apply") + ` "${EARLIER_FILES[@]:?}"; ` + formatWithoutDryRun(command),
+	}, step}
 }
 
 func makeRejoinStep(command *cobra.Command, site string) nextStep {

@@ -116,8 +116,11 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
 			command.PrintErrln("Warning: the audit log may lack the end of this run:", escapeControls(auditError.Error()))
 		}
-		if err == nil && (plan.Report.Fence != nil || plan.Report.HoldWrites || options.DryRun) { // An outline follows the rejoin.
-			defer printNextSteps(command, chooseStepAfterApply(command, plan.Report, options.DryRun, len(summary.Conflicts)))
+		if err == nil && options.DryRun {
+			defer printNextSteps(command, makeStepAfterDryRun(command))
+		} else if err == nil && (plan.Report.Fence != nil || plan.Report.HoldWrites) { // An outline follows the rejoin.
+			current, _, _ := globals.fetchStatus(command.Context()) // A missing status must not fail the finished run.
+			defer printNextSteps(command, listStepsAfterApply(command, plan.Report, current, summary.Conflicts)...)
 		}
 		if err == nil && len(summary.Conflicts) > 0 {
 			err = attachExitCode(exitConditionFailed, fmt.Errorf("%d transactions have a conflict", len(summary.Conflicts)))
