@@ -138,7 +138,7 @@ func (s *replicaSurveyor) surveyReplica(node *topology.Node, shard base.ShardID)
 		if err != nil {
 			return nil, err
 		}
-		connection, err := endpoints.Dial(node.Addresses.GRPC)
+		connection, err := salvage.DialNode(endpoints, node.Addresses.GRPC)
 		if err != nil {
 			return nil, err
 		}

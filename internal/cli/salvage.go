@@ -73,7 +73,7 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 		if node.Role != "storage" || node.State == "removed" || node.Health != "up" {
 			continue
 		}
-		connection, err := endpoints.Dial(node.GrpcAddress)
+		connection, err := salvage.DialNode(endpoints, node.GrpcAddress)
 		if err != nil {
 			return fmt.Errorf("node=%s: %w", node.Name, err)
 		}
@@ -90,6 +90,7 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 		}
 		losses = append(losses, found...)
 	}
+	salvage.RefuseBlockedShards(losses)
 	report := makeSalvageReport(losses, namesByID)
 	if command.Flags().Changed("confirm-loss") {
 		if token == "" || token != report.Token {

@@ -38,7 +38,7 @@ func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)
 		state, _ := m.store.GetShardState(shard)
 		survey := m.store.MakeSurvey(shard, group.GetAppliedMeta())
 		survey.Unreadable, survey.Entries = unreadable, slices.Clone(group.GetUnappliedEntries(group.GetLastID().Index))
-		survey.Readable, survey.Expiring = readable, expiring
+		survey.Readable, survey.Expiring, survey.SharingShards = readable, expiring, m.listSharingShards(shard, damagedRanges)
 		isApplyBlocked := r.GetDamage().BlocksApply() || r.GetStatus().IsCopying
 		survey.IsStopped = isApplyBlocked && state.Applied.EntryID == firstApplied && survey.GetApplied() == firstApplied
 		for _, keys := range damagedRanges {
@@ -46,6 +46,23 @@ func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)
 		}
 		done(survey, nil)
 	}, m.stop)
+}
+
+// listSharingShards returns kv.Survey.SharingShards. For each of them, requestCopies keeps a range that a salvage of shard must discard.
+func (m *Manager) listSharingShards(shard base.ShardID, damagedRanges engine.RangeSet) (shards []base.ShardID) {
+	ranges := slices.DeleteFunc(slices.Clone(damagedRanges), func(keys engine.KeyRange) bool { return !kv.IsShardInRange(shard, keys) })
+	for _, other := range m.damagedShards {
+		d := m.findDamage(other)
+		if state, hasState := m.store.GetShardState(other); other == shard || d == nil || !hasState || state.Applied.IsLogOnly {
+			continue
+		}
+		if slices.ContainsFunc(ranges, func(keys engine.KeyRange) bool { return len(m.store.ComputeRangeLoss(other, keys)) > 0 }) {
+			if _, planID := d.findSalvagePlan(); planID.Index == 0 {
+				shards = append(shards, other)
+			}
+		}
+	}
+	return shards
 }
 
 // ReadReplica calls read on a worker, with the current state of shard, and then done on the node's thread.

@@ -67,6 +67,8 @@ type ShardLoss struct {
 	// descendantTerms has the kv.SalvageSource.DescendantTerm for the applied entry of each replica. The plan may commit
 	// a forced configuration, after which the target cannot tell that by itself.
 	descendantTerms map[raft.EntryID]base.Term
+	// sharingShards is kv.Survey.SharingShards of Plan.Replica.
+	sharingShards []base.ShardID
 }
 
 // GetLeader returns the node that has reported the shard.
@@ -83,6 +85,30 @@ func (c *Coordinator) FindLosses(leader base.NodeID) ([]ShardLoss, error) {
 		}
 	}
 	return losses, err
+}
+
+// RefuseBlockedShards takes the losses of all leaders, and refuses each shard that shares an unreadable range with a refused one.
+// A node discards a range only as a whole, so the plan would stop that shard and could not be executed.
+func RefuseBlockedShards(losses []ShardLoss) {
+	var refused []*ShardLoss
+	dependents := map[base.ShardID][]*ShardLoss{}
+	for index := range losses {
+		loss := &losses[index]
+		if loss.Refusal != nil {
+			refused = append(refused, loss)
+		}
+		for _, shard := range loss.sharingShards {
+			dependents[shard] = append(dependents[shard], loss)
+		}
+	}
+	for ; len(refused) > 0; refused = refused[1:] {
+		for _, loss := range dependents[refused[0].Shard] {
+			if loss.Refusal == nil {
+				loss.Refusal = fmt.Errorf("it shares an unreadable range with shard=%d: resolve the refusal of that shard first", refused[0].Shard)
+				refused = append(refused, loss)
+			}
+		}
+	}
 }
 
 // replica is a member with data.
@@ -115,7 +141,7 @@ func (c *Coordinator) surveyReplicas(shard base.ShardID, members []repair.Salvag
 	return replicas, nil
 }
 
-// planSalvage also sets shard.descendantTerms.
+// planSalvage also sets shard.descendantTerms and shard.sharingShards.
 func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err error) {
 	replicas, err := c.surveyReplicas(shard.Shard, shard.Members)
 	if err != nil {
@@ -142,7 +168,7 @@ func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err er
 		return plan, cmp.Or(err, kv.ErrShardNotFound)
 	}
 	target := slices.MaxFunc(replicas, func(a, b *replica) int { return cmp.Compare(a.getFinalIndex(), b.getFinalIndex()) })
-	plan.Replica, shard.descendantTerms = target.ID, map[raft.EntryID]base.Term{}
+	plan.Replica, shard.descendantTerms, shard.sharingShards = target.ID, map[raft.EntryID]base.Term{}, target.SharingShards
 	for _, r := range replicas {
 		shard.descendantTerms[r.GetApplied()] = target.FindDescendantTerm(r.GetApplied())
 		plan.Discardable = kv.MergeLosses(plan.Discardable, r.DamagedRanges)

@@ -90,6 +90,9 @@ func (s *salvageService) SurveyReplica(request *adminpb.SurveyReplicaRequest, st
 	if err != nil || survey == nil {
 		return err
 	}
+	if rpc.GetCallerVersion(stream.Context()) < version.V4 { // An earlier release cannot decode them.
+		survey.SharingShards = nil
+	}
 	return sendParts(stream, survey.Encode())
 }
 

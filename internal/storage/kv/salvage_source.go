@@ -104,6 +104,8 @@ type Survey struct {
 	Readable Loss
 	// Expiring is the result of FindExpiringKeys for Unreadable.
 	Expiring Loss
+	// SharingShards are the other shards of the node that still need their records in an unreadable range of this replica.
+	SharingShards []base.ShardID
 	// IsStopped is set if the replica applies no entries.
 	IsStopped bool
 	// Entries are the log after the applied entry, committed or not.
@@ -147,7 +149,14 @@ func (s *Survey) Encode() []byte {
 	buffer := codec.AppendUvarint(codec.AppendBytes(nil, s.record.appendTo(nil)), s.windowSeconds)
 	buffer = s.Unreadable.appendTerminated(codec.AppendBool(buffer, s.IsStopped))
 	buffer = raft.AppendEntries(s.Readable.appendTerminated(s.DamagedRanges.appendTerminated(buffer)), s.Entries)
-	return s.Expiring.appendTo(buffer)
+	if len(s.SharingShards) == 0 {
+		return s.Expiring.appendTo(buffer)
+	}
+	buffer = s.Expiring.appendTerminated(buffer)
+	for _, shard := range s.SharingShards {
+		buffer = codec.AppendUvarint(buffer, shard)
+	}
+	return buffer
 }
 
 // DecodeSurvey returns a Survey that aliases data.
@@ -157,6 +166,9 @@ func DecodeSurvey(data []byte) (*Survey, error) {
 	survey := &Survey{record: record, windowSeconds: uint32(reader.ReadUvarint()), IsStopped: reader.ReadBool()}
 	survey.Unreadable, survey.DamagedRanges, survey.Readable = readLoss(&reader), readLoss(&reader), readLoss(&reader)
 	survey.Entries, survey.Expiring = raft.ReadEntries(&reader, nil), readLoss(&reader)
+	for reader.GetRemaining() > 0 {
+		survey.SharingShards = append(survey.SharingShards, base.ShardID(reader.ReadUvarint()))
+	}
 	return survey, errors.Join(err, reader.Finish())
 }
 

@@ -89,6 +89,9 @@ func runScenario(seed uint64) seedResult {
 		if containsAny(*scriptName, "salvage-after", "import-after") {
 			options.NodeCount, options.ShardCount = 3, 1
 		}
+		if *scriptName == "version-3-shared-range" {
+			options.NodeCount, options.ShardCount = 2, 2
+		}
 		if containsAny(*scriptName, "version-3") {
 			options.Versions = version.Range{Min: version.V3, Max: version.V3}
 		}

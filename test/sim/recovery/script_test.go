@@ -23,6 +23,7 @@ var scripts = map[string]func(*scenario){
 	"revert-with-lagging-shard":       (*scenario).revertWithLaggingShard,
 	"short-history-version-3-restore": (*scenario).restoreWithShortHistory,
 	"version-3-salvage-after-apply":   (*scenario).salvageAfterApply,
+	"version-3-shared-range":          (*scenario).salvageSharedRange,
 	"version-3-import-after-restore":  (*scenario).importAfterRestore,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
