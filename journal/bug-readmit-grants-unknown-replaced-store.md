@@ -8,5 +8,8 @@
 - **Fix, for a damaged last store.** The offer has `may_be_replaced` if an unidentified store follows the offered one, and the controller grants none of its logs.
   `TestLateNodeOffersStoreBeforeCorruptStore` expected that grant, and now expects the refusal and a `dr import` without a loss.
 - **Cost.** The shard also needs `dr import` if the unidentified store was from after the promotion. A controller with a binary of cluster version 3 ignores the field.
-- **Status.** Open for a deleted last store: it leaves no directory, so that fix does not detect it. Untested idea: Record in a quarantine directory that its store was replaced in its own generation.
-- **Test.** `TestKnownIssueReadmissionGrantsReplacedStoreUnknownToSurvivors`.
+- **Fix, for a deleted last store.** It leaves no directory, so a node now records each store after its first in an empty file of the data directory, before it accepts the admission.
+  The offer has `may_be_replaced` if such a file names a later store of the same generation. A mark at the time of the quarantine would also have refused a store that had no successor.
+- **Cost.** One directory sync for each new store. The file is absent if only an earlier release ran the deleted store, or if it is deleted too; the earlier store then looks like a rolled-back disk.
+- **Elsewhere.** Automatic resumption uses the same offer. `dr import` needs a majority of the voters or a confirmation.
+- **Test.** sim: `TestReadmissionRefusesReplacedStoreUnknownToSurvivors`. On real processes, `dr readmit` refused, and `dr import` kept all 51 writes.

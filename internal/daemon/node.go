@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -62,6 +63,9 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
 		HasQuarantinedStore: len(p.listQuarantineNames()) > 0, Basis: basis,
+		RecordAdmission: func(admission datadir.Admission) error {
+			return datadir.RecordAdmission(p.Self.DataDirectory, admission)
+		},
 	})
 	if err != nil {
 		return err

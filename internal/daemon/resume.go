@@ -72,7 +72,7 @@ func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
 	}
 	var err error
 	ctx := machineLoop.GetContext()
-	resumer := newResumer(ctx, machineLoop, machine, sources)
+	resumer := p.newResumer(ctx, machineLoop, machine, sources)
 	for interval, isFinished := resumeInterval, false; !isFinished; {
 		select {
 		case <-ctx.Done():
@@ -92,13 +92,14 @@ func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
 	}
 }
 
-func newResumer(ctx context.Context, machineLoop *loop.Loop, machine *node.Node, sources []offline.Source) *reconcile.Resumer {
+func (p *Process) newResumer(ctx context.Context, machineLoop *loop.Loop, machine *node.Node, sources []offline.Source) *reconcile.Resumer {
 	type adminResult struct {
 		response proto.Message
 		err      error
 	}
 	return &reconcile.Resumer{
-		Sources: sources,
+		Sources:        sources,
+		ListAdmissions: func() ([]datadir.Admission, error) { return datadir.ListAdmissions(p.Self.DataDirectory) },
 		CallNode: func(request *failoverpb.Request) failover.Reply {
 			reply, err := loop.Await(ctx, machineLoop, func(done func(failover.Reply)) { machine.SubmitRecovery(request, done) })
 			reply.Err = cmp.Or(err, reply.Err)

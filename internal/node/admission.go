@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 )
 
 // admissionState tracks the steps from opening the disk to serving.
@@ -48,6 +49,13 @@ func (n *Node) admit(admission agent.Admission) {
 	if n.verification.rollback != nil {
 		n.environment.Stop(n.verification.rollback)
 		return
+	}
+	if n.options.RecordAdmission != nil && admission.Store > base.MakeStoreID(n.options.Self.ID, 1) { // The first store replaces none.
+		record := datadir.Admission{ClusterID: admission.ClusterID, Generation: admission.Generation, Store: admission.Store}
+		if err := n.options.RecordAdmission(record); err != nil {
+			n.environment.Stop(err)
+			return
+		}
 	}
 	n.isAdmitting = true
 	n.recovery.NoteAdmission(admission)

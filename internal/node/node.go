@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
@@ -43,7 +44,9 @@ type Options struct {
 	GetDiskUsage func() space.Usage
 	// HasQuarantinedStore is set if the data directory holds an earlier store.
 	HasQuarantinedStore bool
-	// Basis reads those stores, and may be nil. The caller closes it after the node.
+	// RecordAdmission blocks until its argument is durable outside the store. It may be nil.
+	RecordAdmission func(datadir.Admission) error
+	// Basis reads the quarantined stores, and may be nil. The caller closes it after the node.
 	Basis *offline.Basis
 	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.
 	Watermark *watermark.Record

@@ -60,15 +60,13 @@ func TestKnownIssueGrantOfDeletedStoreBlocksImport(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReadmissionGrantsReplacedStoreUnknownToSurvivors(t *testing.T) {
+func TestReadmissionRefusesReplacedStoreUnknownToSurvivors(t *testing.T) {
 	runUnknownReplacementTest(t, func(c *Cluster, voter *Process) {
 		voter.release()
 		c.RunResumers(10*time.Second, nil)
-		err := c.readmitNode(voter)
-		if err != nil {
-			require.ErrorContains(t, err, "dr import")
-		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+		require.ErrorContains(t, c.readmitNode(voter), "dr import")
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
@@ -46,6 +47,8 @@ type Process struct {
 	Storage Storage
 	// Quarantined holds the directories that the process has moved aside, oldest first.
 	Quarantined []Storage
+	// admissions outlast every Storage, like Quarantined.
+	admissions []datadir.Admission
 	// WallOffset is the error of the wall clock. Changing it makes the clock jump.
 	WallOffset time.Duration
 	// DiskUsage is what a storage node measures. It does not limit Storage.
@@ -189,6 +192,10 @@ func (r *run) openNode(file clusterFile) (*node.Node, error) {
 		GetDiskUsage:        func() space.Usage { return p.DiskUsage },
 		ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		UndoStepSize: undoStepSize,
+		RecordAdmission: func(admission datadir.Admission) error {
+			p.admissions = append(p.admissions, admission)
+			return nil
+		},
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/salvage"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -118,7 +119,8 @@ func (c *Cluster) isServingNewest(p *Process) bool {
 func (p *Process) newResumer(beforeStep func(*failoverpb.Request) bool) *reconcile.Resumer {
 	caller := &recoveryCaller{cluster: p.cluster, beforeStep: beforeStep}
 	return &reconcile.Resumer{
-		Sources: p.listQuarantinedSources(),
+		Sources:        p.listQuarantinedSources(),
+		ListAdmissions: func() ([]datadir.Admission, error) { return p.admissions, nil },
 		CallNode: func(request *failoverpb.Request) failover.Reply {
 			return caller.CallNodes([]topology.Node{p.Spec}, request, time.Minute)[0]
 		},

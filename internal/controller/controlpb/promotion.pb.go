@@ -163,7 +163,7 @@ type ShardOffer struct {
 	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The earlier store, even if logs is empty. Zero if none has been read, or the node has a binary of cluster version 3.
 	EarlierStore uint32 `protobuf:"varint,6,opt,name=earlier_store,json=earlierStore,proto3" json:"earlier_store,omitempty"`
-	// Set if a store that was quarantined after earlier_store is not known to be from after the promotion.
+	// Set if a store that the node had after earlier_store is not known to be from after the promotion.
 	MayBeReplaced bool `protobuf:"varint,7,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

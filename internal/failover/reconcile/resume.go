@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
@@ -21,6 +22,8 @@ import (
 type Resumer struct {
 	// Sources are the node's quarantined stores, the oldest first.
 	Sources []offline.Source
+	// ListAdmissions returns the node's records, which include the stores that it has lost.
+	ListAdmissions func() ([]datadir.Admission, error)
 	// CallNode executes a recovery step on the node, and SubmitOffer an admin request through it.
 	CallNode    func(*failoverpb.Request) failover.Reply
 	SubmitOffer func(*controlpb.ShardOffer) (*controlpb.ImportGrant, error)
@@ -35,9 +38,9 @@ type Resumer struct {
 type fencedStore struct {
 	// StoppedStore is zero if there is none, or its log is damaged. Its Logs omit the shards that were unreadable or had a layout.
 	failover.StoppedStore
-	// isLatest is set if it is intact, and every later source is known to be from after the promotion.
+	// isLatest is set if it is intact, and mayBeReplaced is not set.
 	isLatest bool
-	// mayBeReplaced is set if a later source is not known to be from after the promotion.
+	// mayBeReplaced is set if a later store was admitted in its generation, or a later source is not known to be from after the promotion.
 	mayBeReplaced bool
 }
 
@@ -131,6 +134,10 @@ func (r *Resumer) loadFencedStore(cluster *topology.Topology) error {
 	if r.fenced != nil {
 		return nil
 	}
+	admissions, err := r.ListAdmissions()
+	if err != nil {
+		return err
+	}
 	fenced, isLatest := &fencedStore{}, true
 	for _, source := range slices.Backward(r.Sources) {
 		stopped, err := ReadStoppedStore(source)
@@ -141,6 +148,9 @@ func (r *Resumer) loadFencedStore(cluster *topology.Topology) error {
 			return err
 		}
 		if isFenced {
+			isLatest = isLatest && !slices.ContainsFunc(admissions, func(other datadir.Admission) bool {
+				return other.ClusterID == stopped.ClusterID && other.Generation == stopped.Generation && other.Store > stopped.ID
+			})
 			if !stopped.IsDamaged {
 				stopped.Logs = listUnplacedLogs(cluster, stopped.Logs)
 				fenced = &fencedStore{StoppedStore: stopped, isLatest: isLatest && err == nil, mayBeReplaced: !isLatest}
