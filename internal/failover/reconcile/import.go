@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -21,9 +23,12 @@ var errChosenLogMissing = errors.New("the store does not have the log that was c
 func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 	var stopped failover.StoppedStore
 	stopped.SendShards = func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
-		return sendShards(source, stopped.IsDamaged, shards, send)
+		return sendShards(source, &stopped, shards, send)
 	}
-	stopped.Open = func() (failover.OpenStore, error) { return offline.OpenStore(source) }
+	stopped.Open = func() (failover.OpenStore, error) {
+		store, err := offline.OpenStore(source)
+		return reopenedStore{store, stopped.Logs}, err
+	}
 	err := offline.VisitStore(source, func(store *offline.Store) (err error) {
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
 		stopped.IsDamaged, stopped.IsRolledBack = store.LogDamage != nil, source.IsRolledBack
@@ -36,6 +41,42 @@ func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 		err = fmt.Errorf("store %s: %w", source.Name, err)
 	}
 	return stopped, err
+}
+
+// reopenedStore fails to load a replica whose log has changed since ReadStoppedStore read chosenLogs. No lock is held in between.
+type reopenedStore struct {
+	*offline.Store
+	// chosenLogs are in shard order.
+	chosenLogs []failover.ReplicaLog
+}
+
+func (s reopenedStore) loadChosenGroup(shard base.ShardID) (*raft.Group, error) {
+	index, isChosen := slices.BinarySearchFunc(s.chosenLogs, shard, func(log failover.ReplicaLog, shard base.ShardID) int {
+		return cmp.Compare(log.Shard, shard)
+	})
+	group, err := s.LoadGroup(shard)
+	if group == nil || group.IsLogOnly() || !isChosen {
+		return nil, cmp.Or(err, s.StateDamage, errChosenLogMissing)
+	}
+	log, _ := failover.DescribeLog(shard, group)
+	return group, checkChosenLog(&log, &s.chosenLogs[index])
+}
+
+// LoadReplica implements failover.OpenStore.
+func (s reopenedStore) LoadReplica(shard base.ShardID) (kv.StoppedReplica, error) {
+	if _, err := s.loadChosenGroup(shard); err != nil {
+		return kv.StoppedReplica{}, fmt.Errorf("a store has changed during the import; repeat the command: %w", err)
+	}
+	return s.Store.LoadReplica(shard)
+}
+
+// checkChosenLog fails if log has another replica or last entry than chosen.
+func checkChosenLog(log, chosen *failover.ReplicaLog) error {
+	if chosen.ID != log.ID || chosen.GetLastID() != log.GetLastID() {
+		return fmt.Errorf("%w: replica=%s has last entry=%v, expected replica=%s and last entry=%v",
+			errChosenLogMissing, log.ID, log.GetLastID(), chosen.ID, chosen.GetLastID())
+	}
+	return nil
 }
 
 // listLogs returns the readable logs of the replicas with data in store, and the errors of the others.
@@ -66,20 +107,20 @@ func listHeldShards(store *offline.Store, logs []failover.ReplicaLog) (shards []
 	return shards
 }
 
-// sendShards implements failover.StoppedStore.SendShards. wasLogDamaged is the IsDamaged with which source was chosen.
+// sendShards implements failover.StoppedStore.SendShards. chosen is the earlier result of reading source.
 // Damage since then makes all of shards corrupt, because their logs may be shorter than the chosen ones.
-func sendShards(source offline.Source, wasLogDamaged bool, shards []base.ShardID, send failover.ChunkSender) (corruptShards []uint32, err error) {
+func sendShards(source offline.Source, chosen *failover.StoppedStore, shards []base.ShardID, send failover.ChunkSender) (corruptShards []uint32, err error) {
 	if len(shards) == 0 {
 		return nil, nil
 	}
 	isOpened := false
 	err = offline.VisitStore(source, func(store *offline.Store) (failure error) {
-		if store.StateDamage != nil || store.LogDamage != nil && !wasLogDamaged {
+		if store.StateDamage != nil || store.LogDamage != nil && !chosen.IsDamaged {
 			return fmt.Errorf("store %s: %w", source.Name, errors.Join(store.StateDamage, store.LogDamage))
 		}
 		isOpened = true
 		for _, shard := range shards {
-			err := sendShard(store, shard, send)
+			err := sendShard(reopenedStore{store, chosen.Logs}, shard, send)
 			if err == nil {
 				continue
 			}
@@ -102,10 +143,10 @@ func isCorruption(err error) bool {
 	return errors.Is(err, kv.ErrCorrupt) || errors.Is(err, wal.ErrCorrupt)
 }
 
-func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSender) error {
-	group, err := store.LoadGroup(shard)
-	if group == nil {
-		return cmp.Or(err, errChosenLogMissing)
+func sendShard(store reopenedStore, shard base.ShardID, send failover.ChunkSender) error {
+	group, err := store.loadChosenGroup(shard)
+	if err != nil {
+		return err
 	}
 	log, _ := failover.DescribeLog(shard, group)
 	if err := offline.ApplyWholeLog(store.State, shard, group); err != nil {

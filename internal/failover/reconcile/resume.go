@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -93,9 +94,8 @@ func checkGrantedLog(chunk *failoverpb.ImportChunk, grantedLogs []failover.Repli
 	logs, err := failover.DecodeLogs(chunk.Log, shardCount)
 	for _, log := range logs {
 		for _, granted := range grantedLogs {
-			if granted.Shard == log.Shard && (granted.ID != log.ID || granted.GetLastID() != log.GetLastID()) {
-				return fmt.Errorf("%w: replica=%s has last entry=%v, expected replica=%s and last entry=%v",
-					errChosenLogMissing, log.ID, log.GetLastID(), granted.ID, granted.GetLastID())
+			if granted.Shard == log.Shard {
+				err = cmp.Or(err, checkChosenLog(&log, &granted))
 			}
 		}
 	}
