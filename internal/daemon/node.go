@@ -82,8 +82,10 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { handOver(context.WithoutCancel(ctx), machineLoop, machine) })()
-	go p.resumeShards(machineLoop, machine)
-	go p.reportPurge(machineLoop, machine)
+	go func() {
+		p.resumeShards(machineLoop, machine)
+		p.reportPurge(machineLoop, machine) // This ends the node's grant, so no import may be running.
+	}()
 	err = machineLoop.Run(nodeBackend)
 	listeners.Close() // First, so that a task on a hung disk holds no client.
 	machineLoop.WaitForTasks()

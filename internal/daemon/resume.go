@@ -64,7 +64,7 @@ func (p *Process) listResumerSources() (sources []offline.Source) {
 	return sources
 }
 
-// resumeShards runs a reconcile.Resumer on the quarantined stores until it has finished or the node stops.
+// resumeShards runs a reconcile.Resumer on the quarantined stores until it has finished, none is left, or the node stops.
 func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
 	sources := p.listResumerSources()
 	if len(sources) == 0 {
@@ -73,7 +73,7 @@ func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
 	var err error
 	ctx := machineLoop.GetContext()
 	resumer := p.newResumer(ctx, machineLoop, machine, sources)
-	for interval, isFinished := resumeInterval, false; !isFinished; {
+	for interval, isFinished := resumeInterval, false; !isFinished && len(p.listQuarantineNames()) > 0; {
 		select {
 		case <-ctx.Done():
 			return

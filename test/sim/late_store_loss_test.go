@@ -1,14 +1,13 @@
 package sim
 
 import (
+	"io/fs"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -50,14 +49,31 @@ func TestGrantIsReleasedIfOnlyReplacedStoreRemains(t *testing.T) {
 	})
 }
 
-func TestKnownIssueGrantOfDeletedStoreBlocksImport(t *testing.T) {
-	runDeletedGrantTest(t, func(*Process) {}, func(c *Cluster, _ *Process) {
+func TestGrantIsReleasedIfNoQuarantinedStoreRemains(t *testing.T) {
+	runDeletedGrantTest(t, func(*Process) {}, func(c *Cluster, voter *Process) {
+		voter.Call(voter.GetNode().ForgetQuarantinedStores)
+		c.RunFor(3 * time.Second)
+		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
 		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
-		if err != nil {
-			require.ErrorContains(t, err, "is importing shard=0")
-		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		require.NoError(t, err)
 	})
+}
+
+func TestGrantIsReleasedIfOfferedDirectoryIsDeleted(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, _ *Process) {
+		voter.release()
+		c.RunFor(10 * time.Second)
+		resumer := voter.newResumer(nil)
+		source := resumer.Sources[0]
+		resumer.Sources[0].Open = func() (disk.FS, engine.Engine, func(), error) { return source.Open() }
+		require.NoError(t, voter.runResumerRound(resumer))
+		require.NoError(t, c.readmitNode(voter))
+		c.RunFor(time.Second)
+		source = offline.MakeUnreadableSource("deleted", fs.ErrNotExist)
+		require.ErrorContains(t, voter.runResumerRound(resumer), "dr import")
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+	}, 0)
 }
 
 func TestReadmissionRefusesReplacedStoreUnknownToSurvivors(t *testing.T) {

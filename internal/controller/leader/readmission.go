@@ -20,7 +20,7 @@ import (
 // store aside, joins with an empty one, and offers the logs of the earlier store. The leader places the shard on
 // the node with the best log and grants it the import in one change, so two nodes never both continue a shard.
 // A grant names a store and ends with the import, so an outdated copy is never imported a second time. It also ends if
-// the earlier store's copy is corrupt, so that `dr import` can continue the shard from another store.
+// the earlier store's copy is corrupt or deleted, so that `dr import` can continue the shard from another store.
 
 // shardOffer is the last ShardOffer of a node.
 type shardOffer struct {
@@ -114,6 +114,9 @@ func (l *Leader) findOffer(node *topology.Node) *shardOffer {
 // decideImports ends the grants of finished imports, or grants shards once every late node has offered its store,
 // except for at most one that runs without a complete earlier store.
 func (l *Leader) decideImports() *controlpb.Change {
+	if change := l.endGrantWithoutSource(); change != nil {
+		return change
+	}
 	if change := l.endServedImports(); change != nil || !l.lateNodes.isChanged {
 		return change
 	}
@@ -151,6 +154,21 @@ func (l *Leader) decideImports() *controlpb.Change {
 	}
 	return l.addEvent(change, controlpb.EventNode,
 		"%d unavailable shards continue from replicas that missed the promotion", shardCount)
+}
+
+// endGrantWithoutSource ends the grant of one node that reports no quarantined store. Such a node makes no offer.
+func (l *Leader) endGrantWithoutSource() *controlpb.Change {
+	for index, grant := range l.state.Stored.Promotion.GetGrants() {
+		if len(grant.Shards) == 0 {
+			continue
+		}
+		if s := l.getSession(base.StoreID(grant.Store).GetNode()); l.isUp(s) && s.report.Disk != nil && !s.report.Disk.HasQuarantinedStore {
+			next := l.clonePromotionState()
+			next.Grants[index].Shards = nil
+			return &controlpb.Change{Promotion: next}
+		}
+	}
+	return nil
 }
 
 func (l *Leader) endFinishedGrants() *controlpb.Change {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -179,5 +180,9 @@ func (r *Resumer) importShards(cluster *topology.Topology, granted []uint32, sen
 			return unoffered, fmt.Errorf("shards=%v may have been granted for a quarantined store that is damaged", unoffered)
 		}
 	}
-	return r.fenced.SendShards(controlpb.ConvertIDs[base.ShardID](granted), send)
+	corruptShards, err = r.fenced.SendShards(controlpb.ConvertIDs[base.ShardID](granted), send)
+	if errors.Is(err, fs.ErrNotExist) { // The offered store has been deleted.
+		return granted, err
+	}
+	return corruptShards, err
 }
