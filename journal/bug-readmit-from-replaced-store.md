@@ -10,6 +10,6 @@
 - **Elsewhere.** `node purge` makes the same comparison with the event. `dr import` needs a majority of the voters or a confirmation.
 - **Tests.** sim: `TestReplacedStoreDoesNotResumeShard`, `TestReadmissionRefusesReplacedStore`, `TestReplacedStoresDoNotLetOutdatedReplicasResumeShard` and
   `TestReplacedStoreUnknownToSurvivorsDoesNotResumeShard`. On real processes, each trigger kept all 51 writes.
-- **Cost.** `ShardOffer` has the field `earlier_store`, which is not stored. If the event is trimmed or from cluster version 3, the node's current store serial is the bound,
+- **Cost.** `ShardOffer` has the field `earlier_store`, which is not stored. If the event and [that of the node's return](bug-version-3-promotion-refuses-last-store.md) are trimmed, the node's current store serial is the bound,
   so a node that has replaced a store since the promotion needs `dr import`.
   If no survivor had heard of the replacement and the last store is deleted, `dr readmit` treats the replaced store as a rolled-back one, and can continue from it.

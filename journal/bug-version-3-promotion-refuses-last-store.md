@@ -4,5 +4,7 @@
 - **Trigger.** Binaries of cluster version 3 promote, and are upgraded while a shard is unavailable. A node that missed the promotion returns, and then loses its new store.
 - **Symptom.** Both late nodes ran with intact earlier stores, and the shard stayed unavailable. `dr import --confirm-data-loss` of their quarantine directories kept all 51 writes.
 - **Cause.** The promotion's event lists no stores, so `mayBeReplacedStore` uses the current store serial as its bound. This is a cost of [that check](bug-readmit-from-replaced-store.md).
-- **Status.** Open, and no fix was attempted.
-- **Test.** `TestKnownIssueVersion3PromotionCountsLastStoreAsReplaced`.
+- **Fix.** The bound is now the node's first store after the promotion, from the audit event of its admission, which cluster version 3 writes too. The answer thus stays the one at the node's first return.
+- **Elsewhere.** `node purge` requires a confirmation after such a promotion, and is unchanged.
+- **Cost.** None. If that event has been trimmed, the current store is still the bound.
+- **Test.** `TestVersion3PromotionDoesNotCountLastStoreAsReplaced`. Unlike the test of the known issue, it has the admission events that a controller writes.

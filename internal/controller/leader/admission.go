@@ -138,6 +138,9 @@ func (l *Leader) decideAdmissions() *controlpb.Change {
 	return change
 }
 
+// newDiskDetail is between the node's name and its store serial in an audit event. mayBeReplacedStore also reads those of earlier releases.
+const newDiskDetail = " joined with a new disk, epoch "
+
 // admitProcess adds an admission to change. epoch is zero if the disk has none in this generation.
 func (l *Leader) admitProcess(
 	change *controlpb.Change, record *controlpb.NodeRecord, diskID uint64, storeSerial base.StoreSerial,
@@ -151,7 +154,7 @@ func (l *Leader) admitProcess(
 		l.retireStore(next)
 	}
 	if diskID != record.DiskId && storeSerial == 0 && next.Node.StoreSerial > 1 {
-		l.addEvent(change, controlpb.EventNode, "%s joined with a new disk, epoch %d",
+		l.addEvent(change, controlpb.EventNode, "%s"+newDiskDetail+"%d",
 			record.Node.Spec.Name, next.Node.StoreSerial)
 	}
 	next.DiskId, next.StoreSerialUnused, next.Retired = diskID, false, false

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -61,9 +62,18 @@ func findGrant(state *controlpb.PromotionState, store base.StoreID) *controlpb.I
 // mayBeReplacedStore reports whether a late node may have had a later store than store in the fenced generation.
 // The promotion has added base.StoreSerialGap to the node's last store serial.
 func (l *Leader) mayBeReplacedStore(node *topology.Node, store base.StoreID) bool {
-	promotedStore := node.GetStore() - 1 // An upper bound, for an audit log without the stores of the promotion.
+	// Each store from after the promotion is an upper bound, for an audit log without the stores of the promotion.
+	promotedStore := node.GetStore() - 1
 	for _, event := range l.state.Stored.Audit {
-		if event.Kind != controlpb.EventPromotion || event.Generation != l.state.Stored.Generation {
+		if event.Generation != l.state.Stored.Generation {
+			continue
+		}
+		if name, serialText, _ := strings.Cut(event.Detail, newDiskDetail); event.Kind == controlpb.EventNode && name == node.Name {
+			if serial, err := strconv.ParseUint(serialText, 10, 16); err == nil {
+				promotedStore = min(promotedStore, base.MakeStoreID(node.ID, base.StoreSerial(serial))-1)
+			}
+		}
+		if event.Kind != controlpb.EventPromotion {
 			continue
 		}
 		for _, current := range controlpb.ConvertIDs[base.StoreID](event.CurrentStores) {
