@@ -25,12 +25,12 @@ func TestImportRefusesLogThatChangedAfterPlanning(t *testing.T) {
 
 		var stores []failover.StoppedStore
 		for index, earlierCopy := range earlierCopies {
-			storage := layout[index].Storage
+			copies := []Storage{layout[index].Storage, earlierCopy}
 			stopped, err := reconcile.ReadStoppedStore(offline.Source{
-				Open: func() (disk.FS, engine.Engine, func(), error) { return storage.openCopy() },
+				Open: func() (disk.FS, engine.Engine, func(), error) { return copies[0].openCopy() },
 			})
 			require.NoError(t, err)
-			stores, storage = append(stores, stopped), earlierCopy
+			stores, copies = append(stores, stopped), copies[1:]
 		}
 		options := c.MakeImportOptions()
 		options.Stores = stores
