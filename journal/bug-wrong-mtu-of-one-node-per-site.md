@@ -5,4 +5,7 @@
   With all packets of those routes dropped, the cluster stayed in sync. The bug precedes the MTU probes.
 - **Cause**, inferred. Every node has a late probe, so `isLinkCheckDue` is false on all of them, and none sends an MTU probe.
 - **Attempt.** Only the reproduction. A candidate is to allow a link check to a peer whose own probes are not late.
+  It was not tried: the idle connections of a saturated link are not late either, so that link would get padded probes.
+- **Two nodes of one site** do not have this bug. If they hold both of that site's replicas of a shard, async is required: on real processes it started with a wrong MTU
+  (4 of 4 runs) and with all packets dropped (3 of 3). If they share no shard, the simulator stayed in sync, with stalls up to 1.5 s (either site, 4 to 8 nodes each, 8 runs).
 - **Test.** `TestKnownIssueWrongMTUOfOneNodePerSiteStartsAsync`, expected to fail.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -104,22 +105,27 @@ func TestWrongMTUOfAllControllersChangesNoLeader(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSwitchoverAcceptsNodeWithWrongMTU(t *testing.T) {
-	t.Parallel()
-	runScenario(t, Options{Seed: 1, NodeCount: 3, ShardCount: 16}, func(c *Cluster) {
-		c.WaitUntilSettled()
-		victim := c.GetSiteNodes(west)[0]
-		c.dropLargePacketsAcrossLink(victim)
-		c.RunFor(10 * time.Second)
-		c.startSwitchoverToWest()
-		c.RunFor(30 * time.Second)
-		remainingCount := c.GetSummary().UnsettledShardCount
-		knownissue.ExpectFailure(t, func(t assert.TestingT) {
-			assert.Zero(t, remainingCount, "an accepted switchover must settle every shard")
+func TestSwitchoverRefusesNodeWithWrongMTU(t *testing.T) {
+	for site, name := range SiteNames {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, Options{Seed: *firstSeed, NodeCount: 3, ShardCount: 16}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				victim := c.GetSiteNodes(base.SiteID(site))[0]
+				c.dropLargePacketsAcrossLink(victim)
+				for range 4 {
+					c.RunFor(10 * time.Second)
+					_, err := c.GetSiteNodes(east)[0].CallAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
+					require.ErrorContains(t, err, victim.Spec.Name+" reaches only 0 of its")
+					require.False(t, c.GetSummary().SwitchoverRunning)
+				}
+				c.Network.Filter = nil
+				c.startSwitchoverToWest()
+				c.waitForSwitchoverEnd(west)
+				c.Converge()
+			})
 		})
-		c.Network.Filter = nil
-		c.Converge()
-	})
+	}
 }
 
 func TestKnownIssueWrongMTUOfOneNodePerSiteStartsAsync(t *testing.T) {

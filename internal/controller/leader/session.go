@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ type session struct {
 	witness *controlpb.Witness
 	// upAt is the last time that the node was up, or that its absence did not count towards a repair.
 	upAt env.Instant
+	// isolatedSince is the arrival of the first of the consecutive reports in which the node reaches less than half of its peers
+	// in the other site. It is zero unless the last report is one of them.
+	isolatedSince env.Instant
 	// conditions is the last list of this process, or nil.
 	conditions *controlpb.ShardConditions
 	// handovers are the recent reports that had more leaders than the following one.
@@ -107,6 +111,11 @@ func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wir
 	}
 	if header.StateID != s.header.StateID || affectsDecision(s.report, report) {
 		l.isDecisionDue = true
+	}
+	if peers := report.Load.GetRemotePeers(); 2*peers.GetLiveCount() >= peers.GetCount() || report.Unanswered || !l.isUp(s) {
+		s.isolatedSince = 0
+	} else {
+		s.isolatedSince = cmp.Or(s.isolatedSince, now)
 	}
 	s.header, s.report = *header, report
 	s.contact.RecordMessage(now)

@@ -67,8 +67,25 @@ func (l *Leader) startSwitchover(siteName string) (*controlpb.Change, string, er
 	if blocker, _ := controlpb.FindSwitchoverBlocker(l.buildStatus()); blocker != "" {
 		return nil, "", status.Error(codes.FailedPrecondition, controlpb.SwitchoverRefusalPrefix+blocker)
 	}
+	if err := l.checkReplicationPaths(target); err != nil {
+		return nil, "", err
+	}
 	roles.SwitchoverSite = proto.Uint32(uint32(target))
 	return &controlpb.Change{Roles: roles}, "started the switchover to " + siteName, nil
+}
+
+// checkReplicationPaths refuses a switchover if the reports of a node pass while it cannot replicate, because its shards could
+// not settle. The status does not show that cause, so the error lacks controlpb.SwitchoverRefusalPrefix.
+func (l *Leader) checkReplicationPaths(target base.SiteID) error {
+	for node, s := range l.iterateStorageNodes {
+		if s.isolatedSince != 0 && s.contact.GetInstant().Sub(s.isolatedSince) >= timing.DegradedAfter {
+			peers, names := s.report.Load.GetRemotePeers(), l.state.Topology.SiteNames
+			return status.Errorf(codes.FailedPrecondition,
+				"cannot switch over to %s: %s reaches only %d of its %d peers in %s; repair the routes across the link and their MTU, or remove that node",
+				names[target], node.Name, peers.GetLiveCount(), peers.GetCount(), names[node.Site.GetOther()])
+		}
+	}
+	return nil
 }
 
 func (l *Leader) decideSwitchover() *controlpb.Change {
