@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/ops/backup"
+	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 func init() { registerCommand(newRestoreCommand) }
@@ -48,7 +52,7 @@ func newRestoreCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		cluster, err := globals.connectRewoundCluster(command)
+		cluster, err := globals.connectRewoundCluster(command, options.RetryTimeout, false)
 		if err != nil {
 			return err
 		}
@@ -67,9 +71,17 @@ func addPartialTransactionsFlag(command *cobra.Command, isAllowed *bool) {
 		"accept a result that may have some writes of a transaction without the others")
 }
 
-// connectRewoundCluster is connectBackupCluster for a restore or a revert.
-func (g *globalFlags) connectRewoundCluster(command *cobra.Command) (backup.Cluster, error) {
-	current, _, err := g.fetchStatus(command.Context())
+// connectRewoundCluster is connectBackupCluster for a restore or a revert. The records that they write depend on the cluster
+// version, which a stale status lacks. Unless isDryRun is set, it therefore waits up to retryTimeout for a controller leader.
+func (g *globalFlags) connectRewoundCluster(command *cobra.Command, retryTimeout time.Duration, isDryRun bool) (backup.Cluster, error) {
+	var current *twinkvv1.Status
+	err := retry.RunAttempts(command.Context(), retryTimeout, func() (isRetryable bool, err error) {
+		if current, _, err = g.fetchStatus(command.Context()); err != nil || !current.Stale || isDryRun {
+			return false, err
+		}
+		return true, attachExitCode(exitUnreachable,
+			fmt.Errorf("read the cluster version: %s; no key was changed", strings.Join(current.DegradedReasons, ", ")))
+	})
 	if err != nil {
 		return backup.Cluster{}, err
 	}

@@ -45,7 +45,7 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 				return newUsageError("--confirm=%q: the cluster's name is %q", *confirmation, current.ClusterName)
 			}
 		}
-		cluster, err := globals.connectRewoundCluster(command)
+		cluster, err := globals.connectRewoundCluster(command, options.RetryTimeout, *isDryRun)
 		if err != nil {
 			return err
 		}

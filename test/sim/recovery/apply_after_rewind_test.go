@@ -20,13 +20,37 @@ func TestApplyRespectsRewindSincePromotion(t *testing.T) {
 	}
 }
 
+func init() {
+	for name, isRestore := range map[string]bool{"restore": true, "revert": false} {
+		scripts[name+"-without-controller"] = func(s *scenario) { s.applyAfterRewind(isRestore, s.stopControllersTemporarily) }
+	}
+}
+
+func TestApplyRespectsRewindThatStartedWithoutController(t *testing.T) {
+	for _, name := range []string{"restore", "revert"} {
+		t.Run(name, func(t *testing.T) {
+			assert.Equal(t, 1, runChild(t, 1, "-script="+name+"-without-controller").Counts["conflict key_restored"])
+		})
+	}
+}
+
+// stopControllersTemporarily kills the running controllers, and schedules their start 5 s later.
+func (s *scenario) stopControllersTemporarily() {
+	for _, controller := range s.GetControllers() {
+		if controller.IsRunning() {
+			controller.Kill()
+			s.Schedule(5*time.Second, controller.Start)
+		}
+	}
+}
+
 func TestKnownIssueVersion3ApplyIgnoresRestore(t *testing.T) {
 	counts := runChild(t, 1, "-script=apply-after-version-3-restore").Counts
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 1, counts["conflict key_restored"]) })
 }
 
 // applyAfterRewind drops the put and the delete of one key. It restores a later backup, or reverts to an earlier time, and applies.
-func (s *scenario) applyAfterRewind(isRestore bool) {
+func (s *scenario) applyAfterRewind(isRestore bool, stepsBeforeRewind ...func()) {
 	requireCommand := func(arguments ...string) { s.requireSuccess(s.runCommand(arguments...), nil) }
 	s.RunFor(5 * time.Second)
 	rewind := []string{"revert", "--confirm", sim.ClusterName, "--prefix=pending", "--as-of=" + formatTime(s.GetTime())}
@@ -52,6 +76,9 @@ func (s *scenario) applyAfterRewind(isRestore bool) {
 	requireCommand("dr", "resume-writes")
 	requireCommand("backup", "promoted")
 	requireCommand("backup", "verify", "promoted") // It fails for an unfinished rewind.
+	for _, runStep := range stepsBeforeRewind {
+		runStep()
+	}
 	requireCommand(rewind...)
 	s.exportAndApply(o.primarySite)
 	requireCommand("get", "later")
