@@ -20,6 +20,8 @@ const (
 	progressInterval = 200 * time.Millisecond
 	// blockerTimeout is how long a command waits for a fault that needs an operator. It covers the restart of a site.
 	blockerTimeout = 30 * time.Second
+	// maxBlockerGap is the time for which a fault may vanish from the status without restarting blockerTimeout.
+	maxBlockerGap = 5 * time.Second
 )
 
 // waitCondition is the end of work that the controller does for a command. Such work has no time limit, because
@@ -27,7 +29,8 @@ const (
 type waitCondition struct {
 	// isMet fails if the condition can no longer be met, for example because another command has canceled the work.
 	isMet func(*twinkvv1.Status) (bool, error)
-	// findBlocker returns a fault that prevents progress, or "". Any change of the text counts as progress.
+	// findBlocker returns a fault that prevents progress, or "". Any change of the text counts as progress,
+	// except for a gap within maxBlockerGap.
 	findBlocker func(*twinkvv1.Status) string
 }
 
@@ -52,7 +55,7 @@ func waitForStatus(globals *globalFlags, command *cobra.Command, condition waitC
 
 func (w waitCondition) pollUntilMet(command *cobra.Command, fetchStatus func() (*twinkvv1.Status, error)) error {
 	var lastProgress, lastBlocker string
-	var blockedSince time.Time
+	var blockedSince, gapDeadline time.Time
 	return retry.PollUntil(command.Context(), progressInterval, func() (bool, error) {
 		progress, blocker, exitCode := "waiting for a controller leader", "no controller leader answers", exitUnreachable
 		if current, err := fetchStatus(); err == nil && !current.Stale {
@@ -65,8 +68,13 @@ func (w waitCondition) pollUntilMet(command *cobra.Command, fetchStatus func() (
 			}
 		}
 		if progress != lastProgress && progress != "" {
-			lastProgress = progress
+			lastProgress, gapDeadline = progress, time.Time{}
 			command.PrintErrln(quoteUnprintable(progress))
+		}
+		if blocker != "" {
+			gapDeadline = time.Now().Add(maxBlockerGap)
+		} else if time.Now().Before(gapDeadline) {
+			return false, nil
 		}
 		if blocker != lastBlocker {
 			lastBlocker, blockedSince = blocker, time.Now()

@@ -133,3 +133,23 @@ func TestSwitchoverWaitsForRebalancing(t *testing.T) {
 	require.True(t, admin.isSwitched.Load())
 	require.True(t, json.Valid([]byte(stdout.String())), "stdout=%q", stdout.String())
 }
+
+func TestWaitEndsDespiteShortGapsOfBlocker(t *testing.T) {
+	for _, test := range []struct {
+		period          time.Duration
+		hasProgress     bool
+		expectedElapsed time.Duration
+	}{{4 * time.Second, false, blockerTimeout}, {4 * time.Second, true, time.Hour}, {10 * time.Second, false, time.Hour}} {
+		elapsed, err := simulateWait(t, makeSwitchoverCondition("west"), func(s *twinkvv1.Status) {
+			s.SwitchoverRunning, s.Operation = true, "switchover: 32 shards remain"
+			if time.Since(time.Now().Truncate(test.period)) < time.Second {
+				s.UnavailableShardCount = 1
+			}
+			if test.hasProgress {
+				s.Operation = time.Now().Truncate(2 * time.Second).String()
+			}
+		})
+		require.Error(t, err)
+		require.InDelta(t, test.expectedElapsed, elapsed, float64(test.period), "%+v", test)
+	}
+}
