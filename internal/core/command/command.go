@@ -128,6 +128,8 @@ const (
 	StatusWritesHeld
 	// StatusSuperseded means that a result of MakeSupersededRange covers a write of a Reapplication, and nothing was written.
 	StatusSuperseded
+	// StatusMergedConflict means that a merged Reapplication which includes this one has had a conflict, and nothing was written.
+	StatusMergedConflict
 )
 
 // Result is what applying a Command returns.

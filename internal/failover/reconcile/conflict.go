@@ -25,7 +25,7 @@ const (
 	// ReasonPossiblyDeleted means that the key is absent, and that its shard no longer knows which keys have been
 	// deleted since the promotion.
 	ReasonPossiblyDeleted Reason = "possibly_deleted"
-	// ReasonEarlierConflict means that an earlier transaction with the key was not applied.
+	// ReasonEarlierConflict means that an earlier transaction with the key, or a merged one that includes this one, was not applied.
 	ReasonEarlierConflict Reason = "earlier_conflict"
 	// ReasonRequestRepeated means that a client has used a request ID of the transaction since the promotion.
 	ReasonRequestRepeated Reason = "request_repeated"
@@ -61,6 +61,7 @@ var reasonsByStatus = map[command.Status]Reason{
 	command.StatusDeletesUnknown:    ReasonPossiblyDeleted,
 	command.StatusKeyInCondition:    ReasonKeyInCondition,
 	command.StatusSuperseded:        ReasonKeyRestored,
+	command.StatusMergedConflict:    ReasonEarlierConflict,
 	command.StatusDiverged:          ReasonKeyDiverged,
 	command.StatusRequestIDReused:   ReasonRequestRepeated,
 	command.StatusRejectionsUnknown: ReasonPossiblyRejected,

@@ -38,6 +38,8 @@ import (
 //   - nothing, and then the byte 7, for the result of startExpiryTracking. The fingerprint is its version. It needs version.V4.
 //   - a key, and then the byte 8 or 9, for a delete or a condition in recordLaterAccess, and nothing, and then the byte 10,
 //     for any access. They need version.V4.
+//   - nothing, and then the byte 11 and an index, for a mergedRange. The fingerprint holds hasConflict, and above that its
+//     start. They need version.V4.
 //
 // The period also holds the tombstones.
 const reapplicationPeriod = 0
@@ -78,6 +80,10 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	if !hasPassed(r.After, 0) {
 		return command.Result{Status: command.StatusOutOfOrder, Version: computeWholePosition(last.result.Version, last.fingerprint)}, nil
 	}
+	merged, err := r.loadMergedRanges(hasPassed(r.Version, r.RemainingPartCount))
+	if err != nil || merged.isWithinConflict(r.Version) {
+		return command.Result{Status: command.StatusMergedConflict, Replayed: true}, err
+	}
 	conflicts := make([]requestRecord, len(r.Writes))
 	for index := range r.Writes {
 		if conflicts[index], err = r.loadRecord(r.Writes[index].Key); err != nil {
@@ -113,6 +119,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 		r.saveRecord(append(r.makeRecordKey(nil), recordedPartsSuffix), 0)
 	}
 	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
+	r.recordMergedRange(merged, last.result.Version, result.Status != command.StatusApplicable)
 	r.recordRevertProgress(&reverts, result.Status == command.StatusApplicable)
 	if result.Status == command.StatusApplicable {
 		if r.recordOverlap(&overlap, last.result.Version == r.Version); overlap.isRepeated {

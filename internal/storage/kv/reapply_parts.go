@@ -21,6 +21,7 @@ const (
 	laterDeleteSuffix
 	laterConditionSuffix
 	laterTransactionSuffix
+	mergedRangeSuffix
 )
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {
