@@ -202,8 +202,8 @@ func (d *keyDifference) includesRequest(request *kv.StoredRequest) bool {
 	if request.Result.Status != command.StatusApplied || request.IsRestricted() || version == 0 || version > d.template.Transaction {
 		return false
 	}
-	// A restore imports records with old versions too. Below version.V4 it does not mark them, but a Reapplication writes
-	// only the first slot. The request ID of a retained rewind would make the transaction a conflict.
+	// A restore imports records with old versions too. Below version.V4 it does not mark them, and only
+	// IsInLaterSlot shows some. The request ID of a retained rewind would make the transaction a conflict.
 	if request.IsImported || request.IsInLaterSlot || command.IsRewindRequestID(request.RequestID) {
 		return version > computeVersion(d.start.EntryID)
 	}

@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -110,6 +108,12 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 		result.Replayed = result.Replayed || overlap.isRepeated && result.Status == command.StatusApplicable
 		return result, err
 	}
+	var requests reappliedRequests
+	if result.Status == command.StatusApplicable {
+		if requests, err = r.planRequests(last.result.Version); err != nil {
+			return command.Result{}, err
+		}
+	}
 	if result.Status == command.StatusApplicable && r.HasVersion4 && (r.RemainingPartCount > 0 || last.result.Version == r.Version) {
 		if err := r.recordPart(); err != nil {
 			return command.Result{}, err
@@ -125,7 +129,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 		if r.recordOverlap(&overlap, last.result.Version == r.Version); overlap.isRepeated {
 			return command.Result{Status: command.StatusApplied, Version: r.Version, Replayed: true}, nil // No later export has it.
 		}
-		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites(last.result.Version == r.Version)
+		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites(requests)
 	}
 	for index := range r.Writes {
 		if conflicts[index].result.Version == 0 && !r.Writes[index].IsCondition {
@@ -138,11 +142,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	return result, nil
 }
 
-func (r reapplier) performWrites(isLaterPart bool) error {
-	rewinds, freeSlot, err := r.listRevertRewinds(isLaterPart)
-	if err != nil {
-		return err
-	}
+func (r reapplier) performWrites(requests reappliedRequests) error {
 	for index := range r.Writes {
 		if err := r.performWrite(&r.Writes[index]); err != nil {
 			return err
@@ -158,12 +158,7 @@ func (r reapplier) performWrites(isLaterPart bool) error {
 			r.batch.recordCondition(r.handle, r.Writes[index].Key)
 		}
 	}
-	r.storeRewinds(rewinds, freeSlot)
-	for _, request := range r.Requests {
-		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: r.batch.epoch}
-		r.batch.recordRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID), record)
-		r.batch.recordRewindRequest(r.handle, &request)
-	}
+	r.storeRequests(requests)
 	return nil
 }
 

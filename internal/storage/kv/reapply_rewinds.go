@@ -10,7 +10,8 @@ import (
 
 // listRevertRewinds returns the rewinds that the shard needs if r has writes or the end of a dropped revert, and the slot
 // for the first. The export does not say which writes that revert removed, so those before its own become inexact.
-func (r reapplier) listRevertRewinds(isLaterPart bool) (rewinds []command.Rewind, freeSlot uint32, _ error) {
+// position is the version of the last Reapplication.
+func (r reapplier) listRevertRewinds(position base.Version) (rewinds []command.Rewind, freeSlot uint32, _ error) {
 	var lastWrite base.Version
 	var ends []command.RequestRecord
 	for _, request := range r.Requests {
@@ -25,13 +26,16 @@ func (r reapplier) listRevertRewinds(isLaterPart bool) (rewinds []command.Rewind
 	}
 	if lastWrite != 0 {
 		rewinds = []command.Rewind{{End: r.batch.epoch + 1, EndVersion: lastWrite, IsFinished: true, IsInexact: true}}
-		if !isLaterPart {
+		if position != r.Version {
 			rewinds[0].Prefix = r.computeCommonPrefix()
 		}
 	}
 	firstCommand, err := r.loadSuffixedRecord(recordedPartsSuffix)
 	if err != nil {
 		return nil, 0, err
+	}
+	if position == 0 {
+		firstCommand.epoch = r.batch.epoch
 	}
 	records, freeSlot, err := r.batch.listSlots(r.handle, nil)
 	for _, end := range ends {

@@ -14,7 +14,7 @@ import (
 type StoredRequest struct {
 	command.RequestRecord
 	Period uint32
-	// IsInLaterSlot is set if Period has an earlier record of the same non-empty request ID.
+	// IsInLaterSlot is set if Period has an earlier record of the same non-empty request ID, unless a Reapplication stored this one.
 	IsInLaterSlot bool
 }
 
@@ -73,7 +73,7 @@ func (s *Image) readRequestPage(period uint32, start []byte) (page []StoredReque
 		if err != nil || len(key) == len(prefix) {
 			return false, makeRecordError(key)
 		}
-		isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize
+		isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize && !hasReappliedAnnotation(value)
 		page = append(page, StoredRequest{Period: period, RequestRecord: record, IsInLaterSlot: isInLaterSlot})
 		return true, nil
 	})

@@ -1,0 +1,51 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// A replica applies the failed entry again, which must not find its own position.
+func TestUnreadableRewindLeavesReapplicationPosition(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.applyCommand(command.AppendRestoration(nil, []command.RequestRecord{{Rewind: &command.Rewind{First: 1, End: 2}}}))
+	state, _ := shard.store.GetShardState(0)
+	batch := shard.store.NewBatch()
+	handle, err := batch.findHandle(0)
+	require.NoError(t, err)
+	batch.writes.Set(append(appendPeriodPrefix(nil, 0, handle.keyspace, handle.clock.period), makeSlotID(nil, 0)...), []byte{0xff}, nil)
+	require.NoError(t, batch.Commit())
+	expectedCount := shard.countRequestRecords()
+
+	revertWrite := makeReapplication(1, string(command.MakeRewindRequestID("1")), command.ReapplicationRules{HasVersion4: true})
+	entry := raft.Entry{
+		Index: state.Applied.Index + 1, Term: state.Applied.Term, Kind: raft.EntryNormal, Epoch: shard.epoch,
+		Data: command.AppendReapplication(nil, revertWrite),
+	}
+	batch = shard.store.NewBatch()
+	require.ErrorIs(t, batch.Apply(0, []raft.Entry{entry}, nil), ErrCorrupt)
+	require.NoError(t, batch.Commit())
+	require.Equal(t, expectedCount, shard.countRequestRecords())
+}
+
+func TestReappliedRequestInLaterSlotDoesNotCountAsImported(t *testing.T) {
+	shard := newPromotedShard(t)
+	for version := range base.Version(2) {
+		require.Equal(t, command.StatusApplied, shard.reapplyRequest(version+1, "repeated", command.ReapplicationRules{HasVersion4: true}))
+	}
+	view, err := shard.store.OpenView(0)
+	require.NoError(t, err)
+	defer view.Close()
+	var versions []base.Version
+	for record, err := range view.IterateRequests(0, base.MaxEpoch) {
+		require.NoError(t, err)
+		require.False(t, record.IsInLaterSlot)
+		versions = append(versions, record.Result.Version)
+	}
+	require.Equal(t, []base.Version{1, 2}, versions)
+}
