@@ -118,7 +118,8 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	if item.isCondition {
 		initial, err := pastReader{r.image.view, &r.image.record, item.epoch}.getValue(item.key)
 		piece.Writes = append(piece.Writes, command.ExportedWrite{
-			Write: command.Write{Key: item.key}, Version: item.unit, IsCondition: true, IsAbsent: item.isExpired || initial.version == 0,
+			Write: command.Write{Key: item.key}, Version: item.unit, IsCondition: true,
+			IsAbsent: (item.isExpired || initial.version == 0) && !item.isReplaced,
 		})
 		page.Size += removalItemSize + len(item.key)
 		return err

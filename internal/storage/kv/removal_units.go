@@ -21,7 +21,9 @@ type removalItem struct {
 	key           []byte
 	// isExpired is set, with isCondition, if the value that key had at the start of epoch has expired in it.
 	isCondition, isExpired bool
-	request                *command.RequestRecord
+	// isReplaced is set, with isCondition, if a later command of epoch wrote key in a unit that precedes this one.
+	isReplaced bool
+	request    *command.RequestRecord
 }
 
 // unitBuilder divides the changes of one epoch into units.
@@ -96,6 +98,7 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 			isListed[condition] = true
 			items = append(items, removalItem{
 				unit: u.versions[condition.index], key: []byte(condition.key), isCondition: true, isExpired: u.expiredKeys[condition.key],
+				isReplaced: isWritten && u.findRoot(writer) < condition.index,
 			})
 		}
 	}
