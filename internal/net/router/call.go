@@ -78,9 +78,10 @@ type Call struct {
 	submittedAt time.Duration // On the same clock.
 	// hopCount counts the attempts since the Call was submitted or left a retry queue.
 	hopCount int
-	// isProbe makes a success release the shard's retry queue.
-	isProbe bool
-	cause   error
+	// isProbe makes a success release the shard's retry queue of queueKind.
+	isProbe   bool
+	queueKind queueKind
+	cause     error
 	// bypassedPeer is the presumed leader if the latest attempt went to its successor instead, or else nil.
 	bypassedPeer *peer
 	// triedNodes have been asked in the current pass of a replica read.

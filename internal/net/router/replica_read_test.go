@@ -78,3 +78,33 @@ func TestRefusedSnapshotReadKeepsItsCause(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedSnapshotReadsDoNotDelayWrite(t *testing.T) {
+	const readerCount, electionDuration = 48, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		electionStart := time.Now().Add(20 * time.Second)
+		cluster := &testCluster{answer: func(request *command.Request) *command.Response {
+			switch {
+			case request.Command == nil:
+				return &command.Response{Code: command.CodeSnapshotUnavailable}
+			case time.Since(electionStart) < electionDuration:
+				return &command.Response{Code: command.CodeNotLeader}
+			default:
+				return &command.Response{}
+			}
+		}}
+		requestRouter, stop := cluster.startRouter(10 * time.Second)
+		defer stop()
+		get := command.Query{Kind: command.QueryGet, Key: []byte("key"), Snapshot: &base.Snapshot{Generation: 1, Epoch: 1}}
+		for time.Now().Before(electionStart) {
+			requestRouter.Submit(&router.Call{Request: command.Request{Query: get, RequireBothSites: true}, Handler: handlerFunc(func(router.Outcome) {})})
+			time.Sleep(min(requestRouter.GetMaxTimeout()/readerCount, time.Until(electionStart)))
+		}
+		failures := make(chan error, 1)
+		requestRouter.Submit(&router.Call{
+			Request: command.Request{Command: encodeWrite(0)}, Handler: handlerFunc(func(outcome router.Outcome) { failures <- outcome.Err }),
+		})
+		require.NoError(t, <-failures)
+		require.Less(t, time.Since(electionStart), time.Second)
+	})
+}

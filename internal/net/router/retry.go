@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,12 +37,26 @@ const (
 	maxRefreshDeferral = 8 * timing.FailoverInterval
 )
 
-// retryQueues holds the Calls that wait for a leader. However many wait for one shard, only one of them,
+// queueKind says what the Calls of a retryQueue wait for. A refusal tells nothing about the Calls of another kind.
+type queueKind uint8
+
+const (
+	leaderQueue queueKind = iota
+	replicaReadQueue
+	newSnapshotQueue
+)
+
+type queueKey struct {
+	shard base.ShardID
+	kind  queueKind
+}
+
+// retryQueues holds the Calls that wait for a retry. However many wait in one queue, only one of them,
 // the probe, is sent after each backoff. The others follow once a probe is not refused.
 type retryQueues struct {
 	router *Router
 	mutex  sync.Mutex
-	queues map[base.ShardID]*retryQueue
+	queues map[queueKey]*retryQueue
 	// failingSince is the time of the first probe since a Call was last served, or zero.
 	failingSince atomic.Int64
 	lastProbeAt  time.Duration
@@ -96,22 +111,22 @@ type retryQueue struct {
 	refused bool
 }
 
-func (r *retryQueues) addCall(call *Call) {
-	shard := call.Request.Shard
+func (r *retryQueues) addCall(call *Call, kind queueKind) {
+	key := queueKey{call.Request.Shard, kind}
 	r.mutex.Lock()
 	if r.router.closed.Load() {
 		r.mutex.Unlock()
 		r.router.finishCall(call, nil, ErrClosed)
 		return
 	}
-	queue := r.queues[shard]
+	queue := r.queues[key]
 	if queue == nil {
 		now := r.router.getTime()
 		queue = &retryQueue{backoff: minBackoff, createdAt: now, nextProbe: now + minBackoff}
-		queue.timer = r.router.options.Environment.StartTimer(minBackoff, func() { r.probeShard(shard, queue) })
-		r.queues[shard] = queue
+		queue.timer = r.router.options.Environment.StartTimer(minBackoff, func() { r.probeShard(key, queue) })
+		r.queues[key] = queue
 	}
-	call.hopCount, call.isProbe = 0, false
+	call.hopCount, call.isProbe, call.queueKind = 0, false, kind
 	queue.refused = true
 	isExpiring := call.deadline <= queue.nextProbe
 	if !isExpiring {
@@ -124,9 +139,9 @@ func (r *retryQueues) addCall(call *Call) {
 }
 
 // probeShard runs when the backoff of queue has elapsed.
-func (r *retryQueues) probeShard(shard base.ShardID, queue *retryQueue) {
+func (r *retryQueues) probeShard(key queueKey, queue *retryQueue) {
 	r.mutex.Lock()
-	if r.queues[shard] != queue {
+	if r.queues[key] != queue {
 		r.mutex.Unlock()
 		return
 	}
@@ -134,13 +149,13 @@ func (r *retryQueues) probeShard(shard base.ShardID, queue *retryQueue) {
 	wasRefused, now := queue.refused, r.router.getTime()
 	if !wasRefused && queue.backoff >= backoffLimit {
 		r.mutex.Unlock()
-		r.releaseShard(shard)
+		r.releaseShard(key)
 		return
 	}
 	// The queue outlives an unanswered probe. If it started again at minBackoff, slow answers would cause
 	// more probes, which would slow the answers further.
 	backoffLimit = max(backoffLimit, min((now-queue.createdAt)/outageDivisor, maxOutageBackoff))
-	if r.router.table.Load().suspectsPrimaryVoters(shard) {
+	if r.router.table.Load().suspectsPrimaryVoters(key.shard) {
 		backoffLimit = max(backoffLimit, siteLossBackoff)
 	}
 	queue.refused, queue.backoff = false, min(2*queue.backoff, backoffLimit)
@@ -185,11 +200,11 @@ func (q *retryQueue) takeExpiredCalls(limit time.Duration) (expired []*Call) {
 	return expired
 }
 
-// releaseShard sends every Call that waits for shard.
-func (r *retryQueues) releaseShard(shard base.ShardID) {
+// releaseShard sends every Call in the queue of key.
+func (r *retryQueues) releaseShard(key queueKey) {
 	r.mutex.Lock()
-	queue := r.queues[shard]
-	delete(r.queues, shard)
+	queue := r.queues[key]
+	delete(r.queues, key)
 	r.mutex.Unlock()
 	if queue != nil {
 		queue.timer.Stop()
@@ -201,10 +216,12 @@ func (r *retryQueues) releaseShard(shard base.ShardID) {
 
 func (r *retryQueues) releaseAll() {
 	r.mutex.Lock()
-	shards := slices.Sorted(maps.Keys(r.queues))
+	keys := slices.SortedFunc(maps.Keys(r.queues), func(a, b queueKey) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.kind, b.kind))
+	})
 	r.mutex.Unlock()
-	for _, shard := range shards {
-		r.releaseShard(shard)
+	for _, key := range keys {
+		r.releaseShard(key)
 	}
 }
 

@@ -72,7 +72,7 @@ type Router struct {
 // New returns a Router with no topology.
 func New(options Options) *Router {
 	r := &Router{options: options}
-	r.retries = retryQueues{router: r, queues: map[base.ShardID]*retryQueue{}}
+	r.retries = retryQueues{router: r, queues: map[queueKey]*retryQueue{}}
 	r.sweepTimer = options.Environment.StartTimer(time.Hour, r.sweepConnections)
 	r.sweepTimer.Stop()
 	return r
@@ -157,7 +157,11 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 		}
 		if target == nil {
 			call.setCause(errUnreachable)
-			r.retries.addCall(call)
+			kind := leaderQueue
+			if call.isReplicaRead() {
+				kind = replicaReadQueue
+			}
+			r.retries.addCall(call, kind)
 			return
 		}
 		// Only a retry can tell whether an earlier attempt was applied, so it is never refused here.
@@ -203,7 +207,7 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 		if call.Request.Command != nil && call.state.Load()&stateMayBeAppended != 0 {
 			call.endAttempt(false)
 			call.setCause(errOverloaded)
-			r.retries.addCall(call)
+			r.retries.addCall(call, leaderQueue)
 			return
 		}
 	case command.CodeNotLeader, command.CodeLeadershipLost:
@@ -223,7 +227,7 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 	if cause == nil && isCurrent {
 		r.retries.observeService()
 		if call.isProbe {
-			r.retries.releaseShard(call.Request.Shard)
+			r.retries.releaseShard(queueKey{call.Request.Shard, call.queueKind})
 		}
 		r.finishCall(call, response, nil)
 		return
@@ -296,7 +300,7 @@ func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
 		return
 	}
 	if errors.Is(cause, errSnapshotDelayed) { // source is the leader.
-		r.retries.addCall(call)
+		r.retries.addCall(call, newSnapshotQueue)
 		return
 	}
 	call.hopCount++
@@ -309,7 +313,7 @@ func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
 	if call.hopCount < maxHopCount && (followedHint || hint == 0 && !r.table.Load().suspectsPrimaryVoters(call.Request.Shard)) {
 		r.dispatchCall(call, r.getTime())
 	} else {
-		r.retries.addCall(call)
+		r.retries.addCall(call, leaderQueue)
 	}
 }
 
