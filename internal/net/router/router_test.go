@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ type testCluster struct {
 	announcedStall time.Duration
 	// rateLimitedNode, unless zero, receives through a rateLimitedConnection.
 	rateLimitedNode base.NodeID
+	// serversByNode replaces the common server for some nodes.
+	serversByNode map[base.NodeID]*stream.Server
 
 	mutex        sync.Mutex
 	attemptCount int
@@ -74,7 +77,7 @@ func (c *testCluster) startRouter(maxWriteStall time.Duration) (*router.Router, 
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.connections = append(c.connections, serverEnd)
-			server.AddConnection(serverEnd)
+			cmp.Or(c.serversByNode[node.ID], server).AddConnection(serverEnd)
 			return clientEnd, nil
 		}),
 		RequestRefresh: func(base.NodeID) {}, ConnectionsPerNode: 2, MaxPendingSize: 1 << 30, AdoptsMaxWriteStall: true,
