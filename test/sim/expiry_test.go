@@ -4,10 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // The shard is idle, and the wall clocks of single nodes, of a site or of all nodes jump by up to a year before the put and
@@ -104,5 +107,26 @@ func TestTTLNeedsClusterVersion3(t *testing.T) {
 		attempt := c.SubmitAttempt(c.FindLeader(0), c.NewExpiringPut(0, 0, time.Second))
 		require.Equal(t, command.CodeInvalid, attempt.Response.Code)
 		require.Zero(t, attempt.Entry)
+	})
+}
+
+func TestKnownIssueClockStampsDelayExpiry(t *testing.T) {
+	t.Parallel()
+	const shardCount, ttl = 1024, time.Second
+	runScenario(t, Options{Seed: 1, ShardCount: shardCount, NodeCount: 2}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		var puts []*Operation
+		for shard := base.ShardID(1); shard < shardCount; shard++ {
+			puts = append(puts, c.NewExpiringPut(shard, 0, 30*time.Second))
+		}
+		c.RunOperations(time.Second, puts...)
+		var maxDelay time.Duration
+		for end := c.now + 12*time.Second; c.now < end; {
+			put := c.NewExpiringPut(0, 0, ttl)
+			c.RunOperations(time.Second, put)
+			c.PollUntil("the expiry", 12*time.Second, func() bool { return c.CountExpiringKeys(0) == 0 })
+			maxDelay = max(maxDelay, c.now-put.StartedAt-ttl)
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, maxDelay, 1500*time.Millisecond) })
 	})
 }
