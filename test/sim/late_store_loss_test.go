@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -83,6 +85,19 @@ func TestReadmissionRefusesReplacedStoreUnknownToSurvivors(t *testing.T) {
 		require.ErrorContains(t, c.readmitNode(voter), "dr import")
 		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
 		require.NoError(t, err)
+	})
+}
+
+func TestKnownIssueReadmissionGrantsStoreReplacedUnderEarlierRelease(t *testing.T) {
+	runUnknownReplacementTest(t, func(c *Cluster, voter *Process) {
+		voter.admissions = nil // An earlier release records none.
+		voter.release()
+		c.RunResumers(10*time.Second, nil)
+		err := c.readmitNode(voter)
+		if err != nil {
+			require.ErrorContains(t, err, "dr import")
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
 	})
 }
 
