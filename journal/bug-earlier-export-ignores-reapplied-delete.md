@@ -5,5 +5,5 @@
 - **Cause.** `recordOverlap` records only the writes that may be in both exports. The version of a later put is a conflict by itself, but a reapplied delete leaves no tombstone.
 - **Fix.** Under cluster version 4, the later export records each key that a client's transaction deletes. For the earlier export, that key is then `key_changed`.
 - **Elsewhere.** A value with a `ttl` gets the same record, because it can expire. A shard of cluster version 3 cannot store it, so a later export that is applied before `upgrade finalize` needs [another rule](bug-earlier-export-ignores-version-3-delete.md).
-- **Test.** sim: `TestEarlierExportConflictsWithReappliedDelete`.
+- **Test.** sim: `TestEarlierExportConflictsWithReappliedDelete` and `TestEarlierExportConflictsWithExpiredReappliedValue`.
 - **Cost.** One record for each such key in the export of a second or later promotion, and one more read for each absent key of the earlier export.

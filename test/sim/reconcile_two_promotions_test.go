@@ -222,3 +222,20 @@ func TestEarlierExportWithoutConditionsIsRefusedAfterLaterExport(t *testing.T) {
 		require.Equal(t, "1", s.readValue("counter0"))
 	})
 }
+
+// The value of the later export has expired, so the key has no version that shows it.
+func TestEarlierExportConflictsWithExpiredReappliedValue(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		file, secondFile := s.exportFromIdleShard(func() *Operation {
+			s.commitTransaction(s.makePut("hold0", 0))
+			hold := s.makePut("hold0", 0)
+			hold.Expiry = command.MakeExpiry(30*time.Second, time.Time{})
+			return s.NewWrite(0, command.Command{Writes: []command.Write{hold}})
+		})
+		require.Empty(t, s.applyExport(secondFile))
+		s.ResumeWrites()
+		s.RunFor(time.Minute)
+		require.Empty(t, s.readValue("hold0"))
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(file))
+	})
+}
