@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+)
+
+// hasSecondaryCopy reports whether a node of the secondary site has applied shard 0 through index.
+func (c *Cluster) hasSecondaryCopy(index base.LogIndex) bool {
+	return slices.ContainsFunc(c.GetSiteNodes(west), func(p *Process) bool {
+		return p.GetGroup(0) != nil && p.getShardState(0).Applied.Index >= index
+	})
+}
+
+// blockImageTransfers keeps every new secondary replica empty, and returns the commit index of shard 0.
+func (c *Cluster) blockImageTransfers() base.LogIndex {
+	c.Network.Filter = func(frame *Frame) bool { return frame.Lane != env.LaneBulk || frame.To.Spec.Site == east }
+	return c.FindLeader(0).GetGroup(0).GetCommitIndex()
+}
+
+func TestKnownIssueLinkCutDuringDrainDeletesSecondaryCopies(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		index := c.blockImageTransfers()
+		for _, p := range layout[topology.SlotSecondaryVoter:] {
+			c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: p.Spec.Name})
+		}
+		c.RunFor(15 * time.Second)
+		heal := c.Network.CutLink()
+		c.RunFor(15 * time.Second)
+		require.True(t, c.hasSecondaryCopy(index))
+		heal()
+		c.RunFor(30 * time.Second)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, c.hasSecondaryCopy(index)) })
+	})
+}
