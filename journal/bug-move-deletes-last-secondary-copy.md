@@ -7,6 +7,10 @@
   the report said that the lost sync state was retained. Without the drain or the repair, nothing was lost.
 - **Cause.** `planRemoval` removes an unreachable learner outside the layout without `isSitePopulated`, and a third voter makes the secondary voter such a learner.
   `assessShard` assumes that a current disk still has every replica that it has held.
-- **Elsewhere.** From reading only: the same rule removes a primary replica whose successor is still log-only.
-- **Status.** Open, and no fix was attempted.
-- **Test.** `TestKnownIssueLinkCutDuringDrainDeletesSecondaryCopies`.
+- **Fix.** `isCopyRedundant` keeps an unreachable learner until a current member of its site, and two in all, hold the data and the latest configuration. A retired store is
+  removed at once. A configuration of 16 members drops its newest surplus learner, so that failed successors cannot block the next one.
+  The verdict names the later sync states of a shard whose best log lacks the marker of a consented state, which covers a leader of an earlier release from cluster version 3 on.
+- **Elsewhere.** The same rule removed a primary replica whose successor was still log-only. `isSitePopulated` accepted a successor that was up to 1,024 entries behind,
+  or that a new leader only presumed current. Both are fixed. For `dr import`, see [its file](bug-import-deletes-secondary-copies.md).
+- **Cost.** The kept member holds back the retain index like any absent member, and its drain ends only after the copy.
+- **Tests.** `TestLinkCutDuringDrainKeepsSecondaryCopies`, `TestVerdictNamesSyncStateOfDeletedReplica`, and `internal/protocol/membership/removal_test.go`.

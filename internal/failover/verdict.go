@@ -62,7 +62,8 @@ func (f *siteFacts) isDamaged(logs []ReplicaLog) (isDamaged bool) {
 //     answered with current disks, the best of their logs has every write. Otherwise both IDs are named.
 //  3. Later state IDs that are not sync. A majority within the primary site commits these. They are named.
 //  4. Later sync state IDs. They follow a marker that the log lacks, and an async state in which the members may
-//     have changed without this site. They are named unless every store of the site answered with a current disk.
+//     have changed without this site. They are named unless every store of the site answered with a current disk, and
+//     none has deleted a newer replica; see lacksConsentedMarker.
 //
 // By the evidence, no write carries a state ID above highestAcked. switchover.go has an exception to group 3.
 // In a damaged shard any write may be unreadable, so every state ID is named.
@@ -76,13 +77,19 @@ func (f *siteFacts) assessShard(logs []ReplicaLog) (ids []base.StateID, missing 
 		firstID = base.InitialStateID
 	}
 	for id := range f.stateIDGaps.IterateStateIDs(firstID, f.highestAcked) {
-		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom ||
+		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom && !f.lacksConsentedMarker(logs) ||
 			f.isConfinedToSurvivors(id)
 		if !isRetained || len(logs) == 0 || len(missing) > 0 || f.isDamaged(logs) {
 			ids = append(ids, id)
 		}
 	}
 	return ids, missing
+}
+
+// lacksConsentedMarker reports whether the site has lost its newest replica of a shard: a node consents to a sync state
+// only after a voter of its site has stored each marker. A leader of an earlier release can remove that replica too early.
+func (f *siteFacts) lacksConsentedMarker(logs []ReplicaLog) bool {
+	return len(logs) == 0 || logs[0].computeLatest().Marker+1 < f.consentedSyncID
 }
 
 // findMissingMembers returns the last marker that is known to be committed, and the members in this site

@@ -67,6 +67,19 @@ func TestVerdict(t *testing.T) {
 	}
 }
 
+// Every disk is current, but the replica that held the marker of state 3 is deleted.
+func TestVerdictNamesSyncStateOfDeletedReplica(t *testing.T) {
+	logs := RankLogs([]ReplicaLog{makeLog(3, 1, makeConfigEntry(3))})
+	for consentedSyncID, expected := range map[base.StateID][]base.StateID{1: {2, 3, 5}, 4: {2, 3, 4, 5}} {
+		facts := siteFacts{
+			stateBounds: stateBounds{active: 5, last: 5, highestUsed: 5, highestAcked: 5, consentedSyncID: consentedSyncID},
+			site:        secondarySite, stores: map[base.StoreID]bool{logs[0].ID.GetStore(): true},
+		}
+		ids, _ := facts.assessShard(logs)
+		require.Equal(t, expected, ids, "consentedSyncID=%d", consentedSyncID)
+	}
+}
+
 // shardHistory is one leader's log, with the prefix of it that each secondary replica holds.
 type shardHistory struct {
 	stateID, markerID base.StateID

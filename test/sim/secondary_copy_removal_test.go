@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // hasSecondaryCopy reports whether a node of the secondary site has applied shard 0 through index.
@@ -28,7 +26,7 @@ func (c *Cluster) blockImageTransfers() base.LogIndex {
 	return c.FindLeader(0).GetGroup(0).GetCommitIndex()
 }
 
-func TestKnownIssueLinkCutDuringDrainDeletesSecondaryCopies(t *testing.T) {
+func TestLinkCutDuringDrainKeepsSecondaryCopies(t *testing.T) {
 	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
 		index := c.blockImageTransfers()
 		for _, p := range layout[topology.SlotSecondaryVoter:] {
@@ -40,6 +38,12 @@ func TestKnownIssueLinkCutDuringDrainDeletesSecondaryCopies(t *testing.T) {
 		require.True(t, c.hasSecondaryCopy(index))
 		heal()
 		c.RunFor(30 * time.Second)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, c.hasSecondaryCopy(index)) })
+		require.True(t, c.hasSecondaryCopy(index))
+		c.Network.Filter = nil
+		c.RunFor(time.Minute)
+		for _, p := range layout[topology.SlotSecondaryVoter:] {
+			require.Nil(t, p.GetGroup(0), "the drain of %s has not finished", p.Spec.Name)
+		}
+		require.True(t, c.hasSecondaryCopy(index))
 	})
 }

@@ -192,6 +192,7 @@ func (r *replica) buildView() *membership.View {
 			HasOlderTopology: p.hasOlderTopology(p.findPeer(member.ID.GetNode())),
 			IsDraining:       p.isDraining(member.ID.GetNode()),
 			MayBeRetired:     r.mayBeRetired(member.ID.GetStore()),
+			IsRetired:        p.isStoreGone(member.ID.GetStore()),
 		})
 	}
 	for slot, id := range r.getLayout() {

@@ -60,6 +60,8 @@ type Member struct {
 	// MayBeRetired is set if the controllers have removed the member's node or retired its store, or are about to. The
 	// member answers until it learns of that, but cannot take a vote: the decision relied on the other voters.
 	MayBeRetired bool
+	// IsRetired is set if the member's store can never return: it is replaced or quarantined, or its node is removed.
+	IsRetired bool
 }
 
 // Target is a slot of the layout. Store is zero for an empty slot.
@@ -227,7 +229,7 @@ func (v *View) planRemoval() Step {
 		case !member.Voter && v.isAvailableThirdVoter(member) && v.needsThirdVoter() && v.countMembers(v.isAvailableThirdVoter) == 1:
 		// A log-only successor lacks the earlier entries, so this member may hold their second copy.
 		case !member.Voter && member.LacksData && !member.Health.Has(Replaced) && v.countMembers(holdsDataAndConfig) < 2:
-		case !member.Voter && (member.LacksData || !member.Health.Has(Reachable) || v.isSitePopulated(member.Site)):
+		case !member.Voter && (member.LacksData || v.isCopyRedundant(member) || v.exceedsMemberLimit(i)):
 			return Step{Config: v.copyConfig(member.ID)}
 		// A replaced voter never answers again. Demoting the other site's voter under the two-site rule
 		// could not commit, and would prevent the learner swap.
@@ -240,10 +242,34 @@ func (v *View) planRemoval() Step {
 
 func holdsDataAndConfig(member *Member) bool { return !member.LacksData && !member.LacksConfig }
 
-// isSitePopulated reports whether every store that the layout has in site is a current member with data.
+// isCurrentCopy reports whether member holds every entry that committed with the vote of a present learner. IsCurrent
+// alone allows a lag, and a new leader presumes it.
+func isCurrentCopy(member *Member) bool { return member.IsCurrent && holdsDataAndConfig(member) }
+
+// isCopyRedundant reports whether the shard can do without the data of a learner outside the layout. An unreachable one
+// deletes its replica when it returns, and may be the last in its site with a sync write, or the second copy of any write.
+func (v *View) isCopyRedundant(learner *Member) bool {
+	if learner.Health.Has(Replaced) || v.isSitePopulated(learner.Site) {
+		return true
+	}
+	isSuccessor := func(m *Member) bool { return m.Site == learner.Site && isCurrentCopy(m) }
+	return !learner.Health.Has(Reachable) && (learner.IsRetired || v.countMembers(isSuccessor) > 0 && v.countMembers(isCurrentCopy) >= 2)
+}
+
+// exceedsMemberLimit reports whether the configuration is full, and the member at index is its newest learner outside the
+// layout in a site with several. Those accumulate only while no copy finishes, so the older ones have the data.
+func (v *View) exceedsMemberLimit(index int) bool {
+	isSurplus := func(m Member) bool {
+		return m.Site == v.Members[index].Site && !m.Voter && !m.LacksData && v.findSlot(m.ID) == topology.SlotCount
+	}
+	return len(v.Members) == raft.MaxMemberCount && !slices.ContainsFunc(v.Members[index+1:], isSurplus) &&
+		v.countMembers(func(m *Member) bool { return isSurplus(*m) }) >= topology.SlotCount
+}
+
+// isSitePopulated reports whether every store that the layout has in site is a member with a current copy.
 func (v *View) isSitePopulated(site base.SiteID) bool {
 	for _, target := range v.Targets {
-		isCurrent := func(m Member) bool { return m.ID.GetStore() == target.Store && m.IsCurrent && !m.LacksData }
+		isCurrent := func(m Member) bool { return m.ID.GetStore() == target.Store && isCurrentCopy(&m) }
 		if target.Store != 0 && target.Site == site && !slices.ContainsFunc(v.Members, isCurrent) {
 			return false
 		}
