@@ -24,6 +24,8 @@ type Choice struct {
 	Log ReplicaLog
 	// Partner is the best other survivor with data, or zero.
 	Partner base.ReplicaID
+	// Learner is the result of chooseSecondaryReplica unless that is a voter. It is zero in a promotion.
+	Learner base.ReplicaID
 	// Undo, unless zero, removes the writes that a consistent promotion does not keep.
 	Undo command.Undo
 	// firstRemoved is raft.Recovery.FirstRemoved.
@@ -45,6 +47,19 @@ func makeChoice(ranked []ReplicaLog) Choice {
 		}
 	}
 	return choice
+}
+
+// chooseSecondaryReplica returns the best of the ranked logs in secondarySite that can follow chosen, or zero. A forced
+// configuration must keep it: a replica that is no member is deleted before its site has a new copy of the sync writes.
+func chooseSecondaryReplica(chosen *ReplicaLog, ranked []ReplicaLog, secondarySite base.SiteID) base.ReplicaID {
+	config := chosen.computeLatest().Config
+	for _, log := range ranked {
+		if member := config.FindMember(log.ID); member != nil && member.Site == secondarySite && !log.Committed.IsLogOnly &&
+			log.GetRecoveryNumber() == chosen.GetRecoveryNumber() && log.MissingUndo.Target == 0 {
+			return log.ID
+		}
+	}
+	return 0
 }
 
 func computeFirstRecoveryNumber(generation base.Generation) uint32 {
@@ -84,9 +99,9 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 			c.Log.Shard, group.GetID(), group.GetLastID(), c.Log.ID, c.Log.GetLastID())
 	}
 	config := &raft.Config{NextSerial: max(group.GetConfig().NextSerial, c.Partner.GetSerial()) + serialGap}
-	for _, id := range []base.ReplicaID{c.Log.ID, c.Partner} {
+	for _, id := range []base.ReplicaID{c.Log.ID, c.Partner, c.Learner} {
 		if node := cluster.FindNode(id.GetNode()); node != nil {
-			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true, LogOnly: id == c.Log.ID && group.IsLogOnly()})
+			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: c.IsVoter(id), LogOnly: id == c.Log.ID && group.IsLogOnly()})
 		}
 	}
 	if err := config.Validate(); err != nil {
@@ -166,6 +181,9 @@ func DecodeChoices(message *failoverpb.Choices, shardCount int) ([]*Choice, erro
 	choices := make([]*Choice, shardCount)
 	for i, log := range logs {
 		choices[log.Shard] = &Choice{Log: log, Partner: base.ReplicaID(message.Partners[i]), MinEpoch: base.Epoch(message.MinEpoch)}
+		if i < len(message.Learners) {
+			choices[log.Shard].Learner = base.ReplicaID(message.Learners[i])
+		}
 		if i < len(message.MinRecoveryNumbers) {
 			choices[log.Shard].MinRecoveryNumber = message.MinRecoveryNumbers[i]
 		}

@@ -47,10 +47,12 @@ func (c *Coordinator) forceChoices(view *clusterView, choices []Choice, options 
 		}
 		batch := slices.Clone(choices[:len(logs)])
 		choices = choices[len(logs):]
+		message := &failoverpb.Choices{MinRecoveryNumbers: response.RecoveryEpochs, MinEpoch: uint64(minEpoch)}
 		for index := range batch {
 			batch[index].Log = logs[index]
+			message.Learners = append(message.Learners, uint64(batch[index].Learner))
 		}
-		message := addChoices(&failoverpb.Choices{MinRecoveryNumbers: response.RecoveryEpochs, MinEpoch: uint64(minEpoch)}, batch)
+		addChoices(message, batch)
 		_, err = c.runStep(view, view.listIntact(0, 1), &failoverpb.Request{Step: &failoverpb.Request_Force{Force: message}})
 		failure = errors.Join(failure, err)
 	}

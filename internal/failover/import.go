@@ -75,8 +75,8 @@ type importPlan struct {
 	heldShards []base.ShardID
 }
 
-// ImportShards continues each shard that has no majority from a stopped store, unless a running node has a log
-// that is at least as good. Its preconditions are those of RecoverShards.
+// ImportShards continues each shard that has no majority from a stopped store, unless a running node has the
+// best log by RankLogs. Its preconditions are those of RecoverShards.
 func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecoveryReport, error) {
 	view, deadNodes, liveLogs, err := c.surveyShards(options.RecoverOptions)
 	if err != nil {
@@ -182,6 +182,10 @@ func (v *clusterView) planImport(
 			plan.logs, plan.targets[best.Shard] = append(plan.logs, best), chooseImportTarget(&best, candidates)
 			plan.shardsByStore[storeIndex] = append(plan.shardsByStore[storeIndex], best.Shard)
 			plan.copies[best.Shard] = listCopies(ranked, storeIndexes)
+			// SendShards completes an undo without a log entry, and such an image must replace every other replica.
+			if best.MissingUndo.Target == 0 && !slices.Contains(options.Stores[storeIndex].HeldShards, best.Shard) {
+				plan.copies[best.Shard].learner = chooseSecondaryReplica(&best, live, v.getSecondarySite())
+			}
 			report.Shards = append(report.Shards, describeShard(shard, ranked))
 		}
 	}
@@ -276,7 +280,10 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 	}
 	salvage := &importSalvage{coordinator: c, view: view, plan: plan, options: options, send: send}
 	for index, shards := range plan.shardsByStore {
-		corruptShards, err := options.Stores[index].SendShards(shards, send)
+		corruptShards, err := options.Stores[index].SendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
+			chunk.Learner = uint64(plan.copies[shard].learner)
+			return send(shard, chunk)
+		})
 		if err != nil && len(corruptShards) == 0 {
 			return fmt.Errorf("some shards are not imported yet: %w", err)
 		}

@@ -40,6 +40,8 @@ type shardCopies struct {
 	// storeIndexes refer to ImportOptions.Stores, and start with the store of best.
 	storeIndexes []int
 	runningNodes []base.NodeID
+	// learner is the running replica that stays a member, or zero. It cannot follow a salvaged image, which may lack records.
+	learner base.ReplicaID
 }
 
 func listCopies(ranked []ReplicaLog, storeIndexes map[base.StoreID]int) *shardCopies {

@@ -17,8 +17,10 @@ type ImportedShard struct {
 	Log *ReplicaLog
 	// Meta is that of the image.
 	Meta raft.ImageMeta
-	// Term is that of the forced configuration, whose only member is the new replica.
+	// Term is that of the forced configuration, whose only voter is the new replica.
 	Term base.Term
+	// Learner is the other member of that configuration, or zero.
+	Learner base.ReplicaID
 	// MinSerial exceeds the serial number of every earlier member.
 	MinSerial uint32
 	// MinEpoch is a lower bound for the forced configuration.
@@ -62,7 +64,7 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 		meta := log.computeLatest()
 		p.installers[log.Shard] = p.host.BeginImport(ImportedShard{
 			Shard: log.Shard, Log: log, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*serialGap,
-			MinEpoch: minEpoch,
+			MinEpoch: minEpoch, Learner: base.ReplicaID(chunk.Learner),
 		})
 	}
 	installer := p.installers[log.Shard]

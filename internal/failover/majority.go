@@ -188,6 +188,9 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 			continue
 		}
 		choice := makeRecoveryChoice(logs)
+		if id := chooseSecondaryReplica(&choice.Log, logs, view.getSecondarySite()); !choice.IsVoter(id) {
+			choice.Learner = id
+		}
 		affected = describeShard(shard, []ReplicaLog{choice.Log})
 		if err := checkRecoveryLimit(shard, choice.computeTerm(view.Generation), view.Generation); err != nil {
 			return nil, nil, err

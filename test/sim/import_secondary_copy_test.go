@@ -11,9 +11,48 @@ import (
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
-func TestKnownIssueImportDeletesSecondaryCopies(t *testing.T) {
+func TestImportKeepsSecondaryCopies(t *testing.T) {
 	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
 		index := c.blockImageTransfers()
+		options := c.makeImportOptionsWithout(layout[:topology.SlotSecondaryVoter]...)
+		require.True(t, c.hasSecondaryCopy(index))
+		_, err := c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+		c.RunFor(30 * time.Second)
+		require.True(t, c.hasSecondaryCopy(index))
+	})
+}
+
+// The kept replica lacks the writes of an outage, so it needs an image, which does not arrive before the promotion.
+func TestImportKeepsLaggingSecondaryCopy(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		index := c.blockImageTransfers()
+		heal := c.Network.CutLink()
+		c.waitForState(2)
+		c.runPuts(1)
+		options := c.makeImportOptionsWithout(layout[:topology.SlotSecondaryVoter]...)
+		heal()
+		c.RunFor(3 * time.Second)
+		_, err := c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+		c.RunFor(30 * time.Second)
+		require.True(t, c.hasSecondaryCopy(index))
+		evidence := c.DestroySite(east)
+		c.Network.Filter = nil
+		report, lost := c.Promote(evidence)
+		require.Len(t, lost, 1, "only the async write")
+		require.Len(t, report.Shards[0].MissingMembers, 1, "the other secondary replica is deleted")
+	})
+}
+
+func TestKnownIssueSalvagingImportDeletesSecondaryCopies(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		c.RunOperations(5*time.Second, c.NewPut(0, 0), c.NewPut(0, 1))
+		c.RunFor(time.Second)
+		index := c.blockImageTransfers()
+		for _, p := range layout[:topology.SlotSecondaryVoter] {
+			p.DamageValue(0, 0)
+		}
 		options := c.makeImportOptionsWithout(layout[:topology.SlotSecondaryVoter]...)
 		require.True(t, c.hasSecondaryCopy(index))
 		_, err := c.NewCoordinator(nil).ImportShards(options)

@@ -47,3 +47,27 @@ func TestLinkCutDuringDrainKeepsSecondaryCopies(t *testing.T) {
 		require.True(t, c.hasSecondaryCopy(index))
 	})
 }
+
+// Two voters die while a primary replica moves. The two best survivors are in the primary site.
+func TestRecoveryKeepsSecondaryCopy(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		index := c.blockImageTransfers()
+		learner := layout[topology.SlotLearner]
+		learnerID := learner.GetGroup(0).GetID()
+		heal := c.Network.Block(c.GetNodes(), []*Process{learner})
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: layout[topology.SlotPrimaryVoter].Spec.Name})
+		c.WaitUntil("the copy of the successor", time.Minute, func() bool {
+			return slices.ContainsFunc(c.GetSiteNodes(east), func(p *Process) bool {
+				return !slices.Contains(layout[:], p) && p.GetGroup(0) != nil && p.GetGroup(0).GetCommitIndex() > index
+			})
+		})
+		deadNodes := holdDownNodes(layout[topology.SlotLeader], layout[topology.SlotSecondaryVoter])
+		c.RunFor(2 * maxRetransmissionTime)
+		heal()
+		c.RunFor(5 * time.Second)
+		c.recoverShards(t, deadNodes)
+		c.RunFor(30 * time.Second)
+		require.True(t, c.hasSecondaryCopy(index))
+		require.NotNil(t, c.getLeaderConfig().FindMember(learnerID))
+	})
+}

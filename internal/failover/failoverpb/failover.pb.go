@@ -553,7 +553,9 @@ type ImportChunk struct {
 	// The lowest recovery number that no earlier import of the shard has used.
 	MinRecoveryNumber uint32 `protobuf:"varint,5,opt,name=min_recovery_number,json=minRecoveryNumber,proto3" json:"min_recovery_number,omitempty"`
 	// As in Choices.
-	MinEpoch      uint64 `protobuf:"varint,6,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	MinEpoch uint64 `protobuf:"varint,6,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	// A running replica that stays a member, or zero.
+	Learner       uint64 `protobuf:"fixed64,7,opt,name=learner,proto3" json:"learner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *ImportChunk) GetMinRecoveryNumber() uint32 {
 func (x *ImportChunk) GetMinEpoch() uint64 {
 	if x != nil {
 		return x.MinEpoch
+	}
+	return 0
+}
+
+func (x *ImportChunk) GetLearner() uint64 {
+	if x != nil {
+		return x.Learner
 	}
 	return 0
 }
@@ -2225,7 +2234,9 @@ type Choices struct {
 	// Empty, or parallel to partners: the lowest recovery number that no earlier recovery of the shard has used.
 	MinRecoveryNumbers []uint32 `protobuf:"varint,4,rep,packed,name=min_recovery_numbers,json=minRecoveryNumbers,proto3" json:"min_recovery_numbers,omitempty"`
 	// The lowest epoch of a forced entry. No snapshot that has been published has a higher one.
-	MinEpoch      uint64 `protobuf:"varint,5,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	MinEpoch uint64 `protobuf:"varint,5,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	// Empty, or parallel to partners: a further replica that stays a member, or zero.
+	Learners      []uint64 `protobuf:"varint,6,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2293,6 +2304,13 @@ func (x *Choices) GetMinEpoch() uint64 {
 		return x.MinEpoch
 	}
 	return 0
+}
+
+func (x *Choices) GetLearners() []uint64 {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
 }
 
 // ParticipantRecord is what a node stores besides its Proposal.
@@ -2506,14 +2524,15 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\x129\n" +
 	"\n" +
 	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\x12%\n" +
-	"\x0efence_revision\x18F \x01(\rR\rfenceRevision\"\xaa\x01\n" +
+	"\x0efence_revision\x18F \x01(\rR\rfenceRevision\"\xc4\x01\n" +
 	"\vImportChunk\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\bR\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x12.\n" +
 	"\x13min_recovery_number\x18\x05 \x01(\rR\x11minRecoveryNumber\x12\x1b\n" +
-	"\tmin_epoch\x18\x06 \x01(\x04R\bminEpoch\"U\n" +
+	"\tmin_epoch\x18\x06 \x01(\x04R\bminEpoch\x12\x18\n" +
+	"\alearner\x18\a \x01(\x06R\alearner\"U\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\bR\bproposal\x12\x1d\n" +
@@ -2664,13 +2683,14 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x12retained_snapshots\x18\x14 \x01(\v2\".twinkv.recovery.RetainedSnapshotsR\x11retainedSnapshots\"=\n" +
 	"\x11RetainedSnapshots\x12\x14\n" +
 	"\x05first\x18\x01 \x03(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x03(\x04R\x04last\"\xb5\x01\n" +
+	"\x04last\x18\x02 \x03(\x04R\x04last\"\xd1\x01\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
 	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\x120\n" +
 	"\x14min_recovery_numbers\x18\x04 \x03(\rR\x12minRecoveryNumbers\x12\x1b\n" +
-	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\"\x90\x04\n" +
+	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\x12\x1a\n" +
+	"\blearners\x18\x06 \x03(\x04R\blearners\"\x90\x04\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +

@@ -79,8 +79,12 @@ func (i *shardImport) createReplica(done func(error)) {
 	r := p.addReplica(i.Shard, id, raft.InitialState{Applied: i.Meta})
 	r.SaveHardState(r.group.GetHardState())
 	r.group.RaiseEpoch(i.MinEpoch)
+	members := []raft.Member{{ID: id, Site: p.options.Self.Site, Voter: true}}
+	if node := p.topology.FindNode(i.Learner.GetNode()); node != nil && node.ID != p.options.Self.ID {
+		members = append(members, raft.Member{ID: i.Learner, Site: node.Site})
+	}
 	r.group.ForceConfig(i.Term, &raft.Config{
-		Members: []raft.Member{{ID: id, Site: p.options.Self.Site, Voter: true}}, NextSerial: id.GetSerial() + 1,
+		Members: members, NextSerial: id.GetSerial() + 1,
 		Recoveries: i.Log.AppendRecovery(raft.RecoveryImport, i.Term, p.topology.ClusterVersion),
 	}, nil, failover.ListPromotionCommands(i.Meta.Term, p.topology)...)
 	p.log.SaveFlushedIndex(i.Shard, i.Meta.Index)
