@@ -239,3 +239,31 @@ func TestEarlierExportConflictsWithExpiredReappliedValue(t *testing.T) {
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(file))
 	})
 }
+
+// The first export requires that a key has expired. The second makes that key permanent.
+func TestLaterExportConflictsWithRequiredExpiry(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		hold := s.makePut("hold0", 0)
+		hold.Expiry = command.MakeExpiry(2*time.Minute, time.Time{})
+		version := s.commitTransaction(hold).Response.Result.Version
+		file, secondFile := s.exportUncommittedCommand(func() *Operation {
+			s.RunFor(130 * time.Second)
+			first := s.makeWriteUnlessPresent("first0", "hold0")
+			s.RunOperations(time.Minute, first)
+			require.Equal(t, command.StatusApplied, first.Response.Result.Status)
+			for _, node := range s.GetSiteNodes(west) { // A restarted node does not count the outage against the ttl.
+				node.Kill()
+				node.Start()
+			}
+			s.RunFor(time.Second)
+			return s.NewWrite(0, command.Command{
+				Conditions: []command.Condition{{Key: hold.Key, Version: version}},
+				Writes:     []command.Write{s.makePut("hold0", 0), s.makePut("second0", 0)},
+			})
+		}, func() { require.NotEmpty(t, s.readValue("hold0")) })
+		require.Empty(t, s.applyExport(file))
+		require.NotEmpty(t, s.readValue("first0"))
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(secondFile))
+		require.Empty(t, s.readValue("second0"))
+	})
+}

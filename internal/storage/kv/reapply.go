@@ -38,6 +38,7 @@ import (
 //     for any access. They need version.V4.
 //   - nothing, and then the byte 11 and an index, for a mergedRange. The fingerprint holds hasConflict, and above that its
 //     start. They need version.V4.
+//   - a key, and then the byte 12, for recordEarlierAbsence. It needs version.V4.
 //
 // The period also holds the tombstones.
 const reapplicationPeriod = 0
@@ -173,6 +174,7 @@ func (r reapplier) performWrite(write *command.ExportedWrite) error {
 	if !write.IsAbsent {
 		return nil
 	}
+	r.recordEarlierAbsence(write.Key)
 	current, err := r.batch.readHeader(r.handle, write.Key) // checkWrites has already read it.
 	if err != nil || current.expiry.deadline == 0 {
 		return err

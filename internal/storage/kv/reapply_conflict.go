@@ -136,6 +136,9 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 			isChanged, isRecorded, err = r.findLaterDelete(write)
 			isKnown = isKnown && isRecorded
 		}
+		if err == nil && !isChanged && current == 0 {
+			isChanged, err = r.findEarlierAbsence(write)
+		}
 		switch {
 		case isChanged || err != nil:
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, err

@@ -165,3 +165,18 @@ func (r reapplier) findLaterDelete(write *command.ExportedWrite) (isFound, isKno
 	firstCommand, err := next.loadSuffixedRecord(recordedPartsSuffix)
 	return false, firstCommand.result.Version != 0, err
 }
+
+// recordEarlierAbsence records, for the export of the last promotion, that the export of the one before requires key to be absent.
+func (r reapplier) recordEarlierAbsence(key []byte) {
+	if r.HasVersion4 && r.promotionCount < countPromotions(r.term) {
+		r.saveRecord(append(r.selectPromotion(r.promotionCount+1).makeRecordKey(key), earlierAbsenceSuffix), 0)
+	}
+}
+
+// findEarlierAbsence reports whether a client's write required a value of a key that recordEarlierAbsence has stored.
+func (r reapplier) findEarlierAbsence(write *command.ExportedWrite) (isFound bool, err error) {
+	if r.requiresValue(write) && r.promotionCount > 1 && !r.mayBeInOtherExport(*write) {
+		_, isFound, err = r.batch.loadRequestRecord(append(r.makeRecordKey(write.Key), earlierAbsenceSuffix))
+	}
+	return isFound, err
+}

@@ -22,6 +22,7 @@ const (
 	laterConditionSuffix
 	laterTransactionSuffix
 	mergedRangeSuffix
+	earlierAbsenceSuffix
 )
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {
