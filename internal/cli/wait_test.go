@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // makeSyncStatus returns a healthy cluster whose Nodes are east-1 to east-3, and then west-1 to west-3.
@@ -152,4 +154,13 @@ func TestWaitEndsDespiteShortGapsOfBlocker(t *testing.T) {
 		require.Error(t, err)
 		require.InDelta(t, test.expectedElapsed, elapsed, float64(test.period), "%+v", test)
 	}
+}
+
+func TestKnownIssueSwitchoverWaitsWithoutTimeout(t *testing.T) {
+	elapsed, err := simulateWait(t, makeSwitchoverCondition("west"), func(s *twinkvv1.Status) {
+		s.PrimarySite, s.SecondarySite = "west", "east"
+		s.SwitchoverRunning, s.Operation = true, "switchover: 0 shards remain"
+	})
+	require.Error(t, err)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, elapsed, 2*blockerTimeout) })
 }
