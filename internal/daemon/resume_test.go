@@ -1,0 +1,38 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+)
+
+// The descriptor limit applies to the whole process, so this test must not be parallel.
+func TestKnownIssueFailedListingCountsAsPurge(t *testing.T) {
+	p := newTestProcess(t)
+	require.NoError(t, os.MkdirAll(datadir.MakeQuarantinePath(p.Self.DataDirectory, time.Now()), 0o700))
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	isPurgeReported := func(descriptorLimit uint64) bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		machineLoop, err := loop.New(ctx, nil)
+		defer time.AfterFunc(500*time.Millisecond, cancel).Stop()
+		require.NoError(t, err)
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: limit.Max}))
+		p.reportPurge(machineLoop, &node.Node{})
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+		return ctx.Err() == nil
+	}
+	require.False(t, isPurgeReported(limit.Cur))
+	isReported := isPurgeReported(0)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isReported, "the quarantined store still exists") })
+}
