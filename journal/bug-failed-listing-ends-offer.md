@@ -4,5 +4,7 @@
 - **Trigger.** A node that missed a promotion returns, and briefly cannot list its data directory, for example for lack of file descriptors.
 - **Symptom.** After 2 s of `EMFILE`, the shard stayed unavailable in 4 of 4 runs. In the 2 with restarted controllers, `dr readmit` of the learner exited 0 while the voter ran, and 50 of 51 sync writes were absent. Without the fault, the shard resumed with all writes.
 - **Cause.** `ListQuarantineNames` uses `fs.Glob`, which hides I/O errors. On one empty result, `resumeShards` ends, `reportPurge` clears `HasQuarantinedStore`, and the controller ends the node's grants. This is a regression of [the end of a deleted store's grant](bug-grant-of-deleted-store-blocks-import.md).
-- **Status.** Open, and no fix was attempted.
-- **Test.** `TestKnownIssueFailedListingCountsAsPurge`.
+- **Fix.** The listing returns its error, and a running node then assumes that a store remains.
+- **Elsewhere.** A node lists the directory once at its start, and fails if it cannot. So does `node purge`.
+- **Test.** daemon: `TestFailedListingDoesNotCountAsPurge`.
+- **Cost.** None.

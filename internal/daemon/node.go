@@ -53,7 +53,11 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err != nil {
 		return err
 	}
-	basis := offline.NewBasis(p.findQuarantinedStores(), p.Logger)
+	quarantineNames, err := datadir.ListQuarantineNames(p.Self.DataDirectory)
+	if err != nil {
+		return err
+	}
+	basis := offline.NewBasis(p.findQuarantinedStores(quarantineNames), p.Logger)
 	defer basis.CloseStores()
 	machine, err := node.Open(machineLoop, log, database, node.Options{
 		Options: agent.Options{
@@ -62,7 +66,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		},
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
-		HasQuarantinedStore: len(p.listQuarantineNames()) > 0, Basis: basis,
+		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis,
 		RecordAdmission: func(admission datadir.Admission) error {
 			return datadir.RecordAdmission(p.Self.DataDirectory, admission)
 		},
@@ -83,7 +87,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	}
 	defer context.AfterFunc(ctx, func() { handOver(context.WithoutCancel(ctx), machineLoop, machine) })()
 	go func() {
-		p.resumeShards(machineLoop, machine)
+		p.resumeShards(machineLoop, machine, quarantineNames)
 		p.reportPurge(machineLoop, machine) // This ends the node's grant, so no import may be running.
 	}()
 	err = machineLoop.Run(nodeBackend)

@@ -28,14 +28,15 @@ const (
 	maxResumeInterval = 30 * time.Second
 )
 
-// listQuarantineNames returns the quarantine directories, the oldest first.
-func (p *Process) listQuarantineNames() []string {
-	return datadir.ListQuarantineNames(p.Self.DataDirectory)
+// mayHaveQuarantinedStore is true if the data directory cannot be listed.
+func (p *Process) mayHaveQuarantinedStore() bool {
+	names, err := datadir.ListQuarantineNames(p.Self.DataDirectory)
+	return len(names) > 0 || err != nil
 }
 
 // reportPurge tells machine once no quarantined store is left. Another one appears only after the machine has stopped.
 func (p *Process) reportPurge(machineLoop *loop.Loop, machine *node.Node) {
-	for len(p.listQuarantineNames()) > 0 {
+	for p.mayHaveQuarantinedStore() {
 		if periodic.WaitForInterval(machineLoop.GetContext(), purgeCheckInterval) != nil {
 			return
 		}
@@ -44,8 +45,8 @@ func (p *Process) reportPurge(machineLoop *loop.Loop, machine *node.Node) {
 }
 
 // findQuarantinedStores returns the stores in the readable quarantine directories, the oldest first.
-func (p *Process) findQuarantinedStores() (sources []offline.Source) {
-	for _, name := range p.listQuarantineNames() {
+func (p *Process) findQuarantinedStores(names []string) (sources []offline.Source) {
+	for _, name := range names {
 		found, _ := offline.FindSources([]string{filepath.Join(p.Self.DataDirectory, name)}) // resumeShards reports it.
 		sources = append(sources, found...)
 	}
@@ -53,8 +54,8 @@ func (p *Process) findQuarantinedStores() (sources []offline.Source) {
 }
 
 // listResumerSources is findQuarantinedStores with an unreadable source for each directory in which no store is found.
-func (p *Process) listResumerSources() (sources []offline.Source) {
-	for _, name := range p.listQuarantineNames() {
+func (p *Process) listResumerSources(names []string) (sources []offline.Source) {
+	for _, name := range names {
 		found, err := offline.FindSources([]string{filepath.Join(p.Self.DataDirectory, name)})
 		if len(found) == 0 {
 			found = []offline.Source{offline.MakeUnreadableSource(name, cmp.Or(err, fmt.Errorf("the directory holds no store: %w", wal.ErrCorrupt)))}
@@ -65,15 +66,15 @@ func (p *Process) listResumerSources() (sources []offline.Source) {
 }
 
 // resumeShards runs a reconcile.Resumer on the quarantined stores until it has finished, none is left, or the node stops.
-func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
-	sources := p.listResumerSources()
+func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node, quarantineNames []string) {
+	sources := p.listResumerSources(quarantineNames)
 	if len(sources) == 0 {
 		return
 	}
 	var err error
 	ctx := machineLoop.GetContext()
 	resumer := p.newResumer(ctx, machineLoop, machine, sources)
-	for interval, isFinished := resumeInterval, false; !isFinished && len(p.listQuarantineNames()) > 0; {
+	for interval, isFinished := resumeInterval, false; !isFinished && p.mayHaveQuarantinedStore(); {
 		select {
 		case <-ctx.Done():
 			return

@@ -7,17 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/daemon/loop"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 )
 
 // The descriptor limit applies to the whole process, so this test must not be parallel.
-func TestKnownIssueFailedListingCountsAsPurge(t *testing.T) {
+func TestFailedListingDoesNotCountAsPurge(t *testing.T) {
 	p := newTestProcess(t)
 	require.NoError(t, os.MkdirAll(datadir.MakeQuarantinePath(p.Self.DataDirectory, time.Now()), 0o700))
 	var limit syscall.Rlimit
@@ -33,6 +31,5 @@ func TestKnownIssueFailedListingCountsAsPurge(t *testing.T) {
 		return ctx.Err() == nil
 	}
 	require.False(t, isPurgeReported(limit.Cur))
-	isReported := isPurgeReported(0)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isReported, "the quarantined store still exists") })
+	require.False(t, isPurgeReported(0), "the quarantined store still exists")
 }

@@ -24,7 +24,9 @@ func TestQuarantinedStoreRecordsItsRollback(t *testing.T) {
 				result, results = results[0], results[1:]
 				return result
 			}))
-		sources := p.findQuarantinedStores()
+		names, listError := datadir.ListQuarantineNames(p.Self.DataDirectory)
+		require.NoError(t, listError)
+		sources := p.findQuarantinedStores(names)
 		require.Len(t, sources, 1)
 		require.Equal(t, expected, sources[0].IsRolledBack)
 	}

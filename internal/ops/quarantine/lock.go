@@ -31,6 +31,7 @@ func WaitForUnlockedStores(ctx context.Context, dataDirectory string, timeout ti
 		return errors.Is(err, disk.ErrLocked)
 	}
 	return retry.PollUntil(ctx, lockPollInterval, func() (bool, error) {
-		return !slices.ContainsFunc(datadir.ListQuarantineNames(dataDirectory), isLocked) || time.Now().After(deadline), nil
+		names, err := datadir.ListQuarantineNames(dataDirectory)
+		return !slices.ContainsFunc(names, isLocked) || time.Now().After(deadline), err
 	})
 }

@@ -73,13 +73,14 @@ func MoveStoreAside(dataDirectory string, owner datadir.Owner, waitUntilUnneeded
 // keeps each store that may hold the only copy of an acknowledged write, and the error names it.
 func PurgeStores(dataDirectory string, cluster Cluster, isLossConfirmed bool) (deletedPaths []string, err error) {
 	purgedPath := filepath.Join(dataDirectory, purgedName)
-	if _, err := os.ReadDir(dataDirectory); err != nil {
+	names, err := datadir.ListQuarantineNames(dataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	if err := os.RemoveAll(purgedPath); err != nil {
 		return nil, err
 	}
-	for _, name := range datadir.ListQuarantineNames(dataDirectory) {
+	for _, name := range names {
 		path := filepath.Join(dataDirectory, name)
 		fingerprint, _ := offline.ReadFingerprint(path) // An unreadable store matches no export.
 		storeErr := visitIdentity(path, func(identity raftlog.Identity) error {

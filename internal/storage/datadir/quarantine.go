@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -35,9 +36,14 @@ func MakeQuarantinePath(dataDirectory string, now time.Time) string {
 }
 
 // ListQuarantineNames returns the quarantined stores in dataDirectory, the oldest first.
-func ListQuarantineNames(dataDirectory string) []string {
-	names, _ := fs.Glob(os.DirFS(dataDirectory), QuarantinePrefix+"*") // The pattern is valid.
-	return names
+func ListQuarantineNames(dataDirectory string) (names []string, _ error) {
+	entries, err := os.ReadDir(dataDirectory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), QuarantinePrefix) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
 }
 
 // MoveStore durably renames a store within its data directory.
