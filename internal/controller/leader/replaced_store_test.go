@@ -3,6 +3,7 @@ package leader
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -10,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestVersion3PromotionDoesNotCountLastStoreAsReplaced(t *testing.T) {
@@ -32,4 +34,13 @@ func TestVersion3PromotionDoesNotCountLastStoreAsReplaced(t *testing.T) {
 	appendNodeEvent(2, "west-1 joined with a new disk, epoch 12")
 	require.False(t, leader.mayBeReplacedStore(node, lastStore))
 	require.True(t, leader.mayBeReplacedStore(node, lastStore-1))
+}
+
+func TestKnownIssueTrimmedAuditLogCountsLastStoreAsReplaced(t *testing.T) {
+	lastStore := base.MakeStoreID(1, 1)
+	node := &topology.Node{ID: 1, Name: "west-1", StoreSerial: 1 + base.StoreSerialGap + 1}
+	leader := &Leader{state: &metadata.State{Stored: &controlpb.ClusterState{Generation: 2}}}
+	require.False(t, leader.mayBeReplacedStore(node, lastStore))
+	node.StoreSerial++
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, leader.mayBeReplacedStore(node, lastStore)) })
 }
