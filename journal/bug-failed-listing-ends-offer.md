@@ -6,5 +6,6 @@
 - **Cause.** `ListQuarantineNames` uses `fs.Glob`, which hides I/O errors. On one empty result, `resumeShards` ends, `reportPurge` clears `HasQuarantinedStore`, and the controller ends the node's grants. This is a regression of [the end of a deleted store's grant](bug-grant-of-deleted-store-blocks-import.md).
 - **Fix.** The listing returns its error, and a running node then assumes that a store remains.
 - **Elsewhere.** A node lists the directory once at its start, and fails if it cannot. So does `node purge`.
-- **Test.** daemon: `TestFailedListingDoesNotCountAsPurge`.
+  The same call decided whether a state directory is of cluster version 1 or 2, so a failed listing could have deleted that state as an empty database. It now fails too.
+- **Test.** daemon: `TestFailedListingDoesNotCountAsPurge`. statedir: `TestFailedListingDoesNotSkipConversion`.
 - **Cost.** None.

@@ -19,17 +19,12 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-const manifestPattern = "MANIFEST-*"
-
-// HasDatabase reports whether the directory path has a file of a Pebble database.
-func HasDatabase(path string) bool {
-	names, _ := fs.Glob(os.DirFS(path), manifestPattern) // The pattern is valid.
-	return len(names) > 0
-}
+// ManifestPattern matches the name of a file that every Pebble database has.
+const ManifestPattern = "MANIFEST-*"
 
 // RemoveEmptyDatabase deletes the files of an empty Pebble database in the directory path, and no others.
 func RemoveEmptyDatabase(path string) (err error) {
-	for _, pattern := range []string{"*.log", "LOCK", "OPTIONS-*", "marker.*", manifestPattern} {
+	for _, pattern := range []string{"*.log", "LOCK", "OPTIONS-*", "marker.*", ManifestPattern} {
 		names, _ := fs.Glob(os.DirFS(path), pattern) // The pattern is valid.
 		for _, name := range names {
 			err = errors.Join(err, os.Remove(filepath.Join(path, name)))

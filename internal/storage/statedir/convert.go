@@ -34,11 +34,12 @@ const (
 )
 
 // NeedsConversion reports whether the store at storePath has the state of cluster version 1 or 2, or the files of an
-// interrupted conversion.
+// interrupted conversion. It is also true if that state cannot be listed.
 func NeedsConversion(storePath string) bool {
 	path := filepath.Join(storePath, datadir.StateDirectory)
 	_, err := os.Stat(path + conversionSuffix)
-	return err == nil || isLegacyDirectory(path)
+	isLegacy, listError := isLegacyDirectory(path)
+	return err == nil || isLegacy || listError != nil
 }
 
 // ConvertStore gives the store at storePath the current format. It needs options.Logger. Its durable steps are:
@@ -58,7 +59,10 @@ func ConvertStore(ctx context.Context, storePath string, logDirectory disk.FS, o
 		}
 		return os.RemoveAll(temporaryPath)
 	}
-	if err := removeTemporary(); err != nil || !isLegacyDirectory(path) {
+	if err := removeTemporary(); err != nil {
+		return err
+	}
+	if isLegacy, err := isLegacyDirectory(path); !isLegacy {
 		return err
 	}
 	err := copyDatabase(ctx, path, temporaryPath, options)

@@ -32,17 +32,27 @@ func OpenEngine(storePath string, logDirectory disk.FS, options engine.Options) 
 
 // isLegacyDirectory reports whether the state in path is a Pebble database. A database beside files of the engine is not
 // the state: an earlier binary creates an empty one before it refuses the store's log.
-func isLegacyDirectory(path string) bool {
-	hasFile := func(pattern string) bool {
-		names, _ := fs.Glob(os.DirFS(path), pattern) // The pattern is valid.
-		return len(names) > 0
+func isLegacyDirectory(path string) (bool, error) {
+	entries, err := os.ReadDir(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
-	return legacy.HasDatabase(path) && !slices.ContainsFunc([]string{engine.ManifestName, "*.keys"}, hasFile)
+	hasFile := func(pattern string) bool {
+		return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+			isMatch, _ := filepath.Match(pattern, entry.Name()) // The pattern is valid.
+			return isMatch
+		})
+	}
+	return hasFile(legacy.ManifestPattern) && !slices.ContainsFunc([]string{engine.ManifestName, "*.keys"}, hasFile), nil
 }
 
 func openDirectory(path string, logDirectory disk.FS, options engine.Options) (engine.Engine, error) {
 	options.Kinds = kv.ListEngineKinds()
-	open, isLegacy := disk.OpenBufferedDirectory, isLegacyDirectory(path)
+	isLegacy, err := isLegacyDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	open := disk.OpenBufferedDirectory
 	if options.ReadOnly {
 		open = disk.OpenDirectoryReadOnly
 	} else if isLegacy {

@@ -1,7 +1,9 @@
 package statedir
 
 import (
+	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,6 +36,15 @@ func TestEmptyDatabaseOfEarlierBinaryIsIgnored(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "value", string(value))
 		require.NoError(t, opened.Close())
-		require.Equal(t, isReadOnly, legacy.HasDatabase(statePath))
+		manifests, err := filepath.Glob(filepath.Join(statePath, legacy.ManifestPattern))
+		require.NoError(t, err)
+		require.Equal(t, isReadOnly, len(manifests) > 0)
 	}
+}
+
+func TestFailedListingDoesNotSkipConversion(t *testing.T) {
+	storePath := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(storePath, datadir.StateDirectory), nil, 0o600))
+	require.True(t, NeedsConversion(storePath))
+	require.ErrorIs(t, ConvertStore(t.Context(), storePath, nil, engine.Options{}), syscall.ENOTDIR)
 }
