@@ -7,7 +7,7 @@
 **Cause.** Only the disks that took part in a promotion store its plan, and `apply` required it.
 
 **Fix.** Without such a disk, `apply` takes the cluster and the generation from the nodes. The export itself says what must precede a transaction, and the shards find the conflicts.
-Copying the plan to every later disk was rejected: it grows with the shard count, and `apply` needs none of it.
+Copying the plan to every later disk was rejected: it grows with the shard count, and `apply` seemed to need none of it. [It does](bug-apply-without-plan-misses-outdated-export.md).
 
 **Elsewhere.** `dr resume-writes` uses the same fallback. `dr report` and a new export still need the plan; a disk rejoins only after its export or a confirmation.
 

@@ -190,11 +190,14 @@ func (v *clusterView) mergeRecords() (record *controlpb.PromotionRecord) {
 }
 
 func (v *clusterView) unpackAmendedPlan(proposal *failoverpb.Proposal) (*failoverpb.Plan, error) {
+	return unpackPlanWithRecord(proposal, v.mergeRecords())
+}
+
+func unpackPlanWithRecord(proposal *failoverpb.Proposal, record *controlpb.PromotionRecord) (*failoverpb.Plan, error) {
 	plan, err := proposal.UnpackPlan()
 	if err != nil {
 		return nil, err
 	}
-	record := v.mergeRecords()
 	if record.GetReport().GetGeneration() != plan.Report.Generation {
 		return plan, nil
 	}
@@ -253,17 +256,24 @@ func (c *Coordinator) RecordSkippedRemoval(shard base.ShardID) error {
 }
 
 // UpdateRecord calls update on a copy of the promotion's record, and stores its additions on the promoted nodes.
-// They pass them to the controllers.
+// They pass them to the controllers, which store them directly if no such node answers.
 func (c *Coordinator) UpdateRecord(generation uint32, update func(*controlpb.PromotionRecord)) error {
 	view, err := c.probeCluster()
 	if err != nil {
 		return err
 	}
-	record := view.mergeRecords()
+	record, err := c.readRecord(view)
 	if record.GetReport().GetGeneration() != generation {
-		return ErrNoPromotion
+		return cmp.Or(err, ErrNoPromotion)
 	}
 	update(record)
+	return c.storeRecord(view, record)
+}
+
+func (c *Coordinator) storeRecord(view *clusterView, record *controlpb.PromotionRecord) error {
+	if view.needsControllerRecord() {
+		return c.commitRecord(view, record)
+	}
 	stored, err := c.runStep(view, view.listPromoted(), &failoverpb.Request{Step: &failoverpb.Request_Amend{Amend: record}})
 	if len(stored) == 0 {
 		return fmt.Errorf("no promoted node has stored the record: %w", err)

@@ -66,6 +66,8 @@ type nodeResponse struct {
 	LogStarts []*failoverpb.LogStart
 	Layouts   *failoverpb.KnownLayouts
 	Unerased  *failoverpb.UnerasedReplicas
+	// CommittedRecord is that of the controllers.
+	CommittedRecord *controlpb.PromotionRecord
 }
 
 func (r nodeResponse) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
@@ -258,7 +260,7 @@ func (c *Coordinator) runStep(
 		answered := nodeResponse{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(),
 			reply.Response.GetProposal(), reply.Response.GetSurvey(), reply.Response.GetChanges(),
 			reply.Response.GetReapplied(), reply.Response.GetUndoState(), reply.Response.GetLogStarts(), reply.Response.GetLayouts(),
-			reply.Response.GetUnerased()}
+			reply.Response.GetUnerased(), reply.Response.GetCommittedRecord()}
 		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
 		}

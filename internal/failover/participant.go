@@ -218,6 +218,14 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 	return state
 }
 
+func checkRecipient(state *failoverpb.NodeState, request *failoverpb.Request) error {
+	if state.ClusterId == 0 || state.ClusterId != request.ClusterId || state.Generation != request.Generation {
+		return fmt.Errorf("the node has cluster ID=%x and generation=%d, expected %x and %d",
+			state.ClusterId, state.Generation, request.ClusterId, request.Generation)
+	}
+	return nil
+}
+
 func (p *Participant) executeStep(request *failoverpb.Request, response *failoverpb.Response, done func(error)) {
 	if part := request.GetPart(); part != nil {
 		p.receivePart(part, response, done)
@@ -229,9 +237,8 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 		done(nil)
 		return
 	}
-	if state.ClusterId == 0 || state.ClusterId != request.ClusterId || state.Generation != request.Generation {
-		done(fmt.Errorf("the node has cluster ID=%x and generation=%d, expected %x and %d",
-			state.ClusterId, state.Generation, request.ClusterId, request.Generation))
+	if err := checkRecipient(state, request); err != nil {
+		done(err)
 		return
 	}
 	switch step := request.Step.(type) {

@@ -134,7 +134,7 @@ func (c *Coordinator) ReadPlan() (*failoverpb.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.readPlan(view)
+	return c.readStoredPlan(view)
 }
 
 func (c *Coordinator) readPlan(view *clusterView) (*failoverpb.Plan, error) {

@@ -64,7 +64,7 @@ func ListPromotionCommands(lastTerm base.Term, cluster *topology.Topology) [][]b
 // ErrNeverPromoted is the ErrNoPromotion of a cluster in its first generation.
 var ErrNeverPromoted = fmt.Errorf("generation=1: %w", ErrNoPromotion)
 
-// ReadPlanOrOutline is ReadPlan. But only the disks that took part in the promotion store its plan. Without any of them,
+// ReadPlanOrOutline is ReadPlan. But before cluster version 4 only the promoted disks store the plan. Without any copy,
 // it returns a plan that has only the membership and the generation, which suffice to apply an export.
 func (c *Coordinator) ReadPlanOrOutline() (*failoverpb.Plan, error) {
 	view, err := c.probeCluster()
@@ -74,8 +74,8 @@ func (c *Coordinator) ReadPlanOrOutline() (*failoverpb.Plan, error) {
 	if view.Generation == 1 {
 		return nil, ErrNeverPromoted
 	}
-	if len(view.listPromoted()) > 0 {
-		return c.readPlan(view)
+	if plan, err := c.readStoredPlan(view); !errors.Is(err, errPlanNotStored) {
+		return plan, err
 	}
 	return &failoverpb.Plan{
 		Membership: failoverpb.EncodeMembership(view.Topology, view.shardCount, view.settings),

@@ -11,11 +11,16 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/node/agent"
 )
 
-const promotionRecordKey = "recovery/promotion"
+const (
+	promotionRecordKey = "recovery/promotion"
+	// maxSharedPlanSize leaves room for the record in an admin request.
+	maxSharedPlanSize = 8 << 20
+)
 
 // recordReplica is a promoted node's copy of the promotion's record.
 type recordReplica struct {
@@ -24,6 +29,8 @@ type recordReplica struct {
 	// isShared is set once the controllers are known to have committed all of record.
 	isShared       bool
 	nextExchangeAt env.Instant
+	// isPlanShared is isShared for the plan. isPlanInFlight is set while a request with the plan awaits its response.
+	isPlanShared, isPlanInFlight bool
 }
 
 // findRecord returns the record of the promotion that started generation, which must be the node's own. It
@@ -51,7 +58,7 @@ func (p *Participant) findRecord(generation base.Generation) *controlpb.Promotio
 func (p *Participant) mergeRecord(other *controlpb.PromotionRecord, done func()) {
 	merged, isChanged := MergePromotionRecords(p.promotion.record, other)
 	if isChanged {
-		p.promotion = recordReplica{record: merged}
+		p.promotion.record, p.promotion.isShared, p.promotion.nextExchangeAt = merged, false, 0
 	}
 	if isChanged || done != nil {
 		p.host.SaveRecord(promotionRecordKey, controlpb.Marshal(merged), done)
@@ -96,18 +103,28 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 	shown := status.Promotion
 	hasSameVerdict := shown != nil && shown.Amended == (len(local.Amendments) > 0) &&
 		slices.Equal(shown.PossiblyMissingStateIds, ListMissingStateIDs(local))
-	if p.promotion.isShared && hasSameVerdict && shown.ResumedShardCount <= local.ResumedShardCount {
+	cluster := controllers.GetTopology()
+	sendsPlan := !p.promotion.isPlanShared && !p.promotion.isPlanInFlight &&
+		cluster != nil && cluster.ClusterVersion >= version.V4 && len(p.proposal.PackedPlan) <= maxSharedPlanSize
+	if p.promotion.isShared && !sendsPlan && hasSameVerdict && shown.ResumedShardCount <= local.ResumedShardCount {
 		return
 	}
 	p.promotion.nextExchangeAt = now.Add(timing.PromotionRecordInterval)
 	request := &controlpb.PromotionRecord{Report: local.Report, Amendments: local.Amendments,
 		ExportedStores: local.ExportedStores, PipedStores: local.PipedStores, SyncedStores: local.SyncedStores,
-		ExportedFingerprints: local.ExportedFingerprints, SyncedFingerprints: local.SyncedFingerprints}
+		ExportedFingerprints: local.ExportedFingerprints, SyncedFingerprints: local.SyncedFingerprints,
+		SkippedRemovalShards: local.SkippedRemovalShards}
+	if sendsPlan {
+		request.PackedPlan, p.promotion.isPlanInFlight = p.proposal.PackedPlan, true
+	}
 	controllers.SubmitAdmin("", request, func(response proto.Message, _ error) {
+		p.promotion.isPlanInFlight = p.promotion.isPlanInFlight && !sendsPlan
 		committed, _ := response.(*controlpb.PromotionRecord)
 		if committed.GetReport().GetGeneration() != p.promotion.record.Report.Generation {
 			return
 		}
+		p.promotion.isPlanShared = (sendsPlan || p.promotion.isPlanShared) && !committed.IsPlanMissing
+		committed.IsPlanMissing = false
 		p.mergeRecord(committed, nil)
 		_, hasAdditions := MergePromotionRecords(committed, p.promotion.record)
 		p.promotion.isShared = !hasAdditions

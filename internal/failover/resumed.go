@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -53,12 +51,15 @@ func SelectResumedLogs(record *controlpb.PromotionRecord, shards []uint32) []byt
 // export which follows at once does not list the imported writes as dropped. It amends the report if one of logs is
 // shorter than the one that the promotion retained.
 func (c *Coordinator) announceResumedLogs(view *clusterView, logs []ReplicaLog) {
-	record := proto.CloneOf(view.mergeRecords())
-	if record == nil || !slices.ContainsFunc(logs, func(log ReplicaLog) bool { return PrecedesGeneration(log.GetLastID().Term, view.Generation) }) {
+	if !slices.ContainsFunc(logs, func(log ReplicaLog) bool { return PrecedesGeneration(log.GetLastID().Term, view.Generation) }) {
+		return
+	}
+	record, _ := c.readRecord(view)
+	if record.GetReport() == nil {
 		return
 	}
 	RecordResumedLogs(record, logs)
-	plan, _ := c.readPlan(view) // Without it, the export amends the report.
+	plan, _ := c.readStoredPlan(view) // Without it, the export amends the report.
 	choices, err := DecodeChoices(plan.GetChoices(), view.shardCount)
 	isShorter := func(log ReplicaLog) bool {
 		return choices[log.Shard] != nil && log.GetLastID().IsBehind(choices[log.Shard].Log.GetLastID())
@@ -69,7 +70,7 @@ func (c *Coordinator) announceResumedLogs(view *clusterView, logs []ReplicaLog) 
 		record.Amendments = append(record.Amendments, amendment)
 	}
 	// A node that fails here gets the record from the controllers.
-	_, _ = c.runStep(view, view.listPromoted(), &failoverpb.Request{Step: &failoverpb.Request_Amend{Amend: record}})
+	_ = c.storeRecord(view, record)
 }
 
 // addResumedShards gives each shard of plan the last log of the fenced generation from which it has been continued. Such

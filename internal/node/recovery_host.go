@@ -40,6 +40,10 @@ func (n *Node) openRecovery() (err error) {
 // SubmitRecovery starts one step of a forced recovery. It needs neither admission nor a controller.
 func (n *Node) SubmitRecovery(request *failoverpb.Request, done func(failover.Reply)) {
 	n.readClock()
+	if request.GetForwardRecord() != nil {
+		n.recovery.ForwardRecord(request, n.agent, done)
+		return
+	}
 	n.recovery.SubmitRequest(request, done)
 }
 

@@ -148,6 +148,10 @@ func (s *reconciledShard) exportDisks(nodes ...*Process) ([]byte, *reconcile.Sum
 	for _, p := range nodes {
 		sources = append(sources, p.makeSource(p.Storage))
 	}
+	return s.exportSources(sources)
+}
+
+func (s *reconciledShard) exportSources(sources []offline.Source) ([]byte, *reconcile.Summary) {
 	var file bytes.Buffer
 	plan := s.ReadPlan()
 	writer := exportfile.NewWriter(&file, exportfile.MakeOrigin(plan))

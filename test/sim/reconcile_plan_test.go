@@ -1,27 +1,88 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
-func TestKnownIssueExportNeedsPromotedDisk(t *testing.T) {
+func (s *reconciledShard) replacePromotedDisks() {
+	s.Rejoin(east)
+	for _, p := range s.GetSiteNodes(west) {
+		s.WaitUntilSettled()
+		p.WipeDisk()
+		p.Start()
+		s.RunFor(20 * time.Second)
+	}
+	s.WaitUntilSettled()
+}
+
+func TestExportAfterPromotedDisksAreReplaced(t *testing.T) {
 	runReconcileTest(t, Options{NodeCount: 2}, func(s *reconciledShard) {
 		s.dropTransactions(failover.PromoteOptions{})
-		s.Rejoin(east)
-		for _, p := range s.GetSiteNodes(west) {
-			s.WaitUntilSettled()
-			require.NotNil(t, s.ReadPlan())
-			s.rebuildNode(p)
+		s.replacePromotedDisks()
+		for _, p := range s.GetSite(west) {
+			p.CutPower()
+			p.Start()
 		}
-		s.RunFor(10 * time.Second)
+		s.WaitUntilSettled()
+		file, summary := s.exportSources(s.listFormerStores())
+		require.Empty(t, s.applyExport(file))
+		require.Equal(t, s.getLastState(), s.readContents())
+
+		const unrecordedStore = 99 // The rejoin has recorded the real ones.
+		summary.ExportedStores = append(summary.ExportedStores, unrecordedStore)
+		_, err := reconcile.RecordExport(s.NewCoordinator(nil), s.ReadPlan(), summary)
+		require.NoError(t, err)
+		response, err := s.callLeader(&twinkvv1.GetStatusRequest{})
+		require.NoError(t, err)
+		require.Contains(t, response.(*twinkvv1.Status).Promotion.ExportedStores, uint32(unrecordedStore))
+	})
+}
+
+func TestKnownIssueVersion3ExportNeedsPromotedDisk(t *testing.T) {
+	runReconcileTest(t, Options{NodeCount: 2, Versions: version.Range{Min: version.Negotiated, Max: version.V3}}, func(s *reconciledShard) {
+		s.dropTransactions(failover.PromoteOptions{})
+		s.replacePromotedDisks()
 		_, err := s.NewCoordinator(nil).ReadPlan() // This is the first step of `dr reconcile`.
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	})
+}
+
+// Without the plan, `apply` put the second transfer back, whose balance includes the first one that the recovery dropped.
+func TestExportIsOutdatedAfterPromotedDisksAreReplaced(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		layout := s.GetLayout(0)
+		s.commitTransaction(s.makeAddition("source0", 100))
+		s.RunFor(time.Second)
+		s.dropEntriesTo(layout[3])
+		s.commitTransaction(s.makeAddition("source0", -10), s.makeAddition("first0", 10))
+		restoreLink := s.cutLinkUntilAsync()
+		s.commitTransaction(s.makeAddition("source0", -10), s.makeAddition("second0", 10))
+		s.promoteAfterLoss(east, heldPromotion)
+		earlierFile, _ := s.exportDisks(s.GetSiteNodes(east)...)
+		layout[2].holdDown()
+		s.RunFor(time.Second)
+		s.Network.Filter = nil
+		s.recoverWithout(layout[2].Spec.Name)
+		layout[2].isHeldDown = false
+		layout[2].WipeDisk()
+		layout[2].Start()
+		restoreLink()
+		s.replacePromotedDisks()
+
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonExportOutdated}, s.applyExport(earlierFile))
+		file, _ := s.exportSources(s.listFormerStores())
+		require.Empty(t, s.applyExport(slices.Concat(earlierFile, file)))
+		require.Equal(t, s.getLastState(), s.readContents())
 	})
 }

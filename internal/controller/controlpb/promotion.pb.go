@@ -44,8 +44,14 @@ type PromotionRecord struct {
 	// An export of cluster version 3 records none.
 	ExportedFingerprints []uint64 `protobuf:"fixed64,20,rep,packed,name=exported_fingerprints,json=exportedFingerprints,proto3" json:"exported_fingerprints,omitempty"`
 	SyncedFingerprints   []uint64 `protobuf:"fixed64,21,rep,packed,name=synced_fingerprints,json=syncedFingerprints,proto3" json:"synced_fingerprints,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The fields below occur only in an admin request or its response, from cluster version 4 on, and are not merged.
+	// ClusterState.promotion_plan. A response has it only if the request sets is_plan_requested.
+	PackedPlan      []byte `protobuf:"bytes,40,opt,name=packed_plan,json=packedPlan,proto3" json:"packed_plan,omitempty"`
+	IsPlanRequested bool   `protobuf:"varint,41,opt,name=is_plan_requested,json=isPlanRequested,proto3" json:"is_plan_requested,omitempty"`
+	// Set in a response until the controllers have committed the plan.
+	IsPlanMissing bool `protobuf:"varint,42,opt,name=is_plan_missing,json=isPlanMissing,proto3" json:"is_plan_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PromotionRecord) Reset() {
@@ -146,6 +152,27 @@ func (x *PromotionRecord) GetSyncedFingerprints() []uint64 {
 		return x.SyncedFingerprints
 	}
 	return nil
+}
+
+func (x *PromotionRecord) GetPackedPlan() []byte {
+	if x != nil {
+		return x.PackedPlan
+	}
+	return nil
+}
+
+func (x *PromotionRecord) GetIsPlanRequested() bool {
+	if x != nil {
+		return x.IsPlanRequested
+	}
+	return false
+}
+
+func (x *PromotionRecord) GetIsPlanMissing() bool {
+	if x != nil {
+		return x.IsPlanMissing
+	}
+	return false
 }
 
 // ShardOffer is a node's admin request to continue unavailable shards from the store that missed the promotion.
@@ -414,7 +441,7 @@ var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescript
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
-	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xdb\x03\n" +
+	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xd0\x04\n" +
 	"\x0fPromotionRecord\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x124\n" +
 	"\n" +
@@ -427,7 +454,11 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\fpiped_stores\x18\a \x03(\rR\vpipedStores\x12#\n" +
 	"\rsynced_stores\x18\b \x03(\rR\fsyncedStores\x123\n" +
 	"\x15exported_fingerprints\x18\x14 \x03(\x06R\x14exportedFingerprints\x12/\n" +
-	"\x13synced_fingerprints\x18\x15 \x03(\x06R\x12syncedFingerprints\"\xf3\x01\n" +
+	"\x13synced_fingerprints\x18\x15 \x03(\x06R\x12syncedFingerprints\x12\x1f\n" +
+	"\vpacked_plan\x18( \x01(\fR\n" +
+	"packedPlan\x12*\n" +
+	"\x11is_plan_requested\x18) \x01(\bR\x0fisPlanRequested\x12&\n" +
+	"\x0fis_plan_missing\x18* \x01(\bR\risPlanMissing\"\xf3\x01\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +

@@ -48,6 +48,8 @@ type ClusterState struct {
 	Promotion      *PromotionState `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	// That of the Promotion that started this generation.
 	FormerLayouts []byte `protobuf:"bytes,31,opt,name=former_layouts,json=formerLayouts,proto3" json:"former_layouts,omitempty"`
+	// The packed plan of that promotion, which outlasts the promoted disks. It needs cluster version 4.
+	PromotionPlan []byte `protobuf:"bytes,40,opt,name=promotion_plan,json=promotionPlan,proto3" json:"promotion_plan,omitempty"`
 	// See Envelope.promotion_unix_ns.
 	PromotionUnixNs int64              `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
 	StateIdGaps     []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
@@ -204,6 +206,13 @@ func (x *ClusterState) GetFormerLayouts() []byte {
 	return nil
 }
 
+func (x *ClusterState) GetPromotionPlan() []byte {
+	if x != nil {
+		return x.PromotionPlan
+	}
+	return nil
+}
+
 func (x *ClusterState) GetPromotionUnixNs() int64 {
 	if x != nil {
 		return x.PromotionUnixNs
@@ -232,6 +241,7 @@ type Change struct {
 	// If not zero, the raised cluster version.
 	ClusterVersion uint32          `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Promotion      *PromotionState `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	PromotionPlan  []byte          `protobuf:"bytes,40,opt,name=promotion_plan,json=promotionPlan,proto3" json:"promotion_plan,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -325,6 +335,13 @@ func (x *Change) GetClusterVersion() uint32 {
 func (x *Change) GetPromotion() *PromotionState {
 	if x != nil {
 		return x.Promotion
+	}
+	return nil
+}
+
+func (x *Change) GetPromotionPlan() []byte {
+	if x != nil {
+		return x.PromotionPlan
 	}
 	return nil
 }
@@ -1339,7 +1356,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\"\xb2\x06\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\"\xd9\x06\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1362,9 +1379,10 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x05audit\x18\x0e \x03(\v2\x15.twinkv.v1.AuditEventR\x05audit\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12<\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
-	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\x12+\n" +
+	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\x12%\n" +
+	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12+\n" +
 	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\x12<\n" +
-	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xd1\x03\n" +
+	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xf8\x03\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1374,7 +1392,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x06events\x18\x06 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x125\n" +
 	"\twitnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12<\n" +
-	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\"\x92\x01\n" +
+	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
+	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\"\x92\x01\n" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +
 	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +

@@ -55,6 +55,7 @@ type Leader struct {
 	lateNodes    offerTable
 	// receivedRecord merges the promotion records that nodes have sent since the last decision.
 	receivedRecord *controlpb.PromotionRecord
+	receivedPlan   []byte
 	// witnessesCommittedAt is the last periodic commit of the sessions' witnesses.
 	witnessesCommittedAt env.Instant
 	// nextRelocationAt is the earliest time at which new addresses may be recorded.

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 )
@@ -48,12 +49,21 @@ func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
 func (l *Leader) exchangePromotionRecord(received *controlpb.PromotionRecord) *controlpb.PromotionRecord {
 	if received.Report.GetGeneration() == l.state.Stored.Generation {
 		l.receivedRecord, _ = failover.MergePromotionRecords(l.receivedRecord, received)
+		if len(received.PackedPlan) > 0 {
+			l.receivedPlan = received.PackedPlan
+		}
 		l.isDecisionDue = true
 	}
-	if committed := l.getPromotionRecord(); committed != nil {
-		return committed
+	response := &controlpb.PromotionRecord{IsPlanMissing: l.isPlanMissing()}
+	proto.Merge(response, l.getPromotionRecord())
+	if received.IsPlanRequested {
+		response.PackedPlan = l.state.Stored.PromotionPlan
 	}
-	return &controlpb.PromotionRecord{}
+	return response
+}
+
+func (l *Leader) isPlanMissing() bool {
+	return len(l.state.Stored.PromotionPlan) == 0 && l.state.Topology.ClusterVersion >= version.V4
 }
 
 // isFromFencedGeneration reports whether a frame comes from a disk of the generation that the promotion ended.
@@ -67,7 +77,11 @@ func (l *Leader) isFromFencedGeneration(header *wire.Header) bool {
 func (l *Leader) decidePromotionRecord() *controlpb.Change {
 	committed := l.getPromotionRecord()
 	record, isChanged := failover.MergePromotionRecords(committed, l.receivedRecord)
-	l.receivedRecord = nil
+	var plan []byte
+	if l.isPlanMissing() {
+		plan = l.receivedPlan
+	}
+	l.receivedRecord, l.receivedPlan = nil, nil
 	if record == nil {
 		return nil
 	}
@@ -79,10 +93,10 @@ func (l *Leader) decidePromotionRecord() *controlpb.Change {
 	}
 	if len(observed.Amendments)+len(observed.ExportedStores) > 0 {
 		record, _ = failover.MergePromotionRecords(record, observed)
-	} else if !isChanged {
+	} else if !isChanged && plan == nil {
 		return nil
 	}
-	change := &controlpb.Change{Promotion: l.clonePromotionState()}
+	change := &controlpb.Change{Promotion: l.clonePromotionState(), PromotionPlan: plan}
 	change.Promotion.Record = record
 	for _, amendment := range record.Amendments[len(committed.GetAmendments()):] {
 		l.addEvent(change, controlpb.EventAmendment, "amended the promotion report: %s; %s",

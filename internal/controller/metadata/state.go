@@ -79,6 +79,7 @@ func (s *State) Encode() *controlpb.ClusterState {
 		Layouts: s.GetTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
 		Audit: stored.Audit, Promotion: stored.Promotion, FormerLayouts: stored.FormerLayouts, PromotionUnixNs: stored.PromotionUnixNs,
+		PromotionPlan: stored.PromotionPlan,
 	}
 }
 
@@ -177,6 +178,9 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 		s.Stored.ClusterVersion, delta.changesNodes = change.ClusterVersion, true
 	}
 	s.Stored.Promotion = cmp.Or(change.Promotion, s.Stored.Promotion)
+	if len(change.PromotionPlan) > 0 {
+		s.Stored.PromotionPlan = change.PromotionPlan
+	}
 	s.appendAudit(change.Events)
 	if delta.changesNodes || len(delta.shards) > 0 {
 		s.Stored.TopologyVersion++

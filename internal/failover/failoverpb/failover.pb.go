@@ -46,6 +46,7 @@ type Request struct {
 	//	*Request_AdvanceUndo
 	//	*Request_Reapply
 	//	*Request_Part
+	//	*Request_ForwardRecord
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
 	Witnesses []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -232,6 +233,15 @@ func (x *Request) GetPart() *RequestPart {
 	return nil
 }
 
+func (x *Request) GetForwardRecord() *controlpb.PromotionRecord {
+	if x != nil {
+		if x, ok := x.Step.(*Request_ForwardRecord); ok {
+			return x.ForwardRecord
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWitnesses() []*controlpb.Witness {
 	if x != nil {
 		return x.Witnesses
@@ -320,6 +330,11 @@ type Request_Part struct {
 	Part *RequestPart `protobuf:"bytes,70,opt,name=part,proto3,oneof"`
 }
 
+type Request_ForwardRecord struct {
+	// Passes the record to the controller leader, and returns its response. The node stores nothing.
+	ForwardRecord *controlpb.PromotionRecord `protobuf:"bytes,90,opt,name=forward_record,json=forwardRecord,proto3,oneof"`
+}
+
 func (*Request_Fence) isRequest_Step() {}
 
 func (*Request_Prepare) isRequest_Step() {}
@@ -347,6 +362,8 @@ func (*Request_AdvanceUndo) isRequest_Step() {}
 func (*Request_Reapply) isRequest_Step() {}
 
 func (*Request_Part) isRequest_Step() {}
+
+func (*Request_ForwardRecord) isRequest_Step() {}
 
 type RequestPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -781,9 +798,10 @@ type Response struct {
 	// Set together with logs: the shards of which the store has ever removed a replica.
 	RemovedShards []uint32 `protobuf:"varint,73,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
 	// Set together with logs, unless the running process has created the disk.
-	Unerased      *UnerasedReplicas `protobuf:"bytes,74,opt,name=unerased,proto3" json:"unerased,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unerased        *UnerasedReplicas          `protobuf:"bytes,74,opt,name=unerased,proto3" json:"unerased,omitempty"`
+	CommittedRecord *controlpb.PromotionRecord `protobuf:"bytes,90,opt,name=committed_record,json=committedRecord,proto3" json:"committed_record,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -903,6 +921,13 @@ func (x *Response) GetRemovedShards() []uint32 {
 func (x *Response) GetUnerased() *UnerasedReplicas {
 	if x != nil {
 		return x.Unerased
+	}
+	return nil
+}
+
+func (x *Response) GetCommittedRecord() *controlpb.PromotionRecord {
+	if x != nil {
+		return x.CommittedRecord
 	}
 	return nil
 }
@@ -2485,7 +2510,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\xac\a\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\xf6\a\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2505,7 +2530,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x12A\n" +
 	"\fadvance_undo\x18( \x01(\v2\x1c.twinkv.recovery.AdvanceUndoH\x00R\vadvanceUndo\x124\n" +
 	"\areapply\x18\x19 \x01(\v2\x18.twinkv.recovery.ReapplyH\x00R\areapply\x122\n" +
-	"\x04part\x18F \x01(\v2\x1c.twinkv.recovery.RequestPartH\x00R\x04part\x125\n" +
+	"\x04part\x18F \x01(\v2\x1c.twinkv.recovery.RequestPartH\x00R\x04part\x12H\n" +
+	"\x0eforward_record\x18Z \x01(\v2\x1f.twinkv.control.PromotionRecordH\x00R\rforwardRecord\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12!\n" +
 	"\vcertificate\x18\xaa\x01 \x01(\tR\vcertificateB\x06\n" +
 	"\x04step\"i\n" +
@@ -2541,7 +2567,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bLogStart\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x8d\x05\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd9\x05\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
@@ -2558,7 +2584,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"log_starts\x18G \x03(\v2\x19.twinkv.recovery.LogStartR\tlogStarts\x127\n" +
 	"\alayouts\x18H \x01(\v2\x1d.twinkv.recovery.KnownLayoutsR\alayouts\x12%\n" +
 	"\x0eremoved_shards\x18I \x03(\rR\rremovedShards\x12=\n" +
-	"\bunerased\x18J \x01(\v2!.twinkv.recovery.UnerasedReplicasR\bunerased\"\x98\x01\n" +
+	"\bunerased\x18J \x01(\v2!.twinkv.recovery.UnerasedReplicasR\bunerased\x12J\n" +
+	"\x10committed_record\x18Z \x01(\v2\x1f.twinkv.control.PromotionRecordR\x0fcommittedRecord\"\x98\x01\n" +
 	"\x10UnerasedReplicas\x12H\n" +
 	"\aserials\x18\x01 \x03(\v2..twinkv.recovery.UnerasedReplicas.SerialsEntryR\aserials\x1a:\n" +
 	"\fSerialsEntry\x12\x10\n" +
@@ -2781,49 +2808,51 @@ var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	31, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
 	10, // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
-	32, // 14: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	28, // 15: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	33, // 16: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	19, // 17: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	21, // 18: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	16, // 19: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	34, // 20: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	35, // 21: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
-	12, // 22: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
-	6,  // 23: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
-	9,  // 24: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
-	8,  // 25: twinkv.recovery.Response.unerased:type_name -> twinkv.recovery.UnerasedReplicas
-	27, // 26: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
-	11, // 27: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
-	13, // 28: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	14, // 29: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	18, // 30: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	17, // 31: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	36, // 32: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	20, // 33: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	28, // 34: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	37, // 35: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	38, // 36: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	32, // 37: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	3,  // 38: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	29, // 39: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	33, // 40: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	33, // 41: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	37, // 42: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	24, // 43: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	39, // 44: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	23, // 45: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
-	40, // 46: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	28, // 47: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	26, // 48: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	3,  // 49: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 50: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	7,  // 51: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	51, // [51:52] is the sub-list for method output_type
-	50, // [50:51] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	29, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
+	32, // 15: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	28, // 16: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	33, // 17: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	19, // 18: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	21, // 19: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	16, // 20: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	34, // 21: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	35, // 22: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
+	12, // 23: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	6,  // 24: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
+	9,  // 25: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
+	8,  // 26: twinkv.recovery.Response.unerased:type_name -> twinkv.recovery.UnerasedReplicas
+	29, // 27: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
+	27, // 28: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
+	11, // 29: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
+	13, // 30: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	14, // 31: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	18, // 32: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	17, // 33: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
+	36, // 34: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	20, // 35: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	28, // 36: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	37, // 37: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	38, // 38: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	32, // 39: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	3,  // 40: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	29, // 41: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	33, // 42: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	33, // 43: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	37, // 44: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	24, // 45: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	39, // 46: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	23, // 47: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
+	40, // 48: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	28, // 49: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	26, // 50: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 51: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 52: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 53: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	53, // [53:54] is the sub-list for method output_type
+	52, // [52:53] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2847,6 +2876,7 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_AdvanceUndo)(nil),
 		(*Request_Reapply)(nil),
 		(*Request_Part)(nil),
+		(*Request_ForwardRecord)(nil),
 	}
 	file_internal_failover_failoverpb_failover_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
