@@ -134,6 +134,7 @@ func (s *scenario) interruptApply() {
 			case e.account.getState().deadlines[e.execution] != 0:
 			case reasons[id] == "":
 				first.reapplyExecution(e, getExpectedState(expected, e.account))
+			case reasons[id] == "possibly_rejected" && first.salvagedShards[id.Shard]: // As in predictConflicts.
 			case reasons[id] != "later_promotion" || s.promotion.report.findShard(id.Shard).LastRetainedVersion == 0:
 				s.Failf("unpredicted conflict=%s after a second promotion: %v", reasons[id], units[id])
 			}

@@ -3,6 +3,8 @@ package recovery
 import (
 	"slices"
 	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
 )
 
 // Some transactions also write an expiring key of their own, beside their receipt. The time of its removal is not exact, so it is
@@ -39,8 +41,21 @@ func (s *scenario) hasExpiringKey(accounts []*account) bool {
 }
 
 // checkExpiryProgress verifies that no command has made an expiring key last longer than its whole ttl again.
+// A removal may be 2 s late, which includes one change of the shard's leader. Each further change adds 1 s.
 func (s *scenario) checkExpiryProgress() {
-	s.PollUntil("the removal of all expiring keys", shortTTLs[len(shortTTLs)-1]+2*time.Second, func() bool {
-		return !s.hasExpiringKey(s.accounts)
+	deadline, terms := s.GetTime()+shortTTLs[len(shortTTLs)-1]+2*time.Second, map[*account][]base.Term{}
+	s.PollUntil("the removal of all expiring keys", time.Minute, func() bool {
+		states, isRemoved := s.readAccounts(), true
+		for _, a := range s.accounts {
+			if shard := s.computeShard(a); s.FindLeader(shard) != nil {
+				terms[a] = slices.Compact(append(terms[a], s.FindLeader(shard).GetGroup(shard).GetTerm()))
+			}
+			receipts := states[a].expiringReceipts
+			if len(receipts) > 0 && s.GetTime() >= deadline+time.Duration(max(len(terms[a])-2, 0))*time.Second {
+				s.Failf("liveness: the expiring keys of %v still exist, after leaders with terms=%v", receipts, terms[a])
+			}
+			isRemoved = isRemoved && len(receipts) == 0
+		}
+		return isRemoved
 	})
 }
