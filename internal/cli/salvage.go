@@ -65,6 +65,7 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 		return ctx.Err()
 	}}
 	coordinator.RecordSkippedRemoval = failoverclient.NewCoordinator(ctx, endpoints, describeLocalUser()).RecordSkippedRemoval
+	coordinator.MayHaveReapplied = func() bool { return globals.mayHaveReapplied(command) }
 	if version.Version(status.ClusterVersion) < version.V4 {
 		coordinator.MaxLostRequestsEnd, coordinator.FetchRequestImportTime = time.Now(), globals.makeImportTimeFetcher(command)
 	}
@@ -159,4 +160,10 @@ func (r *salvageReport) fillTable(t *table) {
 	case r.Token != "":
 		t.addRow("Nothing has changed. To delete these records: twinkv salvage --confirm-loss " + r.Token)
 	}
+}
+
+// mayHaveReapplied returns false if the current audit log shows no apply, restore or revert since the last promotion.
+func (g *globalFlags) mayHaveReapplied(command *cobra.Command) bool {
+	event, err := g.fetchLastEvent(command, adminTimeout, controlpb.IsRequestImportEvent)
+	return err != nil || event.GetKind() != controlpb.EventPromotion
 }

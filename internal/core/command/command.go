@@ -130,6 +130,8 @@ const (
 	StatusSuperseded
 	// StatusMergedConflict means that a merged Reapplication which includes this one has had a conflict, and nothing was written.
 	StatusMergedConflict
+	// StatusProgressLost means that a salvage may have dropped the result of this or an earlier Reapplication, and nothing was written now.
+	StatusProgressLost
 )
 
 // Result is what applying a Command returns.

@@ -54,6 +54,9 @@ const (
 	// ReasonEarlierExport means that only the export of the promotion before may change the shard. It has the transaction,
 	// unless that was never acknowledged.
 	ReasonEarlierExport Reason = "earlier_export"
+	// ReasonProgressLost means that a salvage may have dropped the shard's record of an earlier run, which may have applied
+	// the transaction.
+	ReasonProgressLost Reason = "progress_lost"
 )
 
 var reasonsByStatus = map[command.Status]Reason{
@@ -66,6 +69,7 @@ var reasonsByStatus = map[command.Status]Reason{
 	command.StatusRequestIDReused:   ReasonRequestRepeated,
 	command.StatusRejectionsUnknown: ReasonPossiblyRejected,
 	command.StatusShardChanged:      ReasonWritesNotHeld,
+	command.StatusProgressLost:      ReasonProgressLost,
 }
 
 // Conflict describes a Transaction that is not applied.
@@ -122,7 +126,10 @@ func (o *transactionOutcome) addResult(sent *command.Reapplication, result *comm
 	if result.Replayed {
 		o.passedCount++
 	}
-	if result.Status == command.StatusApplied || o.Reason == ReasonEarlierConflict {
+	if result.Status == command.StatusProgressLost { // Any other reason would state that the transaction is absent.
+		o.Reason, o.Key = ReasonProgressLost, nil
+	}
+	if result.Status == command.StatusApplied || o.Reason == ReasonEarlierConflict || o.Reason == ReasonProgressLost {
 		return
 	}
 	for _, write := range sent.Writes {
@@ -155,6 +162,8 @@ func (o *transactionOutcome) blocksKeys() bool {
 func (s *ApplySummary) addOutcome(outcome *transactionOutcome) {
 	conflict := outcome.Conflict
 	switch {
+	case outcome.Reason == ReasonProgressLost && !outcome.hasAppliedWrite:
+		s.Conflicts = append(s.Conflicts, conflict)
 	case outcome.isWithheld():
 		conflict.Reason, conflict.Key = outcome.withheldReason, nil
 		s.Conflicts = append(s.Conflicts, conflict)

@@ -52,6 +52,8 @@ type Coordinator struct {
 	Sleep func(time.Duration) error
 	// RecordSkippedRemoval is that method of failover.Coordinator.
 	RecordSkippedRemoval func(base.ShardID) error
+	// MayHaveReapplied, unless it is nil, returns false only if no `dr reconcile apply` has started since the last promotion.
+	MayHaveReapplied func() bool
 	// MaxLostRequestsEnd, unless it is zero, refuses a shard that would lose a request ID which clients may retry after that time.
 	// It is the current time below version.V4, where a shard cannot fail such a retry.
 	MaxLostRequestsEnd time.Time
@@ -274,6 +276,9 @@ func (c *Coordinator) stagePatch(loss *ShardLoss, planID raft.EntryID) error {
 		if err := c.RecordSkippedRemoval(loss.Shard); err != nil {
 			return fmt.Errorf("amend the promotion's report: %w", err)
 		}
+	}
+	if c.MayHaveReapplied != nil {
+		patch.ClearLostProgress(c.MayHaveReapplied)
 	}
 	return c.Nodes[target.ID.GetNode()].StageSalvage(loss.Shard, patch)
 }

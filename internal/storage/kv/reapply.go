@@ -39,6 +39,8 @@ import (
 //   - nothing, and then the byte 11 and an index, for a mergedRange. The fingerprint holds hasConflict, and above that its
 //     start. They need version.V4.
 //   - a key, and then the byte 12, for recordEarlierAbsence. It needs version.V4.
+//   - nothing, and then the byte 13, if a salvage may have dropped a record for nothing, and the byte 14, if it may have
+//     dropped any. The fingerprint is its epoch. Only a Reapplication with HasVersion4 reads them.
 //
 // The period also holds the tombstones.
 const reapplicationPeriod = 0

@@ -25,6 +25,9 @@ func (r reapplier) findConflict(conflicts []requestRecord, position base.Version
 			return command.Result{Status: command.Status(first.fingerprint), FailedCondition: int(first.fingerprint >> statusBitCount), Replayed: true}, err
 		}
 	}
+	if isLost, err := r.isProgressLost(hasPassed); isLost || err != nil {
+		return command.Result{Status: command.StatusProgressLost, Replayed: hasPassed}, err
+	}
 	for index, conflict := range conflicts {
 		if version := conflict.result.Version; version != 0 && version <= r.Version {
 			return command.Result{Status: command.Status(conflict.fingerprint), FailedCondition: index, Replayed: hasPassed}, nil

@@ -23,6 +23,8 @@ const (
 	laterTransactionSuffix
 	mergedRangeSuffix
 	earlierAbsenceSuffix
+	lostPositionSuffix
+	lostConflictsSuffix
 )
 
 func (r reapplier) makePartsKey(transaction base.Version) []byte {

@@ -106,6 +106,9 @@ func MergeReplicas(target *SalvageSource, sources []*SalvageSource, planIndex ba
 	if err := m.dropUnknownRecords(patch.Loss); err != nil {
 		return nil, err
 	}
+	if err := m.recordLostProgress(patch.Loss, pending); err != nil {
+		return nil, err
+	}
 	patch.replaced, patch.result = MergeLosses(target.Unreadable, m.state.written), m.handle.shardRecord
 	patch.result.HistoryStart = target.record.HistoryStart
 	var err error

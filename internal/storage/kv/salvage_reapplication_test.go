@@ -8,47 +8,63 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
 )
 
-func TestKnownIssueSalvageDropsReappliedPosition(t *testing.T) {
-	rules := command.ReapplicationRules{IsUnconditional: true, HasVersion4: true}
-	put, deletion := command.AppendReapplication(nil, makeReapplication(1, "put", rules)), makeReapplication(2, "delete", rules)
-	deletion.Writes[0].Delete = true
-	log := []raft.Entry{
-		{Index: 1, Data: command.AppendPromotionMarker(nil)},
-		{Index: 2, Data: put},
-		{Index: 3, Data: command.AppendReapplication(nil, deletion)},
-		{Index: 4, Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()},
+// salvageAfterReapplications returns a shard that has processed exported, and then lost the records with lostPrefix.
+func salvageAfterReapplications(t *testing.T, lostPrefix []byte, exported ...*command.Reapplication) *promotedShard {
+	log := []raft.Entry{{Data: command.AppendPromotionMarker(nil)}}
+	for _, next := range exported {
+		log = append(log, raft.Entry{Data: command.AppendReapplication(nil, next)})
 	}
+	log = append(log, raft.Entry{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
 	for index := range log {
-		log[index].Term = base.MakeRecoveryTerm(base.RecoveriesPerGeneration) + 1
+		log[index].Index, log[index].Term = base.LogIndex(index+1), base.MakeRecoveryTerm(base.RecoveriesPerGeneration)+1
 	}
 	shard, device := newPromotedShard(t), enginetest.NewOpenDisk(ListEngineKinds())
-	shard.store = buildStore(t, device.GetEngine(), Options{}, 0, log[:3])
-	shard.store.RaiseVersion(version.V4)
-	repeatPut := func() []command.Item {
-		shard.applyCommand(put)
-		view, err := shard.store.OpenView(0)
-		require.NoError(t, err)
-		defer view.Close()
-		page, err := view.Query(&command.Query{Kind: command.QueryGet, Key: deletion.Writes[0].Key})
-		require.NoError(t, err)
-		return page.Items
-	}
-	damaged := makePrefixRange(appendPeriodPrefix(nil, 0, 0, reapplicationPeriod))
+	shard.store = buildStore(t, device.GetEngine(), Options{}, 0, log[:len(log)-1])
+	damaged := makePrefixRange(new(shardRecord).makeEngineKey(lostPrefix))
 	device.DamageRange(damaged)
 	source := surveyStore(t, shard.store, log)
-	patch, err := MergeReplicas(source, []*SalvageSource{source}, log[3].Index)
+	patch, err := MergeReplicas(source, []*SalvageSource{source}, base.LogIndex(len(log)))
 	require.NoError(t, err)
+	require.NotEmpty(t, patch.Loss)
 	require.NoError(t, shard.store.DiscardRange(damaged))
 	require.NoError(t, shard.store.SalvageShard(0, patch))
-	items := repeatPut()
+	return shard
+}
 
-	shard.store = buildStore(t, newTestEngine(), Options{}, 0, log[:3])
-	require.Empty(t, repeatPut(), "the put applies twice without a salvage")
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, items) })
+// repeatPutAfterSalvage returns the status of a put that the shard had reapplied before a delete of its key.
+func repeatPutAfterSalvage(t *testing.T, hasVersion4 bool) command.Status {
+	rules := command.ReapplicationRules{IsUnconditional: true, HasVersion4: hasVersion4}
+	put, deletion := makeReapplication(1, "put", rules), makeReapplication(2, "delete", rules)
+	deletion.Writes[0].Delete = true
+	shard := salvageAfterReapplications(t, makeRequestLossKey(reapplicationPeriod, nil), put, deletion)
+	status := shard.applyCommand(command.AppendReapplication(nil, put))
+	require.Equal(t, status, shard.applyCommand(command.AppendReapplication(nil, put)))
+	return status
+}
+
+func TestReapplicationConflictsAfterSalvageOfPosition(t *testing.T) {
+	assert.Equal(t, command.StatusProgressLost, repeatPutAfterSalvage(t, true))
+}
+
+func TestKnownIssueVersion3SalvageDropsReappliedPosition(t *testing.T) {
+	status := repeatPutAfterSalvage(t, false)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
+}
+
+func TestSalvageOfConflictKeyAffectsOnlyUnprocessedTransactions(t *testing.T) {
+	rules := command.ReapplicationRules{IsUnconditional: true, HasVersion4: true}
+	first, second, third := makeReapplication(1, "first", rules), makeReapplication(2, "second", rules), makeReapplication(3, "third", rules)
+	second.Writes[0].Delete, second.FirstDiverged, second.LastDiverged = true, 2, 2 // Its key has a record even without a conflict.
+	lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, second.Writes[0].Key))
+	for hasConflict, expected := range map[bool]command.Status{true: command.StatusProgressLost, false: command.StatusApplied} {
+		second.IsRefused = hasConflict
+		shard := salvageAfterReapplications(t, lostPrefix, first, second)
+		assert.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, first)))
+		assert.Equal(t, expected, shard.applyCommand(command.AppendReapplication(nil, third)))
+	}
 }

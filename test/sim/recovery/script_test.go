@@ -21,6 +21,8 @@ var scripts = map[string]func(*scenario){
 	"revert-after-removal":            (*scenario).revertAfterRemoval,
 	"revert-to-late-time":             (*scenario).revertToUnreplicatedTime,
 	"revert-with-lagging-shard":       (*scenario).revertWithLaggingShard,
+	"salvage-before-apply":            func(s *scenario) { s.applyAfterSalvage(false) },
+	"salvage-between-applies":         func(s *scenario) { s.applyAfterSalvage(true) },
 	"short-history-version-3-restore": (*scenario).restoreWithShortHistory,
 	"version-3-salvage-after-apply":   (*scenario).salvageAfterApply,
 	"version-3-shared-range":          (*scenario).salvageSharedRange,
