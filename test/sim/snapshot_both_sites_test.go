@@ -4,11 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestBothSitesSnapshotCreationWaitsForFloor(t *testing.T) {
@@ -50,5 +53,30 @@ func TestBothSitesSnapshotCreationFailsInSyncBehindCutLink(t *testing.T) {
 		code, _ := c.FindLeader(command.CoordinatorShard).runSnapshotRequest(request)
 		require.Equal(t, command.CodeSecondaryUnavailable, code)
 		heal()
+	})
+}
+
+// Both west replicas of shard 0 fail during a switchover to west, so only east has that shard's later write.
+func TestKnownIssueBothSitesSnapshotIgnoresNewPrimarySite(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 12}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		failedNodes := layout[topology.SlotSecondaryVoter:]
+		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
+		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == west })
+		for _, p := range failedNodes {
+			p.Kill()
+		}
+		u := &unevenCluster{Cluster: c, t: t}
+		write := u.runOperation(u.NewPut(0, 0))
+		require.Equal(t, base.ModeAsync, write.Response.StateID.GetMode())
+		c.RunFor(3 * time.Second)
+		request := command.Request{Query: command.Query{Kind: command.QueryCreateSnapshot}, RequireBothSites: true}
+		code, _ := c.FindLeader(command.CoordinatorShard).runSnapshotRequest(request)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.CodeOK, code) })
+		for _, p := range failedNodes {
+			p.Start()
+		}
 	})
 }
