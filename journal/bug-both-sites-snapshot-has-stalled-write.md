@@ -8,7 +8,7 @@
 
 **Fix.** Such a creation waits for the confirmed floor in every mode.
 
-**Elsewhere.** The other callers of `isInBothSites` pass committed entries. From the code, a creation still does not check the primary site's copy while a switchover has leaders in the secondary site.
+**Elsewhere.** The other callers of `isInBothSites` pass committed entries. A switchover needs [a further check](bug-both-sites-snapshot-ignores-new-primary-site.md).
 
 **Test.** `TestBothSitesSnapshotCreationFailsInSyncBehindCutLink`.
 

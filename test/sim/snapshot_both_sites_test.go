@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestBothSitesSnapshotCreationWaitsForFloor(t *testing.T) {
@@ -57,7 +55,7 @@ func TestBothSitesSnapshotCreationFailsInSyncBehindCutLink(t *testing.T) {
 }
 
 // Both west replicas of shard 0 fail during a switchover to west, so only east has that shard's later write.
-func TestKnownIssueBothSitesSnapshotIgnoresNewPrimarySite(t *testing.T) {
+func TestBothSitesSnapshotNeedsLeadersInPrimarySite(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 12}, func(c *Cluster) {
 		c.WaitUntilSettled()
@@ -74,7 +72,7 @@ func TestKnownIssueBothSitesSnapshotIgnoresNewPrimarySite(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		request := command.Request{Query: command.Query{Kind: command.QueryCreateSnapshot}, RequireBothSites: true}
 		code, _ := c.FindLeader(command.CoordinatorShard).runSnapshotRequest(request)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.CodeOK, code) })
+		require.Equal(t, command.CodeNotServing, code)
 		for _, p := range failedNodes {
 			p.Start()
 		}

@@ -182,16 +182,23 @@ func (h epochHost) ReleaseResponses() {
 }
 
 // PublishSnapshot implements epoch.Host.
-func (h epochHost) PublishSnapshot(snapshot base.Snapshot, roundNumber uint64) {
+func (h epochHost) PublishSnapshot(snapshot base.Snapshot, roundNumber uint64, leaders []base.NodeID) {
+	isOutsidePrimarySite := func(id base.NodeID) bool {
+		node := h.topology.FindNode(id)
+		return node == nil || node.Site != h.topology.PrimarySite
+	}
 	h.snapshots.creations = slices.DeleteFunc(h.snapshots.creations, func(creation snapshotCreation) bool {
 		if creation.roundNumber > roundNumber {
 			return false
 		}
 		response, exposed := h.makeResponse(command.CodeOK), exposedLog{epoch: snapshot.Epoch - 1, isSnapshot: true}
 		response.Page, response.BothSites = command.MakeSnapshotPage(snapshot), creation.requireBothSites
-		if creation.requireBothSites && !h.isInBothSites(&exposed) {
+		switch {
+		case creation.requireBothSites && slices.ContainsFunc(leaders, isOutsidePrimarySite): // The floor says nothing about the primary site.
+			h.respond(&creation.waiter, h.makeResponse(h.chooseBothSitesRefusal()))
+		case creation.requireBothSites && !h.isInBothSites(&exposed):
 			h.waitForFloor(&creation.waiter, response, exposed, 0, false)
-		} else {
+		default:
 			h.respond(&creation.waiter, response)
 		}
 		return true

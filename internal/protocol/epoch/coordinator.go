@@ -198,5 +198,5 @@ func (m *Machine) finishRound() {
 		c.deadline = c.startedAt.Add(timing.MinSnapshotInterval)
 	}
 	c.finishedNumber = c.roundNumber
-	m.host.PublishSnapshot(c.snapshot, c.roundNumber)
+	m.host.PublishSnapshot(c.snapshot, c.roundNumber, c.leaders)
 }

@@ -44,15 +44,15 @@ func (*raftHost) SaveHardState(raft.HardState)           {}
 func (*raftHost) SaveEntries(raft.EntryID, []raft.Entry) {}
 func (h *raftHost) SendMessageAfterSync(m *raft.Message) { h.messages = append(h.messages, *m) }
 
-func (*testNode) GetWallTime() time.Time                { return time.Unix(0, 0) }
-func (*testNode) GetStateID() base.StateID              { return base.InitialStateID }
-func (*testNode) ListReachableNodes() []base.NodeID     { return nil }
-func (*testNode) ListRelayTargets() []base.NodeID       { return nil }
-func (*testNode) IsNodeReachable(base.NodeID) bool      { return true }
-func (*testNode) ReleaseResponses()                     {}
-func (*testNode) PublishSnapshot(base.Snapshot, uint64) {}
-func (n *testNode) GetReplicaVersion() uint64           { return 1 + n.changeCount }
-func (n *testNode) LoadRecord(key string) []byte        { return n.records[key] }
+func (*testNode) GetWallTime() time.Time                               { return time.Unix(0, 0) }
+func (*testNode) GetStateID() base.StateID                             { return base.InitialStateID }
+func (*testNode) ListReachableNodes() []base.NodeID                    { return nil }
+func (*testNode) ListRelayTargets() []base.NodeID                      { return nil }
+func (*testNode) IsNodeReachable(base.NodeID) bool                     { return true }
+func (*testNode) ReleaseResponses()                                    {}
+func (*testNode) PublishSnapshot(base.Snapshot, uint64, []base.NodeID) {}
+func (n *testNode) GetReplicaVersion() uint64                          { return 1 + n.changeCount }
+func (n *testNode) LoadRecord(key string) []byte                       { return n.records[key] }
 
 func (n *testNode) IterateLeaders(yield func(*Replica) bool) { yield(n.FindReplica(0)) }
 

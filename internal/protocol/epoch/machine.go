@@ -44,7 +44,7 @@ type Host interface {
 	// ReleaseResponses sends the responses that were held because of Machine.MustHold.
 	ReleaseResponses()
 	// PublishSnapshot reports the result of the round that this node coordinated with roundNumber.
-	PublishSnapshot(snapshot base.Snapshot, roundNumber uint64)
+	PublishSnapshot(snapshot base.Snapshot, roundNumber uint64, leaders []base.NodeID)
 }
 
 // Machine is one node's part in the protocol. It is not safe for concurrent use.
