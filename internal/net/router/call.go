@@ -24,7 +24,7 @@ var (
 	ErrBlocked       = errors.New("the shard has waited for the secondary site for longer than max_write_stall")
 	errUnreachable   = errors.New("no replica of the shard is reachable")
 	errNotLeader     = errors.New("the node does not lead the shard")
-	errNotServing    = errors.New("the node is not admitted, or is fenced")
+	errNotServing    = errors.New("the node is not admitted, is fenced, or cannot yet serve a request that requires both sites")
 	errOverloaded    = errors.New("the leader is overloaded")
 	errPromoted      = errors.New("the call may have been sent before a promotion or a forced recovery; repeat it with the same request ID")
 	errOldGeneration = errors.New("the node belongs to an old generation")
