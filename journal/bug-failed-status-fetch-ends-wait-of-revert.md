@@ -4,5 +4,7 @@
 - **Trigger.** Both commands start while the primary controllers are paused. All storage nodes are then paused for 12 s.
 - **Symptom.** Both exited with 3 after 10 s of a `--retry-timeout` of 1 minute, in 2 of 2 runs. No key changed. With only the controllers paused, both succeeded.
 - **Cause.** `connectRewoundCluster` treats every error of `fetchStatus` as not retryable.
-- **Status.** Open, and no fix was attempted.
-- **Test.** `TestKnownIssueFailedStatusFetchEndsWaitOfRevert`.
+- **Fix.** Once a node has answered, a failed fetch is repeated too. A wrong endpoint still fails at once.
+- **Elsewhere.** The wait for the audit log already repeats every error.
+- **Test.** cli: `TestRevertWaitsDespiteFailedStatusFetch`.
+- **Cost.** None.

@@ -75,10 +75,12 @@ func addPartialTransactionsFlag(command *cobra.Command, isAllowed *bool) {
 // version, which a stale status lacks. Unless isDryRun is set, it therefore waits up to retryTimeout for a controller leader.
 func (g *globalFlags) connectRewoundCluster(command *cobra.Command, retryTimeout time.Duration, isDryRun bool) (backup.Cluster, error) {
 	var current *twinkvv1.Status
+	isWaiting := false
 	err := retry.RunAttempts(command.Context(), retryTimeout, func() (isRetryable bool, err error) {
 		if current, _, err = g.fetchStatus(command.Context()); err != nil || !current.Stale || isDryRun {
-			return false, err
+			return isWaiting, err
 		}
+		isWaiting = true
 		return true, attachExitCode(exitUnreachable,
 			fmt.Errorf("read the cluster version: %s; no key was changed", strings.Join(current.DegradedReasons, ", ")))
 	})

@@ -7,13 +7,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // staleThenUnavailableAdmin returns a stale status for the confirmation and the first attempt, and fails the later calls.
@@ -29,11 +27,11 @@ func (a *staleThenUnavailableAdmin) GetStatus(context.Context, *twinkvv1.GetStat
 	return nil, status.Error(codes.Unavailable, "EOF")
 }
 
-func TestKnownIssueFailedStatusFetchEndsWaitOfRevert(t *testing.T) {
+func TestRevertWaitsDespiteFailedStatusFetch(t *testing.T) {
 	var stderr strings.Builder
 	admin := &staleThenUnavailableAdmin{}
 	arguments := strings.Fields("revert --all-keys --confirm=dev --as-of=2020-01-01T00:00:00Z --retry-timeout=1s --dial-timeout=500ms --endpoints=" +
 		serveAdmin(t, admin))
 	require.Equal(t, exitUnreachable, RunCommand(t.Context(), arguments, nil, io.Discard, &stderr), stderr.String())
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, stderr.String(), "still failing after 1s") })
+	require.Contains(t, stderr.String(), "still failing after 1s")
 }
