@@ -6,5 +6,8 @@
 - **Symptom.** The command exited with 0, and 10 of 32 debits that were answered `out_of_bounds` and `not-applied` were applied, in 3 of 3 runs. The report warns only of missing writes.
   None was applied if the former leader returned before the loss (2 runs). With a dead secondary site instead of a promotion, the rejections were `outcome-unknown`.
 - **Cause.** `markTermUnconfirmed` and `mayHaveRevivableEntries` consider only members in the other site, but a forced recovery commits the whole log of any survivor.
-- **Status.** Open, and no fix was attempted.
-- **Test.** `TestKnownIssueRecoveryCanReviveFinalRejection`.
+- **Fix.** In a shard with one site, a rejection is `outcome-unknown` until every member has an entry of the leader's term.
+- **Test.** sim: `TestRejectionInOneSiteIsNotFinalWithoutFormerLeader`.
+- **Cost.** Before a rejoin, that applies to the calls with their own request ID for as long as a member that missed the election is down.
+- **Open.** With both sites current, the same takes the loss of all three other replicas. It also remains once the former leader is no longer a member: `TestKnownIssueRecoveryCanReviveFinalRejection`.
+  The recovery must keep the entry, which may have been acknowledged. The only other fix would make no rejection final while any node is down.

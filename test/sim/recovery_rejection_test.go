@@ -13,25 +13,38 @@ import (
 )
 
 // Only the stopped former leader has the first attempt of an insert, so a `dr recover` from its log would commit it.
-func TestKnownIssueRecoveryCanReviveFinalRejection(t *testing.T) {
+func (c *Cluster) rejectRetryWithoutFormerLeader(t *testing.T) (mayBeRevived bool) {
+	formerLeader, key := c.FindLeader(0), c.GetKey(0, 1)
+	c.Network.Filter = func(frame *Frame) bool {
+		return frame.Header.Kind != wire.KindShardMessages || frame.From != formerLeader
+	}
+	insert := c.NewWrite(0, command.Command{Conditions: []command.Condition{{Key: key}}, Writes: []command.Write{{Key: key, Value: key}}})
+	first := c.SubmitAttempt(formerLeader, insert)
+	c.RunFor(100 * time.Millisecond)
+	require.NotZero(t, first.Entry.Index)
+	formerLeader.holdDown()
+	c.RunOperations(time.Minute, c.NewPut(0, 1))
+	rejection := c.runSingleAttempt(insert).Response
+	require.Equal(t, command.StatusConditionFailed, rejection.Result.Status)
+	return rejection.MayBeRevived
+}
+
+func TestRejectionInOneSiteIsNotFinalWithoutFormerLeader(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: *firstSeed, ShardCount: 1}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		c.Promote(c.DestroySite(east))
 		c.RunFor(10 * time.Second)
 		c.waitForThirdVoter()
-		formerLeader, key := c.FindLeader(0), c.GetKey(0, 1)
-		c.Network.Filter = func(frame *Frame) bool {
-			return frame.Header.Kind != wire.KindShardMessages || frame.From != formerLeader
-		}
-		insert := c.NewWrite(0, command.Command{Conditions: []command.Condition{{Key: key}}, Writes: []command.Write{{Key: key, Value: key}}})
-		first := c.SubmitAttempt(formerLeader, insert)
-		c.RunFor(100 * time.Millisecond)
-		require.NotZero(t, first.Entry.Index)
-		formerLeader.holdDown()
-		c.RunOperations(time.Minute, c.NewPut(0, 1))
-		rejection := c.runSingleAttempt(insert).Response
-		require.Equal(t, command.StatusConditionFailed, rejection.Result.Status)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, rejection.MayBeRevived) })
+		require.True(t, c.rejectRetryWithoutFormerLeader(t))
+	})
+}
+
+func TestKnownIssueRecoveryCanReviveFinalRejection(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		mayBeRevived := c.rejectRetryWithoutFormerLeader(t)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, mayBeRevived) })
 	})
 }

@@ -20,6 +20,8 @@ type leadership struct {
 
 	// unconfirmedIndex is that of the term's first entry, or zero once each member in the other site is known to hold it.
 	unconfirmedIndex base.LogIndex
+	// oneSiteConfig is the term's first configuration if the shard then had only one site. Its members confirm that entry instead.
+	oneSiteConfig *raft.Config
 	// timestamp is the Time of the commands that are proposed before nextTimestampAt, below version.V4.
 	timestamp       uint32
 	nextTimestampAt env.Instant
