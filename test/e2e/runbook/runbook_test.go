@@ -154,6 +154,10 @@ func TestPrimaryLossWithUnavailableShards(t *testing.T) {
 			f.runSection("4. Export the dropped writes")
 			require.NoError(t, f.Cluster.StartProcesses(f.Context, east))
 			f.runSection("7. Rejoin the old site")
+			// The rejoin does not wait for the moves to the returned nodes, and `verify` cannot compare a replica in transit.
+			f.WaitForStatus(func(status *twinkvv1.Status) bool {
+				return isServingAllShards(status) && status.UnsettledShardCount == 0 && status.Operation == ""
+			})
 			f.RunCommand("verify")
 			require.Contains(t, f.runSection("7. Rejoin the old site"), "may already join")
 			f.load.VerifyHistory()
