@@ -3,15 +3,20 @@ package daemon
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/datadir"
+	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // The descriptor limit applies to the whole process, so this test must not be parallel.
@@ -32,4 +37,16 @@ func TestFailedListingDoesNotCountAsPurge(t *testing.T) {
 	}
 	require.False(t, isPurgeReported(limit.Cur))
 	require.False(t, isPurgeReported(0), "the quarantined store still exists")
+}
+
+// A symbolic link to itself makes os.Stat fail with ELOOP, which replaces a transient EIO.
+func TestKnownIssueFailedStatCountsAsCorruptStore(t *testing.T) {
+	p := newTestProcess(t)
+	path := datadir.MakeQuarantinePath(p.Self.DataDirectory, time.Now())
+	require.NoError(t, os.MkdirAll(filepath.Join(path, datadir.StateDirectory), 0o700))
+	require.NoError(t, os.Symlink(datadir.LogDirectory, filepath.Join(path, datadir.LogDirectory)))
+	sources := p.listResumerSources([]string{filepath.Base(path)})
+	require.Len(t, sources, 1)
+	_, err := offline.OpenStore(sources[0])
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, wal.ErrCorrupt) })
 }
