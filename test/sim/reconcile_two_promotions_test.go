@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -265,5 +267,35 @@ func TestLaterExportConflictsWithRequiredExpiry(t *testing.T) {
 		require.NotEmpty(t, s.readValue("first0"))
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(secondFile))
 		require.Empty(t, s.readValue("second0"))
+	})
+}
+
+// This is TestLaterExportConflictsWithRequiredExpiry with a promotion between the two runs of apply.
+func TestKnownIssueThirdPromotionSkipsAbsenceCheck(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		hold := s.makePut("hold0", 0)
+		hold.Expiry = command.MakeExpiry(2*time.Minute, time.Time{})
+		version := s.commitTransaction(hold).Response.Result.Version
+		file, secondFile := s.exportUncommittedCommand(func() *Operation {
+			s.RunFor(130 * time.Second)
+			s.RunOperations(time.Minute, s.makeWriteUnlessPresent("first0", "hold0"))
+			for _, node := range s.GetSiteNodes(west) {
+				node.Kill()
+				node.Start()
+			}
+			s.RunFor(time.Second)
+			return s.NewWrite(0, command.Command{
+				Conditions: []command.Condition{{Key: hold.Key, Version: version}},
+				Writes:     []command.Write{s.makePut("hold0", 0), s.makePut("second0", 0)},
+			})
+		})
+		require.Empty(t, s.applyExport(file))
+		require.NotEmpty(t, s.readValue("first0"))
+		s.Rejoin(west)
+		s.WaitUntilSettled()
+		s.RunFor(5 * time.Second)
+		s.promoteAfterLoss(east, heldPromotion)
+		s.applyExport(secondFile)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, s.readValue("second0")) })
 	})
 }
