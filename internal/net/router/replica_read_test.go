@@ -5,10 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
@@ -106,5 +108,34 @@ func TestRefusedSnapshotReadsDoNotDelayWrite(t *testing.T) {
 		})
 		require.NoError(t, <-failures)
 		require.Less(t, time.Since(electionStart), time.Second)
+	})
+}
+
+func TestKnownIssueRefusedSnapshotReadsDelayValidRead(t *testing.T) {
+	const readerCount = 64
+	synctest.Test(t, func(t *testing.T) {
+		readStart := time.Now().Add(20 * time.Second)
+		cluster := &testCluster{answer: func(request *command.Request) *command.Response {
+			if request.RequireBothSites || time.Since(readStart) < time.Second {
+				return &command.Response{Code: command.CodeSnapshotUnavailable}
+			}
+			return &command.Response{}
+		}}
+		requestRouter, stop := cluster.startRouter(10 * time.Second)
+		defer stop()
+		get := command.Query{Kind: command.QueryGet, Key: []byte("key"), Snapshot: &base.Snapshot{Generation: 1, Epoch: 1}}
+		for time.Now().Before(readStart) {
+			requestRouter.Submit(&router.Call{Request: command.Request{Query: get, RequireBothSites: true}, Handler: handlerFunc(func(router.Outcome) {})})
+			time.Sleep(min(requestRouter.GetMaxTimeout()/readerCount, time.Until(readStart)))
+		}
+		failures := make(chan error, 1)
+		requestRouter.Submit(&router.Call{
+			Request: command.Request{Query: get}, Handler: handlerFunc(func(outcome router.Outcome) { failures <- outcome.Err }),
+		})
+		err := <-failures
+		knownissue.ExpectFailure(t, func(t assert.TestingT) {
+			assert.Less(t, time.Since(readStart), 3*time.Second)
+			assert.NoError(t, err)
+		})
 	})
 }
