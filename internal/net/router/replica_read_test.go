@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/router"
 )
@@ -138,4 +140,45 @@ func TestKnownIssueRefusedSnapshotReadsDelayValidRead(t *testing.T) {
 			assert.NoError(t, err)
 		})
 	})
+}
+
+// A write gets the shared probe by chance, so the test takes the longest of several.
+func TestKnownIssueRefusedSnapshotReadsConsumeSharedProbes(t *testing.T) {
+	const shardCount, maxWriteCount, electionDuration = 256, 20, 100 * time.Millisecond
+	var longestDuration time.Duration
+	for writeCount := 0; writeCount < maxWriteCount && longestDuration < time.Second; writeCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			electionStart := time.Now().Add(3 * time.Second)
+			cluster := &testCluster{shardCount: shardCount, answer: func(request *command.Request) *command.Response {
+				switch {
+				case request.Command == nil:
+					return &command.Response{Code: command.CodeSnapshotUnavailable}
+				case time.Since(electionStart) < electionDuration:
+					return &command.Response{Code: command.CodeNotLeader}
+				default:
+					return &command.Response{}
+				}
+			}}
+			requestRouter, stop := cluster.startRouter(10 * time.Second)
+			defer stop()
+			get := command.Query{Kind: command.QueryGet, Key: []byte("key"), Snapshot: &base.Snapshot{Generation: 1, Epoch: 1}}
+			for index := range shardCount {
+				get.Key = fmt.Appendf(nil, "key%d", index)
+				shard := topology.ComputeShard(get.Key, shardCount)
+				requestRouter.Submit(&router.Call{
+					Request: command.Request{Shard: shard, Query: get, RequireBothSites: true}, Handler: handlerFunc(func(router.Outcome) {}),
+				})
+			}
+			time.Sleep(time.Until(electionStart))
+			failures := make(chan error, 1)
+			requestRouter.Submit(&router.Call{
+				Request: command.Request{Shard: topology.ComputeShard([]byte("key"), shardCount), Command: encodeWrite(0)},
+				Handler: handlerFunc(func(outcome router.Outcome) { failures <- outcome.Err }),
+			})
+			<-failures
+			require.GreaterOrEqual(t, time.Since(electionStart), electionDuration)
+			longestDuration = max(longestDuration, time.Since(electionStart))
+		})
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, longestDuration, time.Second) })
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,6 +27,8 @@ import (
 // testCluster is four nodes with one shard, behind in-memory connections.
 type testCluster struct {
 	topology *topology.Topology
+	// shardCount defaults to 1.
+	shardCount int
 	// answer runs under mutex. It returns nil to lose the response.
 	answer func(*command.Request) *command.Response
 	// announcedStall, unless zero, is the max_write_stall of the nodes.
@@ -62,7 +65,7 @@ func (c *testCluster) countAttempts() int {
 
 // startRouter returns a Router for c, and the function that stops both.
 func (c *testCluster) startRouter(maxWriteStall time.Duration) (*router.Router, func()) {
-	c.topology = &topology.Topology{ClusterID: 1, Generation: 1, Layouts: []topology.Layout{{1, 2, 3, 4}}}
+	c.topology = &topology.Topology{ClusterID: 1, Generation: 1, Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, 4}}, max(c.shardCount, 1))}
 	for _, id := range c.topology.Layouts[0] {
 		c.topology.Nodes = append(c.topology.Nodes, topology.Node{ID: id, Role: topology.RoleStorage})
 	}
