@@ -88,7 +88,7 @@ func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node, quara
 			interval = resumeInterval
 		} else if ctx.Err() == nil {
 			p.Logger.Warn("cannot offer the quarantined store for unavailable shards", "error", err)
-			interval = min(2*interval, maxResumeInterval)
+			interval, resumer.Sources = min(2*interval, maxResumeInterval), p.listResumerSources(quarantineNames)
 		}
 	}
 }

@@ -8,11 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/daemon/loop"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -40,7 +38,7 @@ func TestFailedListingDoesNotCountAsPurge(t *testing.T) {
 }
 
 // A symbolic link to itself makes os.Stat fail with ELOOP, which replaces a transient EIO.
-func TestKnownIssueFailedStatCountsAsCorruptStore(t *testing.T) {
+func TestFailedStatDoesNotCountAsCorruptStore(t *testing.T) {
 	p := newTestProcess(t)
 	path := datadir.MakeQuarantinePath(p.Self.DataDirectory, time.Now())
 	require.NoError(t, os.MkdirAll(filepath.Join(path, datadir.StateDirectory), 0o700))
@@ -48,5 +46,6 @@ func TestKnownIssueFailedStatCountsAsCorruptStore(t *testing.T) {
 	sources := p.listResumerSources([]string{filepath.Base(path)})
 	require.Len(t, sources, 1)
 	_, err := offline.OpenStore(sources[0])
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, wal.ErrCorrupt) })
+	require.ErrorIs(t, err, syscall.ELOOP)
+	require.NotErrorIs(t, err, wal.ErrCorrupt)
 }

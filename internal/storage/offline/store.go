@@ -38,8 +38,13 @@ func FindSources(directories []string) ([]Source, error) {
 	for _, root := range directories {
 		// The separator makes the walk follow a root that is a symbolic link.
 		err := filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.IsDir() || !isDirectory(path, datadir.LogDirectory) || !isDirectory(path, datadir.StateDirectory) {
+			if err != nil || !entry.IsDir() {
 				return err
+			}
+			for _, name := range []string{datadir.LogDirectory, datadir.StateDirectory} {
+				if isFound, err := isDirectory(path, name); !isFound {
+					return err
+				}
 			}
 			sources = append(sources, makeSource(path))
 			return fs.SkipDir
@@ -63,9 +68,12 @@ func MakeUnreadableSource(name string, cause error) Source {
 	return Source{Name: name, Open: func() (disk.FS, engine.Engine, func(), error) { return nil, nil, nil, cause }}
 }
 
-func isDirectory(parent, name string) bool {
+func isDirectory(parent, name string) (bool, error) {
 	info, err := os.Stat(filepath.Join(parent, name))
-	return err == nil && info.IsDir()
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && info.IsDir(), err
 }
 
 func openFiles(path string) (disk.FS, engine.Engine, func(), error) {
