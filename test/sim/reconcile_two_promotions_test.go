@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -271,7 +269,7 @@ func TestLaterExportConflictsWithRequiredExpiry(t *testing.T) {
 }
 
 // This is TestLaterExportConflictsWithRequiredExpiry with a promotion between the two runs of apply.
-func TestKnownIssueThirdPromotionSkipsAbsenceCheck(t *testing.T) {
+func TestRequiredExpiryOutlastsThirdPromotion(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		hold := s.makePut("hold0", 0)
 		hold.Expiry = command.MakeExpiry(2*time.Minute, time.Time{})
@@ -296,6 +294,6 @@ func TestKnownIssueThirdPromotionSkipsAbsenceCheck(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		s.promoteAfterLoss(east, heldPromotion)
 		s.applyExport(secondFile)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, s.readValue("second0")) })
+		require.Empty(t, s.readValue("second0"))
 	})
 }

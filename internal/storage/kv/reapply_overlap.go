@@ -92,7 +92,11 @@ func (r reapplier) findOtherPromotion(position base.Version) (uint32, error) {
 
 // mayBeInOtherExport is false for a write of the generation that the last promotion ended.
 func (r reapplier) mayBeInOtherExport(write command.ExportedWrite) bool {
-	return r.promotionCount < countPromotions(r.term) || r.handle.countPromotionsBefore(write.Version)+1 < r.promotionCount
+	return r.promotionCount < countPromotions(r.term) || r.isFromEarlierGeneration(write.Version)
+}
+
+func (r reapplier) isFromEarlierGeneration(version base.Version) bool {
+	return r.handle.countPromotionsBefore(version)+1 < r.promotionCount
 }
 
 // checkOverlap finds a key whose write by the other export r was computed without. The result has the version of that write.
@@ -175,7 +179,7 @@ func (r reapplier) recordEarlierAbsence(key []byte) {
 
 // findEarlierAbsence reports whether a client's write required a value of a key that recordEarlierAbsence has stored.
 func (r reapplier) findEarlierAbsence(write *command.ExportedWrite) (isFound bool, err error) {
-	if r.requiresValue(write) && r.promotionCount > 1 && !r.mayBeInOtherExport(*write) {
+	if r.requiresValue(write) && r.promotionCount > 1 && !r.isFromEarlierGeneration(write.Version) {
 		_, isFound, err = r.batch.loadRequestRecord(append(r.makeRecordKey(write.Key), earlierAbsenceSuffix))
 	}
 	return isFound, err
