@@ -9,8 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// A query that names a snapshot needs no leader. Its Call tries each replica once, then waits in the shard's
-// replicaReadQueue and starts again. It never changes the presumed leader.
+// A query that names a snapshot needs no leader. Its Call tries each replica once, then waits in a retry queue of its
+// shard and starts again. It never changes the presumed leader.
 
 // ErrSnapshotInOneSite is the reason to retry a read of a snapshot that requires both sites.
 var ErrSnapshotInOneSite = errors.New("the read requires both sites, and no reachable replica knows that the secondary site holds the snapshot")

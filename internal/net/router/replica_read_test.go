@@ -6,13 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
@@ -113,7 +111,7 @@ func TestRefusedSnapshotReadsDoNotDelayWrite(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRefusedSnapshotReadsDelayValidRead(t *testing.T) {
+func TestRefusedBothSitesReadsDoNotDelayOtherSnapshotRead(t *testing.T) {
 	const readerCount = 64
 	synctest.Test(t, func(t *testing.T) {
 		readStart := time.Now().Add(20 * time.Second)
@@ -134,16 +132,13 @@ func TestKnownIssueRefusedSnapshotReadsDelayValidRead(t *testing.T) {
 		requestRouter.Submit(&router.Call{
 			Request: command.Request{Query: get}, Handler: handlerFunc(func(outcome router.Outcome) { failures <- outcome.Err }),
 		})
-		err := <-failures
-		knownissue.ExpectFailure(t, func(t assert.TestingT) {
-			assert.Less(t, time.Since(readStart), 3*time.Second)
-			assert.NoError(t, err)
-		})
+		require.NoError(t, <-failures)
+		require.Less(t, time.Since(readStart), 3*time.Second)
 	})
 }
 
-// A write gets the shared probe by chance, so the test takes the longest of several.
-func TestKnownIssueRefusedSnapshotReadsConsumeSharedProbes(t *testing.T) {
+// A write can get a shared probe by chance, so the test takes the longest of several.
+func TestRefusedSnapshotReadsLeaveProbesForWrites(t *testing.T) {
 	const shardCount, maxWriteCount, electionDuration = 256, 20, 100 * time.Millisecond
 	var longestDuration time.Duration
 	for writeCount := 0; writeCount < maxWriteCount && longestDuration < time.Second; writeCount++ {
@@ -180,5 +175,5 @@ func TestKnownIssueRefusedSnapshotReadsConsumeSharedProbes(t *testing.T) {
 			longestDuration = max(longestDuration, time.Since(electionStart))
 		})
 	}
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, longestDuration, time.Second) })
+	require.Less(t, longestDuration, time.Second)
 }

@@ -43,7 +43,9 @@ type queueKind uint8
 const (
 	leaderQueue queueKind = iota
 	replicaReadQueue
+	bothSitesReadQueue
 	newSnapshotQueue
+	queueKindCount
 )
 
 type queueKey struct {
@@ -59,7 +61,7 @@ type retryQueues struct {
 	queues map[queueKey]*retryQueue
 	// failingSince is the time of the first probe since a Call was last served, or zero.
 	failingSince atomic.Int64
-	lastProbeAt  time.Duration
+	lastProbeAt  [queueKindCount]time.Duration
 	// leaderlessExpiry is ahead while nodes with no newer topology say that they know no reachable leader.
 	leaderlessExpiry atomic.Int64
 	// refreshDeferredAt is the time of the first request that admitRefresh has deferred, or zero.
@@ -86,16 +88,16 @@ func (r *retryQueues) observeService() {
 	}
 }
 
-// admitProbe limits the probes of all shards together. The caller holds mutex.
-func (r *retryQueues) admitProbe(now time.Duration) bool {
-	if r.failingSince.Load() == 0 || now-r.lastProbeAt > 2*siteOutageAfter { // An idle client knows of no outage.
+// admitProbe limits the probes of one kind in all shards together. The caller holds mutex.
+func (r *retryQueues) admitProbe(kind queueKind, now time.Duration) bool {
+	if r.failingSince.Load() == 0 || now-slices.Max(r.lastProbeAt[:]) > 2*siteOutageAfter { // An idle client knows of no outage.
 		r.failingSince.Store(int64(now))
 	}
 	outage := now - time.Duration(r.failingSince.Load())
-	if outage >= siteOutageAfter && now-r.lastProbeAt < min(outage/siteOutageDivisor, maxSiteProbeInterval) {
+	if outage >= siteOutageAfter && now-r.lastProbeAt[kind] < min(outage/siteOutageDivisor, maxSiteProbeInterval) {
 		return false
 	}
-	r.lastProbeAt = now
+	r.lastProbeAt[kind] = now
 	return true
 }
 
@@ -167,7 +169,7 @@ func (r *retryQueues) probeShard(key queueKey, queue *retryQueue) {
 	sendCount := len(queue.calls)
 	if wasRefused && sendCount > 0 {
 		sendCount = 1
-		if !r.admitProbe(now) {
+		if !r.admitProbe(key.kind, now) {
 			sendCount, queue.refused = 0, true
 		}
 	}

@@ -158,7 +158,9 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 		if target == nil {
 			call.setCause(errUnreachable)
 			kind := leaderQueue
-			if call.isReplicaRead() {
+			if call.isReplicaRead() && call.Request.RequireBothSites {
+				kind = bothSitesReadQueue
+			} else if call.isReplicaRead() {
 				kind = replicaReadQueue
 			}
 			r.retries.addCall(call, kind)
