@@ -339,6 +339,7 @@ func (r Rewinds) DecideRetry(records []RequestRecord, fingerprint uint64, writes
 	// A key has the write if any execution has put it there.
 	presences, hasExecution := slices.Repeat([]Presence{PresenceRemoved}, len(writes)), false
 	var success, rejection Result
+	maxKeptCount := 1
 	for _, record := range records {
 		if record.Fingerprint != fingerprint {
 			continue
@@ -348,11 +349,15 @@ func (r Rewinds) DecideRetry(records []RequestRecord, fingerprint uint64, writes
 			rejection = cmp.Or(rejection, record.Result)
 			continue
 		}
+		keptCount := 0
 		for index, write := range writes {
 			presence := r.ComputePresence(&record, write.Key)
 			if presences[index] = min(presences[index], presence); presence == PresenceKept {
-				success = record.Result
+				keptCount++
 			}
+		}
+		if keptCount >= maxKeptCount {
+			success, maxKeptCount = record.Result, keptCount
 		}
 	}
 	isAnyKept := success.Status == StatusApplied

@@ -17,3 +17,14 @@ func TestRevertedWriteStaysAbsentAfterSalvage(t *testing.T) {
 	salvage.Bounds = [][]byte{{}} // It may have lost a Rewind that undid revert.
 	require.Equal(t, PresenceUnknown, rewinds.ComputePresence(&RequestRecord{Epoch: 3}, key))
 }
+
+// A restore of one key has imported the first execution, after the second has written all three.
+func TestRetryGetsResultOfExecutionWithMostKeys(t *testing.T) {
+	records := []RequestRecord{
+		{Result: Result{Status: StatusApplied, Version: 2}},
+		{Result: Result{Status: StatusApplied, Version: 1}, Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}},
+	}
+	result, isDecided := Rewinds{}.DecideRetry(records, 0, []Write{{Key: []byte("a")}, {Key: []byte("b")}, {Key: []byte("c")}})
+	require.True(t, isDecided)
+	require.Equal(t, Result{Status: StatusApplied, Version: 2, Replayed: true}, result)
+}
