@@ -86,3 +86,53 @@ func TestExportIsOutdatedAfterPromotedDisksAreReplaced(t *testing.T) {
 		require.Equal(t, s.getLastState(), s.readContents())
 	})
 }
+
+func TestShorterImportAmendsReport(t *testing.T) {
+	runReconcileTest(t, Options{NodeCount: 4}, func(s *reconciledShard) {
+		require.Equal(t, failover.VerdictPossibleDataLoss, s.importShorterLog(true).Verdict)
+	})
+}
+
+func TestKnownIssueShorterImportNeedsPromotedDiskToAmendReport(t *testing.T) {
+	runReconcileTest(t, Options{NodeCount: 4}, func(s *reconciledShard) {
+		report := s.importShorterLog(false)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict) })
+	})
+}
+
+// importShorterLog loses every replica after a promotion without loss, and imports a store that lacks the last sync write.
+// keepsPromotedDisk concerns the promoted site's only surviving node. It returns the promotion's report.
+func (s *reconciledShard) importShorterLog(keepsPromotedDisk bool) *twinkvv1.PromotionReport {
+	s.commitTransaction(s.makePut("first0", 0))
+	outdated := s.GetLayout(0)[1]
+	outdated.holdDown()
+	s.RunFor(3 * time.Second)
+	s.commitTransaction(s.makePut("second0", 0))
+	s.promoteAfterLoss(east, failover.PromoteOptions{})
+	s.RunFor(30 * time.Second)
+	require.Equal(s.t, failover.VerdictNoDataLoss, s.ReadPlan().Report.Verdict)
+
+	var members []*Process
+	for _, member := range s.getLeaderConfig().Members {
+		members = append(members, s.GetProcess(member.ID.GetNode()))
+	}
+	for _, p := range s.GetSiteNodes(west) {
+		if !keepsPromotedDisk && !slices.Contains(members, p) {
+			p.WipeDisk()
+			p.Start()
+		}
+	}
+	s.RunFor(20 * time.Second)
+	for _, p := range members {
+		p.holdDown()
+	}
+	s.RunFor(10 * time.Second)
+	options := s.MakeImportOptions()
+	options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return s.GetProcess(store.ID.GetNode()) != outdated })
+	options.ConfirmDataLoss = options.ClusterName
+	imported, err := s.NewCoordinator(nil).ImportShards(options)
+	require.NoError(s.t, err)
+	require.Len(s.t, imported.Shards, 1)
+	s.RunFor(10 * time.Second)
+	return s.ReadPlan().Report
+}
