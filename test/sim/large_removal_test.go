@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -323,5 +325,23 @@ func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 			retry := u.runOperation(&Operation{Shard: shard, Command: write.Command, request: write.request})
 			require.Equal(t, write == independent, retry.Response.Result.Replayed)
 		}
+	})
+}
+
+func TestKnownIssueHeldUndoNeedsPromotedDisk(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.promoteWithoutExport()
+		u.AllowsRebuilds = true
+		for _, p := range u.GetSiteNodes(west) {
+			u.RunFor(30 * time.Second)
+			require.ErrorIs(t, u.NewCoordinator(nil).CheckRemovals(), failover.ErrRemovalIncomplete)
+			p.WipeDisk()
+			p.Start()
+		}
+		u.RunFor(30 * time.Second)
+		require.Equal(t, l.expectedLargeShards, u.ReadPlan().Report.Removal.LargeShards)
+		_, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }
