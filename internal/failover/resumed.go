@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // RecordResumedLogs notes in record, which may be nil, that shards continue from logs. The report and the export then tell
@@ -60,10 +61,12 @@ func (c *Coordinator) announceResumedLogs(view *clusterView, logs []ReplicaLog) 
 	}
 	RecordResumedLogs(record, logs)
 	plan, _ := c.readStoredPlan(view) // Without it, the export amends the report.
-	choices, err := DecodeChoices(plan.GetChoices(), view.shardCount)
-	isShorter := func(log ReplicaLog) bool {
-		return choices[log.Shard] != nil && log.GetLastID().IsBehind(choices[log.Shard].Log.GetLastID())
+	planned, err := decodeLogs(plan.GetChoices().GetLogs(), view.shardCount)
+	retainedEnds := map[base.ShardID]raft.EntryID{}
+	for _, log := range slices.Backward(planned) { // The plan from the controllers ends with the resumed logs.
+		retainedEnds[log.Shard] = log.GetLastID()
 	}
+	isShorter := func(log ReplicaLog) bool { return log.GetLastID().IsBehind(retainedEnds[log.Shard]) }
 	evidence := c.Operator + " has continued a shard from a shorter log than the promotion had retained"
 	amendment := NewAmendment(record, base.InitialStateID, getHighestAssumedStateID(record.Report), evidence, c.GetWallTime())
 	if err == nil && amendment != nil && slices.ContainsFunc(logs, isShorter) {

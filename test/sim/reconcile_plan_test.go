@@ -93,10 +93,9 @@ func TestShorterImportAmendsReport(t *testing.T) {
 	})
 }
 
-func TestKnownIssueShorterImportNeedsPromotedDiskToAmendReport(t *testing.T) {
+func TestShorterImportAmendsReportWithoutPromotedDisk(t *testing.T) {
 	runReconcileTest(t, Options{NodeCount: 4}, func(s *reconciledShard) {
-		report := s.importShorterLog(false)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict) })
+		require.Equal(t, failover.VerdictPossibleDataLoss, s.importShorterLog(false).Verdict)
 	})
 }
 
