@@ -158,6 +158,27 @@ func TestEndOfRefusedRevertIsRefused(t *testing.T) {
 	})
 }
 
+// After a salvage, the shard does not know which requests it has rejected. The end of a revert is not a client's request.
+func TestEndOfRevertIsListedAsDroppedAfterSalvage(t *testing.T) {
+	commitEntries := func(s *reconciledShard, first base.Epoch) {
+		s.commitRewind("account", first, true, s.makePut("account0", 0))
+	}
+	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
+		s.ResumeWrites()
+		s.commitTransaction(command.Write{Key: s.GetKey(0, 0), Value: []byte("damaged")})
+		s.RunFor(time.Second) // The followers apply the write.
+		for _, p := range s.GetSiteNodes(west) {
+			if p.GetGroup(0) != nil {
+				damageRecords(t, p, 'd')
+			}
+		}
+		s.RunFor(repairRoundDuration)
+		require.True(t, s.RepairSite(west))
+		s.expireRequestIDs()
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonRestoreDropped, reconcile.ReasonRestoreDropped}, s.applyExport(file))
+	})
+}
+
 // runRevertWithoutNetEffect reapplies a revert that has changed no key. It covers reverted, and neither of the other puts.
 func runRevertWithoutNetEffect(t *testing.T, isMerged bool, script func(s *reconciledShard, earlier, reverted, later *Operation)) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {

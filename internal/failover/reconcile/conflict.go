@@ -120,7 +120,9 @@ func (o *transactionOutcome) addResult(sent *command.Reapplication, result *comm
 	o.hasAppliedWrite = o.hasAppliedWrite || result.Status == command.StatusApplied && sent.CountWrites() > 0
 	o.commandCount++
 	o.hasRewindRequest, o.hasRewindWrite = o.hasRewindRequest || sent.HasRewindRequest(), o.hasRewindWrite || sent.HasRewindWrite()
-	o.isRewind = o.isRewind || hasRewindRequest(sent) || result.Status == command.StatusRefused && sent.HasRewindRequest()
+	// The shard checks the request ID of the end of a revert like a client's, although no client can retry it.
+	isEndRefused := result.Status == command.StatusRejectionsUnknown && len(sent.Requests) == 1 && len(sent.Writes) == 0
+	o.isRewind = o.isRewind || hasRewindRequest(sent) || (result.Status == command.StatusRefused || isEndRefused) && sent.HasRewindRequest()
 	// The shard records a conflict under each key, so it does not remember that it refused a transaction without one.
 	o.isRefused = o.isRefused || sent.IsRefused && sent.CountWrites() == 0
 	if result.Replayed {
