@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
@@ -46,5 +47,24 @@ func TestKnownIssueRecoveryCanReviveFinalRejection(t *testing.T) {
 		c.WaitUntilSettled()
 		mayBeRevived := c.rejectRetryWithoutFormerLeader(t)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, mayBeRevived) })
+	})
+}
+
+// The site has no fourth node for a replacement, so the removed node stays a member of the shard.
+func TestKnownIssueRemovedNodeKeepsRejectionsUnknown(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.Promote(c.DestroySite(east))
+		c.RunFor(10 * time.Second)
+		c.waitForThirdVoter()
+		removed := c.FindLeader(0)
+		removed.holdDown()
+		c.RunFor(5 * time.Second)
+		c.RunOperations(time.Minute, c.NewPut(0, 1))
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name})
+		c.RunFor(5 * time.Minute)
+		mayBeRevived := runRejectedWrite(t, c).MayBeRevived
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, mayBeRevived) })
 	})
 }
