@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestBothSitesSnapshotCreationWaitsForFloor(t *testing.T) {
@@ -73,6 +75,32 @@ func TestBothSitesSnapshotNeedsLeadersInPrimarySite(t *testing.T) {
 		request := command.Request{Query: command.Query{Kind: command.QueryCreateSnapshot}, RequireBothSites: true}
 		code, _ := c.FindLeader(command.CoordinatorShard).runSnapshotRequest(request)
 		require.Equal(t, command.CodeNotServing, code)
+		for _, p := range failedNodes {
+			p.Start()
+		}
+	})
+}
+
+// The creation has passed the check of its leaders, and still waits for the floor, when west becomes the primary site.
+func TestKnownIssueWaitingBothSitesSnapshotIgnoresNewPrimarySite(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 12}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		failedNodes := layout[topology.SlotSecondaryVoter:]
+		for _, p := range failedNodes {
+			p.Kill()
+		}
+		var codes []command.Code
+		request := command.Request{Query: command.Query{Kind: command.QueryCreateSnapshot}, RequireBothSites: true}
+		c.FindLeader(command.CoordinatorShard).submitRequest(request, func(response *command.Response) {
+			codes = append(codes, response.Code)
+		})
+		c.RunFor(100 * time.Millisecond)
+		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
+		c.WaitUntil("the response", time.Minute, func() bool { return len(codes) > 0 })
+		require.Equal(t, west, c.GetTopology().PrimarySite)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.CodeOK, codes[0]) })
 		for _, p := range failedNodes {
 			p.Start()
 		}
