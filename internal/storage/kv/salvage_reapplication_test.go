@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,16 +16,22 @@ import (
 
 // salvageAfterReapplications returns a shard that has processed exported, and then lost the records with lostPrefix.
 func salvageAfterReapplications(t *testing.T, lostPrefix []byte, exported ...*command.Reapplication) *promotedShard {
-	log := []raft.Entry{{Data: command.AppendPromotionMarker(nil)}}
+	return salvageAfterPromotions(t, 1, lostPrefix, exported...)
+}
+
+func salvageAfterPromotions(t *testing.T, promotionCount uint32, lostPrefix []byte, exported ...*command.Reapplication) *promotedShard {
+	log := slices.Repeat([]raft.Entry{{Data: command.AppendPromotionMarker(nil)}}, int(promotionCount))
 	for _, next := range exported {
 		log = append(log, raft.Entry{Data: command.AppendReapplication(nil, next)})
 	}
 	log = append(log, raft.Entry{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
 	for index := range log {
-		log[index].Index, log[index].Term = base.LogIndex(index+1), base.MakeRecoveryTerm(base.RecoveriesPerGeneration)+1
+		log[index].Index = base.LogIndex(index + 1)
+		log[index].Term = base.MakeRecoveryTerm(min(uint32(index+1), promotionCount)*base.RecoveriesPerGeneration) + 1
 	}
 	shard, device := newPromotedShard(t), enginetest.NewOpenDisk(ListEngineKinds())
 	shard.store = buildStore(t, device.GetEngine(), Options{}, 0, log[:len(log)-1])
+	shard.promotionCount = promotionCount
 	damaged := makePrefixRange(new(shardRecord).makeEngineKey(lostPrefix))
 	device.DamageRange(damaged)
 	source := surveyStore(t, shard.store, log)
@@ -67,4 +74,17 @@ func TestSalvageOfConflictKeyAffectsOnlyUnprocessedTransactions(t *testing.T) {
 		assert.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, first)))
 		assert.Equal(t, expected, shard.applyCommand(command.AppendReapplication(nil, third)))
 	}
+}
+
+func TestKnownIssueSalvageDropsOverlapOfExports(t *testing.T) {
+	rules := command.ReapplicationRules{HasVersion4: true}
+	earlier, later := makeReapplication(1, "earlier", rules), makeReapplication(base.VersionsPerGeneration+1, "later", rules)
+	later.Generation, later.Writes[0].IsUpdate = 2, true
+	applyLaterExport := func(lostKey []byte) command.Status {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 2, lostKey))
+		return salvageAfterPromotions(t, 2, lostPrefix, earlier).applyCommand(command.AppendReapplication(nil, later))
+	}
+	require.Equal(t, command.StatusConditionFailed, applyLaterExport([]byte("other")))
+	status := applyLaterExport(later.Writes[0].Key)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
 }
