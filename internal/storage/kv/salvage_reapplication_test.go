@@ -88,3 +88,15 @@ func TestKnownIssueSalvageDropsOverlapOfExports(t *testing.T) {
 	status := applyLaterExport(later.Writes[0].Key)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
 }
+
+func TestKnownIssueSalvageDropsVersion3Conflict(t *testing.T) {
+	first := makeReapplication(1, "put", command.ReapplicationRules{})
+	first.IsRefused = true
+	repeatPut := func(lostKey []byte) command.Status {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
+		return salvageAfterReapplications(t, lostPrefix, first).reapplyRequest(1, "put", command.ReapplicationRules{HasVersion4: true})
+	}
+	require.Equal(t, command.StatusRefused, repeatPut([]byte("other")))
+	status := repeatPut(first.Writes[0].Key)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
+}
