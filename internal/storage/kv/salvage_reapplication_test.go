@@ -100,3 +100,21 @@ func TestKnownIssueSalvageDropsVersion3Conflict(t *testing.T) {
 	status := repeatPut(first.Writes[0].Key)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
 }
+
+func TestKnownIssueSalvageDeletesKeysOfDryRun(t *testing.T) {
+	put := makeReapplication(1, "put", command.ReapplicationRules{HasVersion4: true})
+	log := []raft.Entry{{Data: command.AppendPromotionMarker(nil)}, {Data: command.AppendReapplication(nil, put)}}
+	put.IsDryRun = true
+	log = append(log, raft.Entry{Data: command.AppendReapplication(nil, put)}, raft.Entry{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
+	for index := range log {
+		log[index].Index, log[index].Term = base.LogIndex(index+1), base.MakeRecoveryTerm(base.RecoveriesPerGeneration)+1
+	}
+	device := enginetest.NewOpenDisk(ListEngineKinds())
+	store := buildStore(t, device.GetEngine(), Options{}, 0, log[:2])
+	device.DamageRange(makePrefixRange(new(shardRecord).makeEngineKey(makePositionLossKey(1))))
+	source := surveyStore(t, store, log)
+	patch, err := MergeReplicas(source, []*SalvageSource{source}, base.LogIndex(len(log)))
+	require.NoError(t, err)
+	require.NotEmpty(t, patch.Loss)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, patch.Loss.intersectLoss(allUserKeys)) })
+}
