@@ -118,3 +118,15 @@ func TestKnownIssueSalvageDeletesKeysOfDryRun(t *testing.T) {
 	require.NotEmpty(t, patch.Loss)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, patch.Loss.intersectLoss(allUserKeys)) })
 }
+
+func TestKnownIssueSalvageEndsHoldOfPartialTransaction(t *testing.T) {
+	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
+	part.RemainingPartCount = 1
+	queryHold := func(lostKey []byte) command.Status {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
+		return salvageAfterReapplications(t, lostPrefix, part).runHoldAction(command.HoldQuery)
+	}
+	require.Equal(t, command.StatusRefused, queryHold([]byte("other")))
+	status := queryHold(nil)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusRefused, status) })
+}
