@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"math"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -73,4 +76,26 @@ func TestGrantIsReleasedIfStoreIsDamagedAfterOffer(t *testing.T) {
 			}, 0)
 		})
 	}
+}
+
+// The engine reports an EIO of a key table as both engine.ErrCorrupt and disk.ErrReadFailed.
+func TestKnownIssueFailedReadCountsAsCorruptStore(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, _ *Process) {
+		voter.release()
+		c.RunFor(10 * time.Second)
+		resumer := voter.newResumer(nil)
+		openIntact := resumer.Sources[0].Open
+		resumer.Sources[0].Open = func() (disk.FS, engine.Engine, func(), error) {
+			log, _, closeAll, err := openIntact()
+			return log, nil, closeAll, errors.Join(err, engine.ErrCorrupt, disk.ErrReadFailed)
+		}
+		c.Logf("round with a failed read: error=%v", voter.runResumerRound(resumer))
+		resumer.Sources = voter.listQuarantinedSources()
+		require.NoError(t, voter.runResumerRound(resumer))
+		require.NoError(t, c.readmitNode(voter))
+		c.RunFor(time.Second)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, c.GetTopology().Layouts[0]) })
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+	}, 0)
 }
