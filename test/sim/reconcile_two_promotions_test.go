@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -271,22 +274,7 @@ func TestLaterExportConflictsWithRequiredExpiry(t *testing.T) {
 // This is TestLaterExportConflictsWithRequiredExpiry with a promotion between the two runs of apply.
 func TestRequiredExpiryOutlastsThirdPromotion(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
-		hold := s.makePut("hold0", 0)
-		hold.Expiry = command.MakeExpiry(2*time.Minute, time.Time{})
-		version := s.commitTransaction(hold).Response.Result.Version
-		file, secondFile := s.exportUncommittedCommand(func() *Operation {
-			s.RunFor(130 * time.Second)
-			s.RunOperations(time.Minute, s.makeWriteUnlessPresent("first0", "hold0"))
-			for _, node := range s.GetSiteNodes(west) {
-				node.Kill()
-				node.Start()
-			}
-			s.RunFor(time.Second)
-			return s.NewWrite(0, command.Command{
-				Conditions: []command.Condition{{Key: hold.Key, Version: version}},
-				Writes:     []command.Write{s.makePut("hold0", 0), s.makePut("second0", 0)},
-			})
-		})
+		file, secondFile := s.exportExpiryAndRenewal()
 		require.Empty(t, s.applyExport(file))
 		require.NotEmpty(t, s.readValue("first0"))
 		s.Rejoin(west)
@@ -295,5 +283,58 @@ func TestRequiredExpiryOutlastsThirdPromotion(t *testing.T) {
 		s.promoteAfterLoss(east, heldPromotion)
 		s.applyExport(secondFile)
 		require.Empty(t, s.readValue("second0"))
+	})
+}
+
+// exportExpiryAndRenewal returns an export that requires the expiry of hold0, and a later one that renews that key.
+func (s *reconciledShard) exportExpiryAndRenewal() (file, secondFile []byte) {
+	hold := s.makePut("hold0", 0)
+	hold.Expiry = command.MakeExpiry(2*time.Minute, time.Time{})
+	version := s.commitTransaction(hold).Response.Result.Version
+	return s.exportUncommittedCommand(func() *Operation {
+		s.RunFor(130 * time.Second)
+		s.RunOperations(time.Minute, s.makeWriteUnlessPresent("first0", "hold0"))
+		for _, node := range s.GetSiteNodes(west) {
+			node.Kill()
+			node.Start()
+		}
+		s.RunFor(time.Second)
+		return s.NewWrite(0, command.Command{
+			Conditions: []command.Condition{{Key: hold.Key, Version: version}},
+			Writes:     []command.Write{s.makePut("hold0", 0), s.makePut("second0", 0)},
+		})
+	})
+}
+
+func TestKnownIssueReexportedAbsenceIsNotRecorded(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		file, secondFile := s.exportExpiryAndRenewal()
+		s.Rejoin(west)
+		s.WaitUntilSettled()
+		s.RunFor(5 * time.Second)
+		var evidence failover.FenceOptions
+		var restoreLink func()
+		s.beforeStep = func(request *failoverpb.Request) bool {
+			commands := request.GetReapply().GetCommands()
+			if restoreLink == nil && len(commands) > 0 && bytes.Contains(commands[0].Data, []byte("first0")) {
+				restoreLink = s.Network.CutLink()
+				s.Schedule(300*time.Millisecond, func() { evidence = s.DestroySite(east) })
+				return false
+			}
+			return restoreLink != nil
+		}
+		_, err := s.tryApply(file, false)
+		require.Error(t, err)
+		s.beforeStep = nil
+		_, err = s.NewCoordinator(nil).FencePrimary(evidence)
+		require.NoError(t, err)
+		_, err = s.NewCoordinator(nil).PromoteSecondary(heldPromotion)
+		require.NoError(t, err)
+		restoreLink()
+		thirdFile, _ := s.exportDisks(s.GetSiteNodes(east)...)
+		require.Empty(t, s.applyExport(thirdFile))
+		require.NotEmpty(t, s.readValue("first0"))
+		s.applyExport(secondFile)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, s.readValue("second0")) })
 	})
 }
