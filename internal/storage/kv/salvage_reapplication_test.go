@@ -101,7 +101,7 @@ func TestKnownIssueSalvageDropsVersion3Conflict(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
 }
 
-func TestKnownIssueSalvageDeletesKeysOfDryRun(t *testing.T) {
+func TestSalvageKeepsKeysOfDryRun(t *testing.T) {
 	put := makeReapplication(1, "put", command.ReapplicationRules{HasVersion4: true})
 	log := []raft.Entry{{Data: command.AppendPromotionMarker(nil)}, {Data: command.AppendReapplication(nil, put)}}
 	put.IsDryRun = true
@@ -116,7 +116,7 @@ func TestKnownIssueSalvageDeletesKeysOfDryRun(t *testing.T) {
 	patch, err := MergeReplicas(source, []*SalvageSource{source}, base.LogIndex(len(log)))
 	require.NoError(t, err)
 	require.NotEmpty(t, patch.Loss)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, patch.Loss.intersectLoss(allUserKeys)) })
+	require.Empty(t, patch.Loss.intersectLoss(allUserKeys))
 }
 
 func TestKnownIssueSalvageEndsHoldOfPartialTransaction(t *testing.T) {

@@ -25,7 +25,7 @@ func listAccesses(decoded *command.Command) (writtenKeys Loss, requestIDs [][]by
 		requestIDs = append(requestIDs, decoded.RequestID)
 	}
 	records := decoded.Imports
-	if decoded.Reapplication != nil {
+	if decoded.Reapplication != nil && !decoded.Reapplication.IsDryRun {
 		records = decoded.Reapplication.Requests
 		for _, write := range decoded.Reapplication.Writes {
 			if !write.IsCondition || write.IsAbsent {
