@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -79,7 +77,7 @@ func TestGrantIsReleasedIfStoreIsDamagedAfterOffer(t *testing.T) {
 }
 
 // The engine reports an EIO of a key table as both engine.ErrCorrupt and disk.ErrReadFailed.
-func TestKnownIssueFailedReadCountsAsCorruptStore(t *testing.T) {
+func TestFailedReadDoesNotCountAsCorruptStore(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, _ *Process) {
 		voter.release()
 		c.RunFor(10 * time.Second)
@@ -94,8 +92,7 @@ func TestKnownIssueFailedReadCountsAsCorruptStore(t *testing.T) {
 		require.NoError(t, voter.runResumerRound(resumer))
 		require.NoError(t, c.readmitNode(voter))
 		c.RunFor(time.Second)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, c.GetTopology().Layouts[0]) })
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
-		require.NoError(t, err)
+		require.NotZero(t, c.GetTopology().Layouts[0])
+		c.RunResumers(10*time.Second, nil)
 	}, 0)
 }

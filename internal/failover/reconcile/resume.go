@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/datadir"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
@@ -145,7 +146,7 @@ func (r *Resumer) loadFencedStore(cluster *topology.Topology) error {
 		isSameCluster := stopped.ClusterID == cluster.ClusterID
 		isFenced := isSameCluster && stopped.Generation+1 == cluster.Generation
 		isLogRead := stopped.LastSequence != 0 || stopped.IsDamaged || errors.Is(err, wal.ErrCorrupt)
-		if err != nil && (isFenced && !isCorruption(err) || !isLogRead) {
+		if err != nil && (isFenced && !isCorruption(err) || !isLogRead || errors.Is(err, disk.ErrReadFailed)) {
 			return err
 		}
 		if isFenced {
