@@ -1,8 +1,10 @@
-# A waiting both-sites snapshot ignores a switchover (open)
+# A waiting both-sites snapshot ignores a switchover
 
 - **Found by** an independent model-labelled test, on real processes.
 - **Trigger.** Both secondary replicas of a shard fail, a snapshot whose creation requires both sites waits for them, and a switchover starts before the controller has noticed the failure. The old primary site is then lost.
 - **Symptom.** The creation succeeds, and the promotion loses writes of that snapshot. 13 of 200 values were lost in 3 of 3 runs (two with SIGSTOP, one with SIGKILL). Without the switchover, the creation was refused in 2 of 2 runs.
-- **Cause.** From reading: `PublishSnapshot` compares the leaders with the primary site only once. `finishFloorWaiters` then accepts a floor that describes the other site. A candidate is to store the site in `exposedLog`, and to refuse the waiter once it differs.
-- **Status.** Open, and no fix was attempted.
-- **Test.** `TestKnownIssueWaitingBothSitesSnapshotIgnoresNewPrimarySite`.
+- **Cause.** From reading: `PublishSnapshot` compares the leaders with the primary site only once. `finishFloorWaiters` then accepts a floor that describes the other site.
+- **Fix.** A waiting creation is refused once the primary site is not that of its leaders. The client retries it.
+- **Elsewhere.** Reads and writes do not wait in sync, in which alone a switchover starts.
+- **Test.** `TestSwitchoverEndsWaitOfBothSitesSnapshot`.
+- **Cost.** None.

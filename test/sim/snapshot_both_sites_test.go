@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestBothSitesSnapshotCreationWaitsForFloor(t *testing.T) {
@@ -82,7 +80,7 @@ func TestBothSitesSnapshotNeedsLeadersInPrimarySite(t *testing.T) {
 }
 
 // The creation has passed the check of its leaders, and still waits for the floor, when west becomes the primary site.
-func TestKnownIssueWaitingBothSitesSnapshotIgnoresNewPrimarySite(t *testing.T) {
+func TestSwitchoverEndsWaitOfBothSitesSnapshot(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 12}, func(c *Cluster) {
 		c.WaitUntilSettled()
@@ -100,7 +98,7 @@ func TestKnownIssueWaitingBothSitesSnapshotIgnoresNewPrimarySite(t *testing.T) {
 		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
 		c.WaitUntil("the response", time.Minute, func() bool { return len(codes) > 0 })
 		require.Equal(t, west, c.GetTopology().PrimarySite)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.CodeOK, codes[0]) })
+		require.NotEqual(t, command.CodeOK, codes[0])
 		for _, p := range failedNodes {
 			p.Start()
 		}

@@ -64,6 +64,8 @@ type exposedLog struct {
 	term   base.Term
 	// isSnapshot is set for the logs of a new snapshot, whose entries can be uncommitted, and commit in a later state.
 	isSnapshot bool
+	// leaderSite is set with isSnapshot.
+	leaderSite base.SiteID
 }
 
 func (r *replica) makeExposedLog() exposedLog {
@@ -162,6 +164,8 @@ func (p *Partition) finishFloorWaiters() {
 		switch w := &f.waiters[index]; {
 		case !p.isServing || w.response.Generation != p.identity.Generation: // A node acknowledges nothing from before a fence.
 			p.respond(&w.waiter, p.makeResponse(command.CodeLeadershipLost))
+		case w.isSnapshot && w.leaderSite != p.topology.PrimarySite: // The floor now describes the site of its leaders.
+			p.respond(&w.waiter, p.makeResponse(p.chooseBothSitesRefusal()))
 		case p.isInBothSites(&w.exposedLog):
 			w.response.StateID = p.identity.StateID // Any ID that is read after the commit is valid (I3).
 			if w.isWrite {

@@ -191,7 +191,7 @@ func (h epochHost) PublishSnapshot(snapshot base.Snapshot, roundNumber uint64, l
 		if creation.roundNumber > roundNumber {
 			return false
 		}
-		response, exposed := h.makeResponse(command.CodeOK), exposedLog{epoch: snapshot.Epoch - 1, isSnapshot: true}
+		response, exposed := h.makeResponse(command.CodeOK), exposedLog{epoch: snapshot.Epoch - 1, isSnapshot: true, leaderSite: h.topology.PrimarySite}
 		response.Page, response.BothSites = command.MakeSnapshotPage(snapshot), creation.requireBothSites
 		switch {
 		case creation.requireBothSites && slices.ContainsFunc(leaders, isOutsidePrimarySite): // The floor says nothing about the primary site.
