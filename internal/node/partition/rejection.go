@@ -41,7 +41,8 @@ func (r *replica) mayHaveRevivableEntries() bool {
 		progress, _ := r.group.GetProgress(member.ID)
 		isRelevant := r.isInOtherSite(member)
 		if l.oneSiteConfig != nil {
-			isRelevant = member.ID != r.group.GetID() && l.oneSiteConfig.FindMember(member.ID) != nil
+			isRelevant = member.ID != r.group.GetID() && l.oneSiteConfig.FindMember(member.ID) != nil &&
+				!r.partition.isStoreGone(member.ID.GetStore())
 		}
 		return isRelevant && progress.Match < l.unconfirmedIndex
 	}
