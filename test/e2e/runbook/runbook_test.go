@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -132,6 +133,16 @@ func isServingAllShards(status *twinkvv1.Status) bool {
 	return !status.Stale && status.ServingShardCount == status.ShardCount
 }
 
+// waitUntilBalanced waits for the replica moves after a rejoin, during which `verify` may report a shard as incomplete.
+// They start up to timing.ReportInterval after sync, so WaitUntilSettled alone can return before the first move.
+func (f *fixture) waitUntilBalanced() {
+	f.T.Helper()
+	const maxReplicaCount = 15 // In promoteWithoutShard, the mean is 12.8 per node. The balancer's tolerance is 2.
+	isOverloaded := func(node *twinkvv1.NodeStatus) bool { return node.ReplicaCount > maxReplicaCount }
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return !slices.ContainsFunc(status.Nodes, isOverloaded) })
+	f.WaitUntilSettled()
+}
+
 // Both secondary nodes of a shard stop with the primary site, in sync. No way back may lose a write.
 func TestPrimaryLossWithUnavailableShards(t *testing.T) {
 	for name, restore := range map[string]func(f *fixture, voter, learner string){
@@ -154,10 +165,7 @@ func TestPrimaryLossWithUnavailableShards(t *testing.T) {
 			f.runSection("4. Export the dropped writes")
 			require.NoError(t, f.Cluster.StartProcesses(f.Context, east))
 			f.runSection("7. Rejoin the old site")
-			// The rejoin does not wait for the moves to the returned nodes, and `verify` cannot compare a replica in transit.
-			f.WaitForStatus(func(status *twinkvv1.Status) bool {
-				return isServingAllShards(status) && status.UnsettledShardCount == 0 && status.Operation == ""
-			})
+			f.waitUntilBalanced()
 			f.RunCommand("verify")
 			require.Contains(t, f.runSection("7. Rejoin the old site"), "may already join")
 			f.load.VerifyHistory()
