@@ -61,3 +61,25 @@ func TestKnownIssueSalvagingImportDeletesSecondaryCopies(t *testing.T) {
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, c.hasSecondaryCopy(index)) })
 	})
 }
+
+// The replica that the first import kept has not received its image, so its log still has the earlier recovery number.
+func TestKnownIssueSecondImportDeletesSecondaryCopy(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		index := c.blockImageTransfers()
+		heal := c.Network.CutLink()
+		c.waitForState(2)
+		c.runPuts(1)
+		options := c.makeImportOptionsWithout(layout[:topology.SlotSecondaryVoter]...)
+		heal()
+		c.RunFor(3 * time.Second)
+		_, err := c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+		c.RunFor(30 * time.Second)
+		options = c.makeImportOptionsWithout(layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter], c.FindLeader(0))
+		require.True(t, c.hasSecondaryCopy(index))
+		_, err = c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+		c.RunFor(30 * time.Second)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, c.hasSecondaryCopy(index)) })
+	})
+}
