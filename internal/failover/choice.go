@@ -55,11 +55,20 @@ func chooseSecondaryReplica(chosen *ReplicaLog, ranked []ReplicaLog, secondarySi
 	config := chosen.computeLatest().Config
 	for _, log := range ranked {
 		if member := config.FindMember(log.ID); member != nil && member.Site == secondarySite && !log.Committed.IsLogOnly &&
-			log.GetRecoveryNumber() == chosen.GetRecoveryNumber() && log.MissingUndo.Target == 0 {
+			canFollowLog(&log, chosen) && log.MissingUndo.Target == 0 {
 			return log.ID
 		}
 	}
 	return 0
+}
+
+// canFollowLog reports whether chosen holds the committed entries of member, which its configuration names. A member
+// that an earlier recovery kept has a lower recovery number until it has caught up.
+func canFollowLog(member, chosen *ReplicaLog) bool {
+	if member.GetRecoveryNumber() < chosen.GetRecoveryNumber() {
+		return member.Committed.Index < chosen.GetLastID().Index && !chosen.HasDroppedEntry(member.Committed.EntryID)
+	}
+	return member.GetRecoveryNumber() == chosen.GetRecoveryNumber()
 }
 
 func computeFirstRecoveryNumber(generation base.Generation) uint32 {

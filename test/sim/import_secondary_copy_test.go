@@ -63,7 +63,7 @@ func TestKnownIssueSalvagingImportDeletesSecondaryCopies(t *testing.T) {
 }
 
 // The replica that the first import kept has not received its image, so its log still has the earlier recovery number.
-func TestKnownIssueSecondImportDeletesSecondaryCopy(t *testing.T) {
+func TestSecondImportKeepsSecondaryCopy(t *testing.T) {
 	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
 		index := c.blockImageTransfers()
 		heal := c.Network.CutLink()
@@ -80,6 +80,6 @@ func TestKnownIssueSecondImportDeletesSecondaryCopy(t *testing.T) {
 		_, err = c.NewCoordinator(nil).ImportShards(options)
 		require.NoError(t, err)
 		c.RunFor(30 * time.Second)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, c.hasSecondaryCopy(index)) })
+		require.True(t, c.hasSecondaryCopy(index))
 	})
 }
