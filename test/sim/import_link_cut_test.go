@@ -4,17 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
-// The kept secondary replica becomes the second of two voters while the second primary replica is still copying.
-func TestKnownIssueLinkCutAfterImportEndsMajority(t *testing.T) {
+// The kept secondary replica must not become the second of two voters while the second primary replica is still copying.
+func TestLinkCutAfterImportKeepsMajority(t *testing.T) {
 	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
 		options := c.makeImportOptionsWithout(layout[:topology.SlotSecondaryVoter]...)
 		c.Network.Filter = func(frame *Frame) bool {
@@ -31,7 +29,7 @@ func TestKnownIssueLinkCutAfterImportEndsMajority(t *testing.T) {
 		index := group.GetCommitIndex()
 		leader.submitRequest(c.NewPut(0, 0).request, func(*command.Response) {})
 		c.RunFor(5 * time.Second)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, group.GetCommitIndex(), index) })
+		require.Greater(t, group.GetCommitIndex(), index)
 		heal()
 	})
 }
