@@ -170,7 +170,7 @@ func TestRefusedSnapshotReadsLeaveProbesForWrites(t *testing.T) {
 				Request: command.Request{Shard: topology.ComputeShard([]byte("key"), shardCount), Command: encodeWrite(0)},
 				Handler: handlerFunc(func(outcome router.Outcome) { failures <- outcome.Err }),
 			})
-			<-failures
+			require.NoError(t, <-failures)
 			require.GreaterOrEqual(t, time.Since(electionStart), electionDuration)
 			longestDuration = max(longestDuration, time.Since(electionStart))
 		})
