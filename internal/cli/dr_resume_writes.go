@@ -87,7 +87,9 @@ func checkWholeTransactions(reapplier *failover.Reapplier, plan *failoverpb.Plan
 	}
 	if len(shards) > 0 {
 		return fmt.Errorf("'dr reconcile apply' has processed only part of a transaction in these shards, so writes stay held: %s\n"+
-			"Run it to its end with the same files. If they are lost, %s", formatList(shards), override)
+			"Run it to its end with the same files. If they are lost, %s\n"+
+			"A shard whose progress a salvage has dropped also needs that flag, after you resolve its progress_lost conflicts",
+			formatList(shards), override)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func (r reapplier) findConflict(conflicts []requestRecord, position base.Version
 			return command.Result{Status: command.Status(first.fingerprint), FailedCondition: int(first.fingerprint >> statusBitCount), Replayed: true}, err
 		}
 	}
-	if isLost, err := r.isProgressLost(hasPassed); isLost || err != nil {
+	if isLost, err := r.isProgressLost(position, hasPassed); isLost || err != nil {
 		return command.Result{Status: command.StatusProgressLost, Replayed: hasPassed}, err
 	}
 	for index, conflict := range conflicts {

@@ -55,19 +55,42 @@ func (p *SalvagePatch) ClearLostProgress(mayHaveProgress func() bool) {
 	}
 }
 
-// isProgressLost reports whether a salvage may have dropped the position, or the key of a conflict that precedes r.
-func (r reapplier) isProgressLost(hasPassed bool) (bool, error) {
+// isProgressLost reports whether a salvage may have dropped the position, or a record of a key that decides the result of r.
+// position is the version of the last Reapplication.
+func (r reapplier) isProgressLost(position base.Version, hasPassed bool) (bool, error) {
 	if !r.HasVersion4 {
 		return false, nil
 	}
 	lostPosition, err := r.loadSuffixedRecord(lostPositionSuffix)
-	if isLost := lostPosition.result.Version != 0; isLost || hasPassed || err != nil {
+	if isLost := lostPosition.result.Version != 0; isLost || err != nil {
 		return isLost, err
 	}
 	lostConflicts, err := r.loadSuffixedRecord(lostConflictsSuffix)
 	if lostConflicts.result.Version == 0 || err != nil {
 		return false, err
 	}
+	firstCommand, err := r.loadSuffixedRecord(recordedPartsSuffix)
+	switch {
+	case err != nil:
+		return false, err
+	case position != 0 && firstCommand.result.Version == 0: // Below version.V4, only the records of its keys show a conflict.
+		return true, nil
+	case hasPassed:
+		return false, nil
+	case countPromotions(r.term) > 1: // The export of another promotion stores records of keys without a conflict.
+		return true, nil
+	}
 	firstConflict, err := r.loadSuffixedRecord(firstConflictSuffix)
 	return firstConflict.result.Version != 0 && uint64(firstConflict.epoch) <= lostConflicts.fingerprint, err
+}
+
+// findLostTransaction is findPartialTransaction after a salvage of the last promotion's position, which may have been within
+// a transaction. It returns the version of the mark. A client's command must not depend on it, because version.V3 ignores the mark.
+func (r reapplier) findLostTransaction() (transaction base.Version, isHeld bool, err error) {
+	mark, err := r.loadSuffixedRecord(lostPositionSuffix)
+	if err != nil || mark.result.Version == 0 || r.hasClientCommand() || r.promotionCount != countPromotions(r.term) {
+		return 0, false, err
+	}
+	release, err := r.loadSuffixedRecord(releaseSuffix)
+	return mark.result.Version, release.result.Version != mark.result.Version, err
 }

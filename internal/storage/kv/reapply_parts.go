@@ -70,7 +70,11 @@ func (r reapplier) saveRelease(transaction base.Version, clientEpoch base.Epoch)
 }
 
 func (r reapplier) runHoldAction() (command.Result, error) {
-	switch transaction, isHeld, err := r.findPartialTransaction(); {
+	transaction, isHeld, err := r.findPartialTransaction()
+	if transaction == 0 && err == nil {
+		transaction, isHeld, err = r.findLostTransaction()
+	}
+	switch {
 	case err != nil:
 		return command.Result{}, err
 	case r.HoldAction == command.HoldQuery && (isHeld || transaction != 0 && r.promotionCount != countPromotions(r.term)):

@@ -76,29 +76,27 @@ func TestSalvageOfConflictKeyAffectsOnlyUnprocessedTransactions(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSalvageDropsOverlapOfExports(t *testing.T) {
+func TestReapplicationConflictsAfterSalvageOfOverlap(t *testing.T) {
 	rules := command.ReapplicationRules{HasVersion4: true}
 	earlier, later := makeReapplication(1, "earlier", rules), makeReapplication(base.VersionsPerGeneration+1, "later", rules)
 	later.Generation, later.Writes[0].IsUpdate = 2, true
-	applyLaterExport := func(lostKey []byte) command.Status {
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 2, lostKey))
+	applyLaterExport := func(lostGeneration uint32) command.Status {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, later.Writes[0].Key))
 		return salvageAfterPromotions(t, 2, lostPrefix, earlier).applyCommand(command.AppendReapplication(nil, later))
 	}
-	require.Equal(t, command.StatusConditionFailed, applyLaterExport([]byte("other")))
-	status := applyLaterExport(later.Writes[0].Key)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
+	require.Equal(t, command.StatusConditionFailed, applyLaterExport(1))
+	assert.Equal(t, command.StatusProgressLost, applyLaterExport(2))
 }
 
-func TestKnownIssueSalvageDropsVersion3Conflict(t *testing.T) {
+func TestReapplicationConflictsAfterSalvageOfVersion3Conflict(t *testing.T) {
 	first := makeReapplication(1, "put", command.ReapplicationRules{})
 	first.IsRefused = true
-	repeatPut := func(lostKey []byte) command.Status {
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
+	repeatPut := func(lostGeneration uint32) command.Status {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, first.Writes[0].Key))
 		return salvageAfterReapplications(t, lostPrefix, first).reapplyRequest(1, "put", command.ReapplicationRules{HasVersion4: true})
 	}
-	require.Equal(t, command.StatusRefused, repeatPut([]byte("other")))
-	status := repeatPut(first.Writes[0].Key)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
+	require.Equal(t, command.StatusRefused, repeatPut(2))
+	assert.Equal(t, command.StatusProgressLost, repeatPut(1))
 }
 
 func TestSalvageKeepsKeysOfDryRun(t *testing.T) {
@@ -119,7 +117,7 @@ func TestSalvageKeepsKeysOfDryRun(t *testing.T) {
 	require.Empty(t, patch.Loss.intersectLoss(allUserKeys))
 }
 
-func TestKnownIssueSalvageEndsHoldOfPartialTransaction(t *testing.T) {
+func TestSalvageKeepsHoldOfPartialTransaction(t *testing.T) {
 	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
 	part.RemainingPartCount = 1
 	queryHold := func(lostKey []byte) command.Status {
@@ -127,6 +125,25 @@ func TestKnownIssueSalvageEndsHoldOfPartialTransaction(t *testing.T) {
 		return salvageAfterReapplications(t, lostPrefix, part).runHoldAction(command.HoldQuery)
 	}
 	require.Equal(t, command.StatusRefused, queryHold([]byte("other")))
-	status := queryHold(nil)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusRefused, status) })
+	assert.Equal(t, command.StatusRefused, queryHold(nil))
+	shard := salvageAfterReapplications(t, makePositionLossKey(1), part)
+	require.Equal(t, command.StatusApplicable, shard.runHoldAction(command.HoldRelease))
+	assert.Equal(t, command.StatusApplicable, shard.runHoldAction(command.HoldQuery))
+}
+
+func TestKnownIssueSalvageDropsPartialEpochs(t *testing.T) {
+	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
+	part.RemainingPartCount = 1
+	findLastPartialEpoch := func(lostKey []byte) base.Epoch {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
+		image, err := salvageAfterReapplications(t, lostPrefix, part).store.OpenView(0)
+		require.NoError(t, err)
+		defer image.Close()
+		_, highest, err := image.FindPartialEpochs(1, 20)
+		require.NoError(t, err)
+		return highest
+	}
+	require.NotZero(t, findLastPartialEpoch([]byte("other")))
+	epoch := findLastPartialEpoch(nil)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, epoch) })
 }
