@@ -21,7 +21,7 @@ const MaxApplyTimeout = adminpb.MaxApplyTimeout
 const (
 	// shardsPerNode sizes a round: each node holds about four times as many snapshots at once.
 	shardsPerNode = 32
-	// passCount is how often a shard is tried. A leader change or a snapshot can skip the token's entry.
+	// passCount is how often a shard is tried with the same members. A leader change or a snapshot can skip the token's entry.
 	passCount = 3
 )
 
@@ -66,6 +66,7 @@ func CompareReplicas(ctx context.Context, status *twinkvv1.Status, options Optio
 	// Consecutive shards share their nodes, so a round of them would leave the other nodes idle.
 	rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
 	report := &Report{ShardCount: len(shards), Shards: []ShardReport{}, NodeErrors: []string{}}
+	attempts := map[uint32]failedAttempts{}
 	for pass := 1; len(shards) > 0; pass++ {
 		var undecided []uint32
 		for _, target := range nodes {
@@ -77,7 +78,11 @@ func CompareReplicas(ctx context.Context, status *twinkvv1.Status, options Optio
 				return nil, err
 			}
 			for _, shard := range round {
-				if compared := compareShard(shard, replicas[shard], nodes); compared.Outcome == OutcomeIncomplete && pass < passCount {
+				compared := compareShard(shard, replicas[shard], nodes)
+				if compared.Outcome == OutcomeIncomplete {
+					attempts[shard] = attempts[shard].addFailure(replicas[shard])
+				}
+				if compared.Outcome == OutcomeIncomplete && attempts[shard].count < passCount && pass < maxPassCount {
 					undecided = append(undecided, shard)
 				} else {
 					report.addShard(compared)
