@@ -4,5 +4,7 @@
 - **Trigger.** That of [the renewal of an expired key](bug-later-export-renews-expired-key.md). A third promotion, in sync, drops the uncommitted `apply` of the first export. The third export is applied, and then the second.
 - **Symptom.** Both runs exited with 0, and both transactions were present, in 3 of 3 runs. In the other order, or if the first `apply` commits, the later run exits with 5. No acknowledged write is lost.
 - **Cause.** For the re-exported condition, `recordLaterAccess` returns because of `mayBeInOtherExport`, and `recordEarlierAbsence` because the export is of the last promotion. `recordOverlap` skips conditions.
-- **Status.** Open, and no fix was attempted.
-- **Test.** `TestKnownIssueReexportedAbsenceIsNotRecorded`.
+- **Fix.** `recordEarlierAbsence` also stores the record for the export that follows the condition's original one, as the dropped `apply` had.
+- **Elsewhere.** `recordLaterAccess` still skips re-exported writes. That would matter if the dropped `apply` is of the second export and the first is applied last, which was not tested.
+- **Test.** sim: `TestReexportedAbsenceIsRecorded`.
+- **Cost.** One record for each such condition.

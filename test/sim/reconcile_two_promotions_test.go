@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -306,7 +304,7 @@ func (s *reconciledShard) exportExpiryAndRenewal() (file, secondFile []byte) {
 	})
 }
 
-func TestKnownIssueReexportedAbsenceIsNotRecorded(t *testing.T) {
+func TestReexportedAbsenceIsRecorded(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		file, secondFile := s.exportExpiryAndRenewal()
 		s.Rejoin(west)
@@ -334,7 +332,7 @@ func TestKnownIssueReexportedAbsenceIsNotRecorded(t *testing.T) {
 		thirdFile, _ := s.exportDisks(s.GetSiteNodes(east)...)
 		require.Empty(t, s.applyExport(thirdFile))
 		require.NotEmpty(t, s.readValue("first0"))
-		s.applyExport(secondFile)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, s.readValue("second0")) })
+		require.NotEmpty(t, s.applyExport(secondFile))
+		require.Empty(t, s.readValue("second0"))
 	})
 }

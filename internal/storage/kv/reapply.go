@@ -176,7 +176,7 @@ func (r reapplier) performWrite(write *command.ExportedWrite) error {
 	if !write.IsAbsent {
 		return nil
 	}
-	r.recordEarlierAbsence(write.Key)
+	r.recordEarlierAbsence(write)
 	current, err := r.batch.readHeader(r.handle, write.Key) // checkWrites has already read it.
 	if err != nil || current.expiry.deadline == 0 {
 		return err

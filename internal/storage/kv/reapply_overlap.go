@@ -170,10 +170,20 @@ func (r reapplier) findLaterDelete(write *command.ExportedWrite) (isFound, isKno
 	return false, firstCommand.result.Version != 0, err
 }
 
-// recordEarlierAbsence records, for the export of the last promotion, that the export of the one before requires key to be absent.
-func (r reapplier) recordEarlierAbsence(key []byte) {
-	if r.HasVersion4 && r.promotionCount < countPromotions(r.term) {
-		r.saveRecord(append(r.selectPromotion(r.promotionCount+1).makeRecordKey(key), earlierAbsenceSuffix), 0)
+// recordEarlierAbsence records, for the export of the last promotion, that the export of the one before requires a key to be absent.
+// A re-exported condition also stores the record of its dropped apply, for the export that follows its original one.
+func (r reapplier) recordEarlierAbsence(condition *command.ExportedWrite) {
+	if !r.HasVersion4 {
+		return
+	}
+	saveAbsence := func(promotionCount uint32) {
+		r.saveRecord(append(r.selectPromotion(promotionCount).makeRecordKey(condition.Key), earlierAbsenceSuffix), 0)
+	}
+	if r.promotionCount < countPromotions(r.term) {
+		saveAbsence(r.promotionCount + 1)
+	}
+	if originalCount := r.handle.countPromotionsBefore(condition.Version) + 1; originalCount+1 < r.promotionCount {
+		saveAbsence(originalCount + 1)
 	}
 }
 
