@@ -41,7 +41,7 @@ func (c *Coordinator) CheckRemovals() error {
 	if err != nil {
 		return err
 	}
-	plan, _ := c.readPlan(view) // Without a plan there is no large shard.
+	plan, _ := c.readStoredPlan(view) // Without a plan there is no large shard.
 	if shard, found := c.findIncompleteRemoval(view, plan); found {
 		return fmt.Errorf("shard=%d does not serve: %w", shard, ErrRemovalIncomplete)
 	}

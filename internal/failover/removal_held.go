@@ -77,6 +77,10 @@ func (c *Coordinator) advanceRemovals(plan *failoverpb.Plan, pending []*heldRemo
 	if uint32(view.Generation) != plan.Report.Generation {
 		return false, fmt.Errorf("the nodes that answered have generation=%d, expected %d", view.Generation, plan.Report.Generation)
 	}
+	record, cause := c.readRecord(view)
+	if cause != nil {
+		return false, cause
+	}
 	for _, removal := range pending {
 		shard := removal.choice.Log.Shard
 		state, leader, err := c.advanceUndo(view, shard, removal.isExported)
@@ -87,7 +91,7 @@ func (c *Coordinator) advanceRemovals(plan *failoverpb.Plan, pending []*heldRemo
 				_, _, err = c.advanceUndo(view, shard, true)
 			}
 		case state >= failoverpb.UndoState_UNDO_STATE_RUNNING:
-			if slices.Contains(view.mergeRecords().GetSkippedRemovalShards(), uint32(shard)) {
+			if slices.Contains(record.GetSkippedRemovalShards(), uint32(shard)) {
 				err = wrapExportError(exportSkippedRemoval(plan, removal.choice, options.ExportParts))
 			}
 			removal.isDone, hasProgress = state == failoverpb.UndoState_UNDO_STATE_DONE && err == nil, true
@@ -157,8 +161,8 @@ func exportSkippedRemoval(plan *failoverpb.Plan, choice *Choice, parts ExportPar
 // resumeAfterRejoin completes the last promotion if it has an incomplete undo, or a running node has yet to start its plan.
 // Otherwise it returns refusal.
 func (c *Coordinator) resumeAfterRejoin(view *clusterView, options PromoteOptions, refusal error) (*twinkvv1.PromotionReport, error) {
-	plan, _ := c.readPlan(view) // Without a plan there is no large shard.
-	if slices.ContainsFunc(plan.GetStores(), view.isUnstarted) {
+	plan, _ := c.readStoredPlan(view) // Without a plan there is no large shard.
+	if len(view.listPromoted()) > 0 && slices.ContainsFunc(plan.GetStores(), view.isUnstarted) {
 		proposal, err := c.readProposal(view)
 		if err == nil {
 			err = c.activateProposal(view, proposal, plan, options.AllowMissingNodes)

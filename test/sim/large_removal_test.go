@@ -6,14 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -328,7 +326,7 @@ func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 	})
 }
 
-func TestKnownIssueHeldUndoNeedsPromotedDisk(t *testing.T) {
+func TestHeldUndoCompletesWithoutPromotedDisk(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {
 		l := prepareLargeRemoval(u)
 		l.promoteWithoutExport()
@@ -341,7 +339,8 @@ func TestKnownIssueHeldUndoNeedsPromotedDisk(t *testing.T) {
 		}
 		u.RunFor(30 * time.Second)
 		require.Equal(t, l.expectedLargeShards, u.ReadPlan().Report.Removal.LargeShards)
-		_, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		require.ErrorIs(t, u.NewCoordinator(nil).CheckRemovals(), failover.ErrRemovalIncomplete)
+		l.checkResult()
+		require.NoError(t, u.NewCoordinator(nil).CheckRemovals())
 	})
 }
