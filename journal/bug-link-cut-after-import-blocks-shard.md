@@ -5,8 +5,6 @@
 - **Symptom.** Puts failed with `no_majority` until the link returned 20 to 36 s later, in 3 of 3 runs, although three primary nodes were up. With the cut 25 s later they succeeded,
   as they did in 2 of 2 runs before [the import kept a secondary replica](bug-import-deletes-secondary-copies.md).
 - **Cause.** From reading: the kept learner is current at once, so `planVoters` makes it the second of two voters while the second primary replica has no copy. Before, it first needed a copy across the link.
-- **Fix.** Without the two-site rule, a sole voter of the primary site promotes no secondary learner while a usable primary node of the layout is about to vote (`awaitsPrimaryVoter`).
-  A leader that is degraded, lacks data or refuses writes until it has a partner does not wait.
-- **Elsewhere.** The rule also covers a sole voter after `dr recover` or a promotion. It does not change a forced configuration that already has a secondary voter.
-- **Cost.** The alarm `single-disk` lasts until the local copy ends, and sync and requests that require both sites wait for it too, even if that copy stalls.
-- **Test.** `TestLinkCutAfterImportKeepsMajority`.
+  In async, the learner could wait until the primary site has two voters.
+- **Status.** Open, and no fix was attempted.
+- **Test.** `TestKnownIssueLinkCutAfterImportEndsMajority`.

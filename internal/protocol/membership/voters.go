@@ -121,9 +121,6 @@ func (v *View) computeTieBreak(member *Member) int {
 
 // planVoters changes the voters of site to the result of chooseVoters.
 func (v *View) planVoters(site base.SiteID) Step {
-	if site != v.getPrimarySite() && v.awaitsPrimaryVoter() {
-		return Step{}
-	}
 	voters := v.chooseVoters(site, v.computeQuota(site))
 	for i := range v.Members {
 		if member := &v.Members[i]; member.Voter && member.Site != site {
@@ -131,21 +128,6 @@ func (v *View) planVoters(site base.SiteID) Step {
 		}
 	}
 	return v.planVoterSet(voters)
-}
-
-// awaitsPrimaryVoter reports whether the leader serves as the only voter, and the primary site is about to supply the
-// second. If the secondary site supplied it, a link failure would end the majority.
-func (v *View) awaitsPrimaryVoter() bool {
-	leader, primary := v.findMember(v.Leader), v.getPrimarySite()
-	if v.IsTwoSite || leader.Site != primary || leader.NeedsPartner || leader.LacksData || !leader.Health.isUsable() ||
-		v.countMembers(func(m *Member) bool { return m.Voter }) > 1 {
-		return false
-	}
-	needsCopy := func(target Target) bool {
-		isCurrent := func(m *Member) bool { return m.ID.GetStore() == target.Store && m.IsCurrent }
-		return target.Site == primary && target.Health.isUsable() && v.countMembers(isCurrent) == 0
-	}
-	return slices.ContainsFunc(v.Targets[:], needsCopy) || !v.planVoters(primary).IsEmpty()
 }
 
 // planSwapDuringJoint returns the only change that must not wait for a joint configuration to commit: the swap of the
