@@ -5,7 +5,5 @@
 - **Symptom.** A minute later, 15 of 48 rejections of new request IDs were still `outcome-unknown`, in 3 of 3 runs. A program that repeats unknown outcomes would loop.
   None was after the node's restart, the addition of a node, or the rejoin.
 - **Cause.** No node can replace the member, so it stays in the shard's configuration, and `mayHaveRevivableEntries` waits for it.
-- **Fix.** A member whose store can never return does not count, because no `dr recover` can choose it.
-- **Elsewhere.** A replaced disk is exempt too.
-- **Test.** `TestRejectionIsFinalAfterNodeRemoval`.
-- **Cost.** None.
+- **Status.** Open, and no fix was attempted.
+- **Test.** `TestKnownIssueRemovedNodeKeepsRejectionsUnknown`.

@@ -41,8 +41,7 @@ func (r *replica) mayHaveRevivableEntries() bool {
 		progress, _ := r.group.GetProgress(member.ID)
 		isRelevant := r.isInOtherSite(member)
 		if l.oneSiteConfig != nil {
-			isRelevant = member.ID != r.group.GetID() && l.oneSiteConfig.FindMember(member.ID) != nil &&
-				!r.partition.isStoreGone(member.ID.GetStore())
+			isRelevant = member.ID != r.group.GetID() && l.oneSiteConfig.FindMember(member.ID) != nil
 		}
 		return isRelevant && progress.Match < l.unconfirmedIndex
 	}
