@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -93,6 +95,29 @@ func TestFailedReadDoesNotCountAsCorruptStore(t *testing.T) {
 		require.NoError(t, c.readmitNode(voter))
 		c.RunFor(time.Second)
 		require.NotZero(t, c.GetTopology().Layouts[0])
+		c.RunResumers(10*time.Second, nil)
+	}, 0)
+}
+
+// The node restarts after its offer, and every later read of the store's state fails with EIO.
+func TestKnownIssueUnreadableSectorKeepsImportGrant(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, _ *Process) {
+		voter.release()
+		c.RunFor(10 * time.Second)
+		require.NoError(t, voter.runResumerRound(voter.newResumer(nil)))
+		require.NoError(t, c.readmitNode(voter))
+		c.RunFor(time.Second)
+		resumer := voter.newResumer(nil)
+		openIntact := resumer.Sources[0].Open
+		resumer.Sources[0].Open = func() (disk.FS, engine.Engine, func(), error) {
+			log, _, closeAll, err := openIntact()
+			return log, nil, closeAll, errors.Join(err, engine.ErrCorrupt, disk.ErrReadFailed)
+		}
+		for range 30 {
+			c.Logf("round with a failed read: error=%v", voter.runResumerRound(resumer))
+		}
+		waitingFor := c.GetSummary().WaitingFor
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, waitingFor, "whose import has failed") })
 		c.RunResumers(10*time.Second, nil)
 	}, 0)
 }
