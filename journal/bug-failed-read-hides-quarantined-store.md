@@ -7,4 +7,4 @@
 - **Fix.** The node makes no offer after a failed read, and tries again.
 - **Elsewhere.** A failed read during a granted import releases the grant, and the shard then waits for `dr import`.
 - **Test.** `TestFailedReadDoesNotCountAsCorruptStore`.
-- **Cost.** A late node with a permanently unreadable sector in that store makes no offer, so its shards need `dr import`.
+- **Cost.** A late node with a permanently unreadable sector [makes no offer](bug-unreadable-sector-blocks-late-node.md). The loss of sync writes was worse.

@@ -7,4 +7,4 @@
 - **Fix.** A waiting creation is refused once the primary site is not that of its leaders. The client retries it.
 - **Elsewhere.** Reads and writes do not wait in sync, in which alone a switchover starts.
 - **Test.** `TestSwitchoverEndsWaitOfBothSitesSnapshot`.
-- **Cost.** None.
+- **Cost.** With switchovers 2 s apart, the slowest creation took 6 to 8 s instead of 3 s, and 2 of 117 timed out. With 10 s between them, none of 242 failed.
