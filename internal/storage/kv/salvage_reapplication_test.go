@@ -147,3 +147,16 @@ func TestKnownIssueSalvageDropsPartialEpochs(t *testing.T) {
 	epoch := findLastPartialEpoch(nil)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, epoch) })
 }
+
+func TestKnownIssueSalvageEndsHoldAfterSecondPromotion(t *testing.T) {
+	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
+	part.RemainingPartCount = 1
+	query := &command.Reapplication{HoldAction: command.HoldQuery, IsDryRun: true, ReapplicationRules: part.ReapplicationRules}
+	queryHold := func(lostKey []byte) command.Status {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
+		return salvageAfterPromotions(t, 2, lostPrefix, part).applyCommand(command.AppendReapplication(nil, query))
+	}
+	require.Equal(t, command.StatusRefused, queryHold([]byte("other")))
+	status := queryHold(nil)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusRefused, status) })
+}
