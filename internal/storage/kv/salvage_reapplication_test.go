@@ -160,3 +160,20 @@ func TestKnownIssueSalvageEndsHoldAfterSecondPromotion(t *testing.T) {
 	status := queryHold(nil)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusRefused, status) })
 }
+
+func TestKnownIssueSalvageOfOtherKeysSplitsTransaction(t *testing.T) {
+	first := makeReapplication(base.VersionsPerGeneration+1, "first", command.ReapplicationRules{HasVersion4: true})
+	last := makeReapplication(first.Version, "last", first.ReapplicationRules)
+	first.Generation, first.RemainingPartCount, last.Generation, last.Writes[0].Key = 2, 1, 2, []byte("b")
+	query := &command.Reapplication{HoldAction: command.HoldQuery, IsDryRun: true, ReapplicationRules: first.ReapplicationRules}
+	isCompletedOrHeld := func(lostGeneration uint32) bool {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, []byte("other")))
+		shard := salvageAfterPromotions(t, 2, lostPrefix, first)
+		require.Equal(t, command.StatusRefused, shard.applyCommand(command.AppendReapplication(nil, query)))
+		return shard.applyCommand(command.AppendReapplication(nil, last)) == command.StatusApplied ||
+			shard.applyCommand(command.AppendReapplication(nil, query)) == command.StatusRefused
+	}
+	require.True(t, isCompletedOrHeld(1))
+	isAtomic := isCompletedOrHeld(2)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAtomic) })
+}
