@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -342,5 +344,30 @@ func TestHeldUndoCompletesWithoutPromotedDisk(t *testing.T) {
 		require.ErrorIs(t, u.NewCoordinator(nil).CheckRemovals(), failover.ErrRemovalIncomplete)
 		l.checkResult()
 		require.NoError(t, u.NewCoordinator(nil).CheckRemovals())
+	})
+}
+
+// failingJoin stores the parts of an export, and fails to join them.
+type failingJoin struct{ removalRecorder }
+
+func (failingJoin) JoinParts(*failoverpb.Plan) error { return errNoSpace }
+
+func TestKnownIssueJoinOfExportNeedsPromotedDisk(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		options := l.options
+		options.ExportParts = failingJoin{u.removals}
+		_, err := u.NewCoordinator(nil).PromoteSecondary(options)
+		require.ErrorIs(t, err, errNoSpace)
+		u.AllowsRebuilds = true
+		for _, p := range u.GetSiteNodes(west) {
+			u.RunFor(30 * time.Second)
+			p.WipeDisk()
+			p.Start()
+		}
+		u.RunFor(30 * time.Second)
+		require.Equal(t, l.retained, u.scanItems())
+		_, err = u.NewCoordinator(nil).PromoteSecondary(l.options)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }
