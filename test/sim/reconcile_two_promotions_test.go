@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/exportfile"
 )
 
 // exportUncommittedCommand is exportTwoPromotions with clients' writes between the promotions.
@@ -304,35 +305,53 @@ func (s *reconciledShard) exportExpiryAndRenewal() (file, secondFile []byte) {
 	})
 }
 
+// exportUncommittedApply returns the export of a third promotion, which drops the command of file that contains keyName.
+func (s *reconciledShard) exportUncommittedApply(file []byte, keyName string) []byte {
+	s.Rejoin(west)
+	s.WaitUntilSettled()
+	s.RunFor(5 * time.Second)
+	var evidence failover.FenceOptions
+	var restoreLink func()
+	s.beforeStep = func(request *failoverpb.Request) bool {
+		commands := request.GetReapply().GetCommands()
+		if restoreLink == nil && len(commands) > 0 && bytes.Contains(commands[0].Data, []byte(keyName)) {
+			restoreLink = s.Network.CutLink()
+			s.Schedule(300*time.Millisecond, func() { evidence = s.DestroySite(east) })
+			return false
+		}
+		return restoreLink != nil
+	}
+	_, err := s.tryApply(file, false)
+	require.Error(s.t, err)
+	s.beforeStep = nil
+	_, err = s.NewCoordinator(nil).FencePrimary(evidence)
+	require.NoError(s.t, err)
+	_, err = s.NewCoordinator(nil).PromoteSecondary(heldPromotion)
+	require.NoError(s.t, err)
+	restoreLink()
+	thirdFile, _ := s.exportDisks(s.GetSiteNodes(east)...)
+	return thirdFile
+}
+
 func TestReexportedAbsenceIsRecorded(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		file, secondFile := s.exportExpiryAndRenewal()
-		s.Rejoin(west)
-		s.WaitUntilSettled()
-		s.RunFor(5 * time.Second)
-		var evidence failover.FenceOptions
-		var restoreLink func()
-		s.beforeStep = func(request *failoverpb.Request) bool {
-			commands := request.GetReapply().GetCommands()
-			if restoreLink == nil && len(commands) > 0 && bytes.Contains(commands[0].Data, []byte("first0")) {
-				restoreLink = s.Network.CutLink()
-				s.Schedule(300*time.Millisecond, func() { evidence = s.DestroySite(east) })
-				return false
-			}
-			return restoreLink != nil
-		}
-		_, err := s.tryApply(file, false)
-		require.Error(t, err)
-		s.beforeStep = nil
-		_, err = s.NewCoordinator(nil).FencePrimary(evidence)
-		require.NoError(t, err)
-		_, err = s.NewCoordinator(nil).PromoteSecondary(heldPromotion)
-		require.NoError(t, err)
-		restoreLink()
-		thirdFile, _ := s.exportDisks(s.GetSiteNodes(east)...)
+		thirdFile := s.exportUncommittedApply(file, "first0")
 		require.Empty(t, s.applyExport(thirdFile))
 		require.NotEmpty(t, s.readValue("first0"))
 		require.NotEmpty(t, s.applyExport(secondFile))
 		require.Empty(t, s.readValue("second0"))
+	})
+}
+
+// recordLaterAccess may skip a re-exported write, because no export that would read its record is accepted.
+func TestFirstExportIsRefusedAfterThirdPromotion(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		file, secondFile := s.exportRedemptions()
+		require.Empty(t, s.applyExport(s.exportUncommittedApply(secondFile, "second0")))
+		require.NotEmpty(t, s.readValue("second0"))
+		plan := s.ReadPlan()
+		index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
+		require.ErrorContains(t, index.AddFile("export", bytes.NewReader(file)), "generation=1, expected")
 	})
 }
