@@ -77,7 +77,8 @@ func (r reapplier) isProgressLost(position base.Version, hasPassed bool) (bool, 
 		return true, nil
 	case hasPassed:
 		return false, nil
-	case countPromotions(r.term) > 1: // The export of another promotion stores records of keys without a conflict.
+	// The export of another promotion stores records of keys without a conflict. A started transaction was checked as a whole.
+	case countPromotions(r.term) > 1 && position != r.Version:
 		return true, nil
 	}
 	firstConflict, err := r.loadSuffixedRecord(firstConflictSuffix)

@@ -161,7 +161,7 @@ func TestKnownIssueSalvageEndsHoldAfterSecondPromotion(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusRefused, status) })
 }
 
-func TestKnownIssueSalvageOfOtherKeysSplitsTransaction(t *testing.T) {
+func TestSalvageOfOtherKeysSplitsNoTransaction(t *testing.T) {
 	first := makeReapplication(base.VersionsPerGeneration+1, "first", command.ReapplicationRules{HasVersion4: true})
 	last := makeReapplication(first.Version, "last", first.ReapplicationRules)
 	first.Generation, first.RemainingPartCount, last.Generation, last.Writes[0].Key = 2, 1, 2, []byte("b")
@@ -174,6 +174,5 @@ func TestKnownIssueSalvageOfOtherKeysSplitsTransaction(t *testing.T) {
 			shard.applyCommand(command.AppendReapplication(nil, query)) == command.StatusRefused
 	}
 	require.True(t, isCompletedOrHeld(1))
-	isAtomic := isCompletedOrHeld(2)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAtomic) })
+	require.True(t, isCompletedOrHeld(2))
 }
