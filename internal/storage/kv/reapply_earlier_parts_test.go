@@ -49,3 +49,17 @@ func TestKnownIssueLaterExportSplitsInterruptedTransaction(t *testing.T) {
 	isAtomic := isCompletedOrHeld("b")
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAtomic) })
 }
+
+func TestKnownIssueLaterExportHidesPartialEpochs(t *testing.T) {
+	findLastPartialEpoch := func(exported ...*command.Reapplication) base.Epoch {
+		image, err := reapplyAfterTwoPromotions(t, exported...).store.OpenView(0)
+		require.NoError(t, err)
+		defer image.Close()
+		_, highest, err := image.FindPartialEpochs(1, 20)
+		require.NoError(t, err)
+		return highest
+	}
+	require.NotZero(t, findLastPartialEpoch(makeEarlierPart("a", 1)))
+	epoch := findLastPartialEpoch(makeLaterTransaction(command.Write{Key: []byte("other")}), makeEarlierPart("a", 1))
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, epoch) })
+}
