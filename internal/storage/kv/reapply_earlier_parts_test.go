@@ -76,3 +76,15 @@ func TestKnownIssueCompletedTransactionCountsAsPartial(t *testing.T) {
 	status := shard.runHoldAction(command.HoldQuery)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplicable, status) })
 }
+
+func TestKnownIssueSalvageDropsLaterDeleteWithinTransaction(t *testing.T) {
+	applyLastPart := func(lostKey string) command.Status {
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, []byte(lostKey)))
+		deletion := makeLaterTransaction(command.Write{Key: []byte("b"), Delete: true})
+		shard := salvageAfterPromotions(t, 2, lostPrefix, makeEarlierPart("a", 1), deletion)
+		return shard.applyCommand(command.AppendReapplication(nil, makeEarlierPart("b", 0)))
+	}
+	require.NotEqual(t, command.StatusApplied, applyLastPart("other"))
+	status := applyLastPart("b")
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
+}
