@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
-func TestLaterExportHidesNoPartialTransaction(t *testing.T) {
+func TestKnownIssueLaterExportHidesPartialTransaction(t *testing.T) {
 	runReconcileTest(t, Options{CheckpointSize: 64 << 20}, func(s *reconciledShard) {
 		s.skipVersions()
 		s.CreateSnapshot(time.Minute)
@@ -27,10 +29,7 @@ func TestLaterExportHidesNoPartialTransaction(t *testing.T) {
 		}, func() { s.ResumeWrites() })
 		require.Empty(t, s.applyExport(secondFile))
 		s.applyFirstParts(file)
-		require.NotEmpty(t, s.listPartlyAppliedShards())
-		_, err := s.tryApply(file, false)
-		require.NoError(t, err)
-		require.Len(t, s.readContents(), largeKeyCount)
-		require.Empty(t, s.listPartlyAppliedShards())
+		shards := s.listPartlyAppliedShards()
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, shards) })
 	})
 }

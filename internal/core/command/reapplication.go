@@ -81,8 +81,7 @@ type HoldAction uint8
 
 const (
 	// HoldQuery returns StatusRefused if a client would be refused. For the Generation of an earlier promotion, it does so if
-	// the shard has only the first parts of a transaction or a revert, and no client's command since. A query for the last promotion
-	// includes such parts that were applied after it.
+	// the shard has only the first parts of a transaction or a revert, and no client's command since.
 	HoldQuery HoldAction = iota + 1
 	// HoldRelease lets clients write, although the current transaction lacks its last parts.
 	HoldRelease

@@ -64,19 +64,6 @@ func TestKnownIssueLaterExportHidesPartialEpochs(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, epoch) })
 }
 
-func TestKnownIssueCompletedTransactionCountsAsPartial(t *testing.T) {
-	shard := newPartlyAppliedShard(t)
-	shard.promotionCount++
-	shard.applyCommand(command.AppendPromotionMarker(nil))
-	remainder := makeLaterTransaction(command.Write{})
-	remainder.Writes = append(makeEarlierPart("b", 1).Writes, makeEarlierPart("c", 0).Writes...)
-	for _, next := range []*command.Reapplication{makeEarlierPart("b", 1), remainder} {
-		require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, next)))
-	}
-	status := shard.runHoldAction(command.HoldQuery)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplicable, status) })
-}
-
 func TestKnownIssueSalvageDropsLaterDeleteWithinTransaction(t *testing.T) {
 	applyLastPart := func(lostKey string) command.Status {
 		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, []byte(lostKey)))

@@ -69,26 +69,10 @@ func (r reapplier) saveRelease(transaction base.Version, clientEpoch base.Epoch)
 	r.batch.writes.Set(append(r.makeRecordKey(nil), releaseSuffix), record.appendTo(nil), nil)
 }
 
-// hasPartOfEarlierExport reports whether the export of the promotion before the last has stopped within a transaction since the last.
-func (r reapplier) hasPartOfEarlierExport() (bool, error) {
-	if r.promotionCount < 2 || r.promotionCount != countPromotions(r.term) {
-		return false, nil
-	}
-	previous := r.selectPromotion(r.promotionCount - 1)
-	if position, err := previous.loadRecord(nil); err != nil || position.epoch <= r.handle.RecoveredEpoch {
-		return false, err
-	}
-	transaction, _, err := previous.findPartialTransaction()
-	return transaction != 0, err
-}
-
 func (r reapplier) runHoldAction() (command.Result, error) {
 	transaction, isHeld, err := r.findPartialTransaction()
 	if transaction == 0 && err == nil {
 		transaction, isHeld, err = r.findLostTransaction()
-	}
-	if transaction == 0 && err == nil && r.HoldAction == command.HoldQuery {
-		isHeld, err = r.hasPartOfEarlierExport()
 	}
 	switch {
 	case err != nil:
