@@ -27,8 +27,10 @@ const (
 	V3 Version = 3
 	// V4 records recoveries, and what they dropped, as durable facts.
 	V4 Version = 4
+	// V5 stages changes that span several log entries, and keeps typed records of stores and missing writes.
+	V5 Version = 5
 	// Latest is the highest version that this binary supports.
-	Latest = V4
+	Latest = V5
 )
 
 // ErrUnsupported means that a binary cannot run at a cluster version. It never implies damaged data.
