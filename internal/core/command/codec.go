@@ -115,6 +115,9 @@ func DecodeCommand(data []byte, command *Command) error {
 	case restorationFormat:
 		command.Imports, command.IsRestoration = readRecords(&reader, true), true
 		return reader.Finish()
+	case jobFormat:
+		command.Job = readJobCommand(&reader)
+		return reader.Finish()
 	case undoFormat:
 		command.UndoTo = readUndo(&reader).Target
 		return reader.Finish()
@@ -152,7 +155,7 @@ func DecodeCommand(data []byte, command *Command) error {
 	return reader.Finish()
 }
 
-// ReachesKeyCount reports whether the encoded command in data has names at least count keys.
+// ReachesKeyCount reports whether the encoded command in data may name at least count keys.
 func ReachesKeyCount(data []byte, count int) bool {
 	_, data = cutStamp(data)
 	reader := codec.MakeReader(data)
@@ -161,7 +164,7 @@ func ReachesKeyCount(data []byte, count int) bool {
 		return reader.ReadCount() >= count
 	}
 	if !IsClientCommand(data) {
-		return false
+		return GetJobOperation(data).MayChangeKeys()
 	}
 	reader.ReadBytes()
 	conditionCount := reader.ReadCount()

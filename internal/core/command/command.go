@@ -36,6 +36,8 @@ type Command struct {
 	UndoTo base.Epoch
 	// Reapplication, unless it is nil, puts exported writes back, and the other fields are empty.
 	Reapplication *Reapplication
+	// Job, unless it is nil, is a part of a change that spans several entries. All other fields but Stamp are empty.
+	Job *JobCommand
 	// IsPromotionMarker precedes the commands of clients in a new generation, and the other fields are empty. The shard
 	// then remembers the request IDs that it rejects, so that no Reapplication executes one of them.
 	IsPromotionMarker bool
@@ -132,6 +134,16 @@ const (
 	StatusMergedConflict
 	// StatusProgressLost means that a salvage may have dropped the result of this or an earlier Reapplication, and nothing was written now.
 	StatusProgressLost
+	// StatusShardLocked means that the shard is running a job, and nothing was written. No Response to a client has this status.
+	StatusShardLocked
+	// StatusJobUnknown means that the job of a JobCommand was never begun, or has been aborted or forgotten.
+	StatusJobUnknown
+	// StatusJobStaging means that the job of a JobCommand is not committed. FailedCondition is the number of its parts.
+	StatusJobStaging
+	// StatusJobRunning means that the job of a JobCommand is committed, and its result is not known yet.
+	StatusJobRunning
+	// StatusJobMalformed means that a part of a job is invalid for its JobKind, and nothing was written.
+	StatusJobMalformed
 )
 
 // Result is what applying a Command returns.

@@ -150,7 +150,7 @@ func IsClientCommand(data []byte) bool {
 // NeedsStamp reports whether the encoded command in data has an Expiry. It may enter a log only through AddStamp.
 func NeedsStamp(data []byte) bool {
 	if !IsReapplication(data) {
-		return len(data) > 0 && data[0] == expiringFormat
+		return len(data) > 0 && data[0] == expiringFormat || isCommitWithExpiry(data)
 	}
 	decoded, _ := DecodeReapplication(data)
 	return slices.ContainsFunc(decoded.Writes, func(write ExportedWrite) bool { return write.Expiry.IsSet() })

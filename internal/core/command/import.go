@@ -85,18 +85,37 @@ func (r *RequestRecord) EncodeAnnotation() []byte {
 			buffer = append(buffer, byte(rule.Presence))
 		}
 	}
-	if rewind := r.Rewind; rewind != nil {
-		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBytes(buffer, rewind.Prefix), rewind.First), rewind.End)
-		if buffer = codec.AppendBool(codec.AppendBool(buffer, rewind.IsFinished), rewind.IsInexact); rewind.IsInverted {
-			buffer[len(buffer)-1] |= invertedBit
-		}
-		if rewind.EndVersion != 0 {
-			buffer[len(buffer)-1] |= endVersionBit
-			buffer = codec.AppendUvarint(buffer, rewind.EndVersion)
-		}
-		buffer = appendBounds(appendHashes(buffer, rewind.KeptHashes), rewind.Bounds)
+	if r.Rewind != nil {
+		buffer = r.Rewind.appendTo(buffer)
 	}
 	return buffer
+}
+
+// appendTo appends an encoding that no other data may follow.
+func (r *Rewind) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBytes(buffer, r.Prefix), r.First), r.End)
+	if buffer = codec.AppendBool(codec.AppendBool(buffer, r.IsFinished), r.IsInexact); r.IsInverted {
+		buffer[len(buffer)-1] |= invertedBit
+	}
+	if r.EndVersion != 0 {
+		buffer[len(buffer)-1] |= endVersionBit
+		buffer = codec.AppendUvarint(buffer, r.EndVersion)
+	}
+	return appendBounds(appendHashes(buffer, r.KeptHashes), r.Bounds)
+}
+
+// readRewind reads all remaining bytes.
+func readRewind(reader *codec.Reader) *Rewind {
+	r := &Rewind{Prefix: reader.ReadBytes(), First: base.ReadEpoch(reader), End: base.ReadEpoch(reader), IsFinished: reader.ReadBool()}
+	flags := reader.ReadBounded(inexactBit | invertedBit | endVersionBit)
+	if flags&endVersionBit != 0 {
+		r.EndVersion = base.Version(reader.ReadUvarint())
+	}
+	r.IsInexact, r.IsInverted, r.KeptHashes = flags&inexactBit != 0, flags&invertedBit != 0, readHashes(reader)
+	for reader.GetRemaining() > 0 {
+		r.Bounds = append(r.Bounds, reader.ReadBytes())
+	}
+	return r
 }
 
 func appendHashes(buffer []byte, hashes []uint64) []byte {
@@ -153,18 +172,7 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 		r.Scope = append(r.Scope, rule)
 	}
 	if reader.GetRemaining() > 0 {
-		r.Rewind = &Rewind{
-			Prefix: reader.ReadBytes(), First: base.ReadEpoch(&reader), End: base.ReadEpoch(&reader),
-			IsFinished: reader.ReadBool(),
-		}
-		flags := reader.ReadBounded(inexactBit | invertedBit | endVersionBit)
-		if flags&endVersionBit != 0 {
-			r.Rewind.EndVersion = base.Version(reader.ReadUvarint())
-		}
-		r.Rewind.IsInexact, r.Rewind.IsInverted, r.Rewind.KeptHashes = flags&inexactBit != 0, flags&invertedBit != 0, readHashes(&reader)
-		for reader.GetRemaining() > 0 {
-			r.Rewind.Bounds = append(r.Rewind.Bounds, reader.ReadBytes())
-		}
+		r.Rewind = readRewind(&reader)
 	}
 	return reader.Finish()
 }

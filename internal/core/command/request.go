@@ -52,7 +52,7 @@ const (
 	CodeNotLeader
 	// CodeNoMajority refuses a request because a majority of the shard's voters is unreachable.
 	CodeNoMajority
-	// CodeNotServing refuses a request because the node is not admitted or is fenced, the shard waits for an undo,
+	// CodeNotServing refuses a request because the node is not admitted or is fenced, the shard waits for an undo or a job,
 	// Request.Generation has ended, or the leader cannot tell yet whether it can satisfy RequireBothSites.
 	CodeNotServing
 	// CodeOverloaded refuses a request because a queue is full.

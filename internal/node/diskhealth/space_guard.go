@@ -84,6 +84,9 @@ func (g *SpaceGuard) GetMaxCleanOutputSize() int64 {
 
 // NeedsSpace reports whether an encoded command does anything but delete keys. It is not safe for concurrent use.
 func (g *SpaceGuard) NeedsSpace(encoded []byte) bool {
+	if operation := command.GetJobOperation(encoded); operation == command.JobAbort || operation == command.JobQuery {
+		return false
+	}
 	if command.DecodeCommand(encoded, &g.command) != nil || len(g.command.Writes) == 0 {
 		query := g.command.Reapplication // `dr resume-writes` sends an empty dry run, and must precede the deletes that free space.
 		return query == nil || !query.IsDryRun || len(query.Writes)+len(query.Requests) > 0

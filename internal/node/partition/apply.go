@@ -88,6 +88,7 @@ type committedEntries struct {
 	// hasWaiters is set when the results of entries are needed.
 	hasWaiters      bool
 	hasLargeCommand bool
+	hasJobEntry     bool
 	// undo, unless it is nil, follows the shard's earlier entries, and there are no others.
 	undo *pendingUndo
 }
@@ -120,6 +121,7 @@ func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
 	committed.hasWaiters = r.leadership != nil && len(r.leadership.writes) > 0
 	for i := range entries {
 		committed.size += len(entries[i].Data)
+		committed.hasJobEntry = committed.hasJobEntry || isJobEntry(entries[i])
 	}
 	return committed
 }
@@ -144,9 +146,12 @@ func (p *Partition) queueCommittedEntries(committed *committedEntries) {
 	}
 	if len(p.verifications) > 0 {
 		committed.replica.applyWithVerifications(committed.entries)
-		return
+	} else {
+		p.getApplyQueue(committed.shard).addEntries(*committed)
 	}
-	p.getApplyQueue(committed.shard).addEntries(*committed)
+	if committed.hasJobEntry {
+		committed.replica.observeJobEntries(committed.entries)
+	}
 }
 
 func (q *applyQueue) addEntries(committed committedEntries) {

@@ -4,6 +4,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -17,6 +18,9 @@ type leadership struct {
 	deletionWatch deletionWatch
 	commitSampler commitSampler
 	backlogSample backlogSample
+	jobs          jobdriver.Shard
+	// lastStepIndex is that of the last commit or step of a job that has entered the apply queue.
+	lastStepIndex base.LogIndex
 
 	// unconfirmedIndex is that of the term's first entry, or zero once each member in the other site is known to hold it.
 	unconfirmedIndex base.LogIndex

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/node/checkpoint"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
+	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/membership"
@@ -72,6 +73,7 @@ type Partition struct {
 	barrier       barrierState
 	lease         leaseState
 	keyExpiry     keyExpirer
+	jobs          jobdriver.Driver
 	verifications []*Verification
 	missedCommits missedCommitState
 	commits       commitRecorder
@@ -106,6 +108,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.expireQueuedReads()
 	p.runSnapshotTick()
 	p.keyExpiry.advanceExpiry()
+	p.jobs.RunTick(p.now)
 	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
 	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
 	p.statistics.rotate(p.now)

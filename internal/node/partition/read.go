@@ -46,6 +46,8 @@ type pendingRead struct {
 	pageSize   int
 	// isDamaged means that the query met unreadable data, and page is invalid.
 	isDamaged bool
+	// isLocked means that the query met a running job, and page is invalid.
+	isLocked bool
 }
 
 func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
@@ -166,6 +168,10 @@ func (r *replica) receivePage(read *pendingRead) {
 	}
 	if read.isDamaged || !r.canApply() {
 		read.endWithFailure(command.CodeNotLeader) // The client retries until an intact replica leads.
+		return
+	}
+	if read.isLocked || read.index < r.leadership.lastStepIndex { // A step may have run during the lookup.
+		read.endWithFailure(command.CodeNotServing)
 		return
 	}
 	read.hasPage, read.exposed = true, r.makeExposedLog()

@@ -260,6 +260,8 @@ func (t *readTask) runQuery(reader engine.Reader, read *pendingRead) {
 	// A shard is missing only if its leadership has ended since the read was queued.
 	case errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrShardNotFound):
 		read.isDamaged = true
+	case errors.Is(err, kv.ErrShardLocked):
+		read.isLocked = true
 	default:
 		t.err = err
 	}

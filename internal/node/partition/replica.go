@@ -34,6 +34,8 @@ type replica struct {
 	observedTerm base.Term
 	// trimmedIndex is the index through which the archive has been trimmed.
 	trimmedIndex base.LogIndex
+	// lastJobIndex is that of the last job command that has entered the apply queue.
+	lastJobIndex base.LogIndex
 	shard        base.ShardID
 	// attemptCount sets the backoff between campaigns. It is zero while none is scheduled.
 	attemptCount uint8
@@ -232,6 +234,7 @@ func (r *replica) updateLeadership() {
 		r.timerAt, r.attemptCount = 0, 0
 		r.markTermUnconfirmed()
 		r.partition.leaderCount++
+		r.resumeJobs()
 		r.invalidateRounds()
 		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())
 		r.invalidateNeighbors()

@@ -147,6 +147,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return code
 	case r.areWritesHeld() && command.IsClientCommand(request.Command):
 		return command.CodeWritesHeld
+	case r.leadership.jobs.IsLocked() && command.GetJobOperation(request.Command) == 0:
+		return command.CodeNotServing
 	case request.Command == nil && p.reads.shouldRefuse(p.now):
 		return command.CodeOverloaded
 	case request.Command != nil && (p.load.ShouldRefuse(p.now) || p.isBackpressured()):
@@ -191,6 +193,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 		return command.CodeNotLeader
 	}
 	r.trackReappliedParts(request.Command)
+	r.observeJobProposal(request.Command, index)
 	write := pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites}
 	if !r.sendsToRemoteVoter() {
 		write.exemptSize = write.size

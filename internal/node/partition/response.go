@@ -92,6 +92,11 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 		p.releaseWrite(&a.write)
 		return
 	}
+	if a.write.result.Status == command.StatusShardLocked { // With this code, the sender repeats the command.
+		p.respond(&a.write.waiter, p.makeResponse(command.CodeLeadershipLost))
+		p.releaseWrite(&a.write)
+		return
+	}
 	write, response := &a.write, p.makeResponse(command.CodeOK)
 	response.Result = write.result
 	response.BothSites = write.requireBothSites || p.isInSync()

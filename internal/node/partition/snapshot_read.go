@@ -265,6 +265,8 @@ func useView(store *kv.Store, shard base.ShardID, epoch base.Epoch, requiredInde
 		return errors.Join(kv.ErrShardNotFound, view.Close())
 	case epoch <= state.RecoveredEpoch || epoch < state.HistoryStart:
 		return errors.Join(kv.ErrHistoryExpired, view.Close())
+	case view.GetJobs().IsLockedAt(epoch):
+		return errors.Join(kv.ErrShardLocked, view.Close())
 	default:
 		return use(view)
 	}
@@ -275,7 +277,7 @@ func classifySnapshotError(err error) (command.Code, error) {
 	switch {
 	case errors.Is(err, kv.ErrHistoryExpired):
 		return command.CodeSnapshotExpired, nil
-	case errors.Is(err, kv.ErrShardNotFound) || errors.Is(err, kv.ErrCorrupt):
+	case errors.Is(err, kv.ErrShardNotFound) || errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrShardLocked):
 		return command.CodeSnapshotUnavailable, nil
 	default:
 		return command.CodeOK, err

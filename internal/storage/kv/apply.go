@@ -78,13 +78,22 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	}
 	version := base.ComputeVersion(entry.Term, entry.Index)
 	b.entry = *entry
-	b.recordEpochStart(handle, version)
+	isLocked := handle.jobs.IsLockedAt(base.MaxEpoch)
+	if !isLocked { // The history of a locked shard stays in the epoch of the job's commit.
+		b.recordEpochStart(handle, version)
+	}
 	if b.command.Stamp.Monotonic != 0 {
 		if !handle.clock.expiry.isStarted() {
 			handle.expiry.isLatestKnown.Store(true)
 			b.startExpiryTracking(handle, version)
 		}
 		handle.clock.expiry = handle.clock.expiry.advanceTo(entry.Term, b.command.Stamp.Monotonic)
+	}
+	if b.command.Job != nil {
+		return b.applyJobCommand(handle, b.command.Job)
+	}
+	if isLocked && b.command.UndoTo == 0 && !b.command.IsPromotionMarker {
+		return command.Result{Status: command.StatusShardLocked}, nil
 	}
 	if b.command.IsExpiration {
 		return command.Result{Status: command.StatusApplied, Version: version}, b.applyExpiration(handle, version)
@@ -102,13 +111,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		b.applyPromotionMarker(handle, entry.Term)
 		return command.Result{Status: command.StatusApplied, Version: version}, nil
 	}
-	if isHeld, err := b.checkPartialTransaction(handle, entry.Term); isHeld || err != nil {
+	if isHeld, err := b.startClientCommand(handle, entry); isHeld || err != nil {
 		return command.Result{Status: command.StatusWritesHeld}, err
 	}
-	if err := b.startTombstones(handle, entry); err != nil {
-		return command.Result{}, err
-	}
-	b.advanceClock(handle, entry)
 	if len(b.command.RequestID) == 0 {
 		return b.executeCommand(handle, version)
 	}
@@ -122,6 +127,18 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		err = b.recordRejection(handle)
 	}
 	return result, err
+}
+
+// startClientCommand precedes the command of a client, and the commit of a restore or a revert.
+func (b *Batch) startClientCommand(handle *shardHandle, entry *raft.Entry) (isHeld bool, _ error) {
+	if isHeld, err := b.checkPartialTransaction(handle, entry.Term); isHeld || err != nil {
+		return isHeld, err
+	}
+	if err := b.startTombstones(handle, entry); err != nil {
+		return false, err
+	}
+	b.advanceClock(handle, entry)
+	return false, nil
 }
 
 // executeRequest executes b.command, unless its request ID already has a result.
@@ -235,6 +252,8 @@ type Effect struct {
 	Sums       command.Counters
 	// Expiries, unless it is nil, is parallel to the command's writes and replaces their own.
 	Expiries []command.Expiry
+	// Installed is set if the entry has installed a part of a job. Only the last one also has HasWritten.
+	Installed *InstalledPart
 }
 
 // ReadEffect returns the Effect of the entry at index. It may fail for an index that TrimArchive has passed, and fails for
@@ -253,6 +272,9 @@ func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (Effect, err
 	}
 	value, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil)
 	effect := Effect{HasWritten: !found || len(value) > 0, Sums: command.Counters(value)}
+	if err == nil {
+		effect.Installed, err = s.readInstalledPart(&record, index)
+	}
 	if err != nil || len(value)%wordSize == 0 {
 		return effect, err
 	}

@@ -130,6 +130,7 @@ func (b *Batch) trimNoEffectRecords(handle *shardHandle, through base.LogIndex) 
 		b.markChanged(handle)
 		handle.effectsKnownAfter = min(through, handle.noEffectLast)
 		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.effectsKnownAfter)
+		b.deleteInstalledParts(handle, handle.noEffectFirst, handle.effectsKnownAfter)
 		handle.noEffectFirst = through + 1
 		if through >= handle.noEffectLast {
 			handle.noEffectFirst, handle.noEffectLast = 0, 0

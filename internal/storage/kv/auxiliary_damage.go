@@ -49,7 +49,7 @@ func (s *Store) FindUnreadableAuxiliaryRecords(shard base.ShardID, damagedRanges
 			isUnreadable(appendKeyspacePrefix(nil, kindChanges, shard, record.keyspace)) ||
 			isUnreadable(appendKeyspacePrefix(nil, kindUndo, shard, record.keyspace)),
 		IncludesArchive: isUnreadable(appendShardPrefix(nil, kindArchive, shard)) ||
-			isUnreadable(appendShardPrefix(nil, kindNoEffect, shard)),
+			isUnreadable(appendShardPrefix(nil, kindNoEffect, shard)) || isUnreadable(appendShardPrefix(nil, kindInstalledPart, shard)),
 	}
 }
 

@@ -27,6 +27,7 @@ type Batch struct {
 	command    command.Command
 	key, value []byte
 	expiryKey  []byte
+	part       []byte
 	// expiries is parallel to command.Writes.
 	expiries []storedExpiry
 	record   engine.Record
@@ -101,6 +102,7 @@ func (b *Batch) discardContents(handle *shardHandle) {
 		deleteKeyspace(b.writes, handle.Shard, handle.keyspace)
 	}
 	b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
+	b.deleteInstalledParts(handle, handle.noEffectFirst, handle.noEffectLast)
 }
 
 // ApplyInParts is Apply, except that it commits between two entries whenever the changes exceed maxSize bytes. The size

@@ -112,6 +112,11 @@ func overlapsKeyspace(keys engine.KeyRange, shard base.ShardID, keyspace keyspac
 	})
 }
 
+// overlapsEffects reports whether keys may include records for ReadEffect.
+func overlapsEffects(keys engine.KeyRange, shard base.ShardID) bool {
+	return overlapsPrefix(keys, appendShardPrefix(nil, kindNoEffect, shard)) || overlapsPrefix(keys, appendShardPrefix(nil, kindInstalledPart, shard))
+}
+
 // IsShardInRange reports whether DiscardRange(keys) can remove keys or deduplication records of shard.
 func IsShardInRange(shard base.ShardID, keys engine.KeyRange) bool {
 	return overlapsKeyspace(keys, shard, 0) || overlapsKeyspace(keys, shard, 1)
@@ -120,7 +125,7 @@ func IsShardInRange(shard base.ShardID, keys engine.KeyRange) bool {
 // IsArchiveInRange reports whether DiscardRange(keys) would remove archived entries of shard, or records for ReadEffect.
 func (s *Store) IsArchiveInRange(shard base.ShardID, keys engine.KeyRange) bool {
 	return overlapsPrefix(keys, appendShardPrefix(nil, kindArchive, shard)) && s.getCommitted(shard).ArchiveFirst != 0 ||
-		overlapsPrefix(keys, appendShardPrefix(nil, kindNoEffect, shard)) && s.getCommitted(shard).noEffectFirst != 0
+		overlapsEffects(keys, shard) && s.getCommitted(shard).noEffectFirst != 0
 }
 
 // DiscardRange durably removes an unreadable range. A shard that loses keys or deduplication records gets
@@ -162,7 +167,7 @@ func (b *Batch) prepareDiscard(handle *shardHandle, keys engine.KeyRange) {
 	if overlapsPrefix(keys, appendShardPrefix(nil, kindArchive, handle.Shard)) {
 		b.discardArchive(handle)
 	}
-	if overlapsPrefix(keys, appendShardPrefix(nil, kindNoEffect, handle.Shard)) {
+	if overlapsEffects(keys, handle.Shard) {
 		b.trimNoEffectRecords(handle, handle.noEffectLast)
 	}
 }

@@ -113,7 +113,7 @@ func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 		clock.age += min(elapsed, computeStep(window))
 	}
 	clock.lastTerm, clock.lastTime = entry.Term, entry.Time
-	if clock.age < computePeriodLength(window) {
+	if clock.age < computePeriodLength(window) || handle.hasStagingRewind() {
 		return
 	}
 	const oldest = periodCount - 1

@@ -144,6 +144,8 @@ func (h *imageHeader) isRecent(record *chunkRecord) bool {
 	case kindUndo:
 		// RecoveredEpoch itself counts, because it lasts until the first snapshot round after the recovery.
 		return record.getHistoryEpoch() >= h.history.RecoveredEpoch
+	case kindInternal:
+		return true
 	default:
 		return record.getHistoryEpoch() > h.history.RecoveredEpoch
 	}

@@ -27,12 +27,14 @@ func ListEngineKinds() []engine.Kind {
 		{Prefix: byte(kindInstall), MergeWidth: dataMergeWidth},
 		{Prefix: byte(kindMetadata), MergeWidth: dataMergeWidth},
 		{Prefix: byte(kindNoEffect), HasFilter: true, MergeWidth: otherMergeWidth},
+		{Prefix: byte(kindInstalledPart), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
 		{Prefix: byte(kindRequest), HasFilter: true, MergeWidth: otherMergeWidth},
 		{Prefix: byte(kindShard), HasFilter: true, IsDeferred: true, IsCompressed: true, MergeWidth: otherMergeWidth},
 		{
 			Prefix: byte(kindUndo), Separation: engine.SeparateLasting, MergeWidth: dataMergeWidth, MakeExpiryTest: makeHistoryExpiryTest,
 			GetLifetime: getUndoLifetime,
 		},
+		{Prefix: byte(kindInternal), Separation: engine.SeparateTemporary, HasFilter: true, MergeWidth: dataMergeWidth},
 	}
 }
 
@@ -65,7 +67,7 @@ type storedItem struct{ Key, Value []byte }
 func SetStoredRecord(writes engine.Writer, key, value []byte) {
 	var body []byte
 	switch keyKind(key[0]) {
-	case kindArchive:
+	case kindArchive, kindInternal:
 		body = value
 	case kindData, kindUndo:
 		decoded, _ := decodeValue(key, value) // A malformed value has no body.

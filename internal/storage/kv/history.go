@@ -229,6 +229,7 @@ func (b *Batch) writeExpiringKey(handle *shardHandle, write *command.Write, vers
 	}
 	if write.Delete {
 		version = 0
+		b.recordDeleteForRewinds(handle, write.Key)
 	}
 	b.storeValue(handle, write.Key, storedValue{version: version, epoch: b.epoch, expiry: expiry, body: write.Value})
 	return nil
@@ -244,11 +245,15 @@ func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
 	}
 	b.addExpiryRecord(handle, handle.keyspace, command.DueKey{Key: key, Deadline: value.expiry.deadline})
 	b.value = appendValueHeader(b.value[:0], &value)
-	var origin engine.Origin
-	if offset, isLogged := codec.FindOffset(b.entry.Data, value.body); isLogged {
+	b.writes.SetLogged(b.key, b.value, value.body, b.findOrigin(value.body))
+}
+
+// findOrigin returns the zero value unless body is a part of the entry that is being applied.
+func (b *Batch) findOrigin(body []byte) (origin engine.Origin) {
+	if offset, isLogged := codec.FindOffset(b.entry.Data, body); isLogged {
 		origin = engine.Origin{Version: base.ComputeVersion(b.entry.Term, b.entry.Index), Offset: uint32(offset)}
 	}
-	b.writes.SetLogged(b.key, b.value, value.body, origin)
+	return origin
 }
 
 func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version base.Version) error {

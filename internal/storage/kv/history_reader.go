@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -182,7 +183,7 @@ func (p pastReader) listChangedKeys(first, end base.Epoch, prefix []byte) ([]str
 
 // scanChanges visits the changes of the epochs from first up to but excluding end, in epoch order.
 func (p pastReader) scanChanges(first, end base.Epoch, visit func(change)) error {
-	if err := p.record.checkReadable(first); err != nil {
+	if err := cmp.Or(p.record.checkReadable(first), p.record.checkUnlocked(end)); err != nil {
 		return err
 	}
 	if p.record.lastChangeEpoch < first {

@@ -86,6 +86,7 @@ type imageHeader struct {
 	id            raft.EntryID
 	windowSeconds uint32
 	clock         deduplicationClock
+	extensions    extensions
 	history       HistoryBounds
 }
 
@@ -97,7 +98,7 @@ func (s *Image) appendHeader(buffer []byte) []byte {
 func (s *Image) appendReplicatedHeader(buffer []byte) []byte {
 	buffer = raft.AppendEntryID(codec.AppendUvarint(buffer, s.record.Shard), s.record.Applied.EntryID)
 	buffer = codec.AppendUvarint(buffer, s.windowSeconds)
-	return s.record.clock.appendTo(buffer)
+	return s.record.appendExtensions(s.record.clock.appendTo(buffer))
 }
 
 func readImageHeader(reader *codec.Reader) imageHeader {
@@ -106,6 +107,7 @@ func readImageHeader(reader *codec.Reader) imageHeader {
 		id:            raft.ReadEntryID(reader),
 		windowSeconds: uint32(reader.ReadUvarint()),
 		clock:         readClock(reader),
+		extensions:    readExtensions(reader),
 		history:       readHistoryBounds(reader),
 	}
 }
@@ -180,7 +182,7 @@ func finishChunk(chunk, next []byte) []byte {
 
 // Checksum summarizes a Image. Replicas of a shard at the same applied index have equal checksums.
 type Checksum struct {
-	// Hash covers the applied entry ID, keys, values, versions and deduplication state.
+	// Hash covers the applied entry ID, keys, values, versions, deduplication state and jobs.
 	Hash uint64
 	// KeyCount and DataSize count the user's keys, and the bytes of those keys and their values.
 	KeyCount, DataSize int64
@@ -193,14 +195,15 @@ func (s *Image) ComputeChecksum() (Checksum, error) {
 	var checksum Checksum
 	digest, buffer := xxhash.New(), s.appendReplicatedHeader(nil)
 	_, _ = digest.Write(buffer)
-	err := s.scanRecords([]keyKind{kindData, kindRequest}, nil, func(kind keyKind, key, value []byte) bool {
+	err := s.scanRecords([]keyKind{kindData, kindRequest, kindInternal}, nil, func(kind keyKind, key, value []byte) bool {
 		buffer = appendRecord(buffer[:0], kind, key, value)
 		_, _ = digest.Write(buffer)
-		if kind == kindData {
+		switch kind {
+		case kindData:
 			checksum.KeyCount++
 			decoded, _ := decodeValue(nil, value) // A malformed value changes the hash.
 			checksum.DataSize += int64(len(key) + len(decoded.body))
-		} else {
+		case kindRequest:
 			checksum.RequestCount++
 		}
 		return true
@@ -211,9 +214,10 @@ func (s *Image) ComputeChecksum() (Checksum, error) {
 
 // chunk is a decoded and validated chunk, which aliases its encoding.
 type chunk struct {
-	header       imageHeader
-	cursor, next []byte
-	records      []chunkRecord
+	header        imageHeader
+	encodedHeader []byte
+	cursor, next  []byte
+	records       []chunkRecord
 }
 
 type chunkRecord struct {
@@ -230,7 +234,9 @@ func decodeChunk(data []byte) (chunk, error) {
 		return chunk{}, fmt.Errorf("%w: image chunk has format version %d, expected %d", codec.ErrMalformed, data[0], FormatVersion)
 	}
 	reader := codec.MakeReader(data[1:end])
-	result := chunk{header: readImageHeader(&reader), cursor: reader.ReadBytes(), records: readRecords(&reader)}
+	result := chunk{header: readImageHeader(&reader)}
+	result.encodedHeader = data[:end-reader.GetRemaining()]
+	result.cursor, result.records = reader.ReadBytes(), readRecords(&reader)
 	for _, record := range result.records {
 		if !record.isValid(result.header.clock.period) {
 			reader.Fail()
@@ -263,6 +269,8 @@ func (r *chunkRecord) isValid(period uint32) bool {
 		_, _, keyErr := decodeUndoKey(r.key)
 		_, valueErr := decodeValue(nil, r.value)
 		return keyErr == nil && valueErr == nil
+	case kindInternal:
+		return len(r.key) > 0
 	default:
 		return false
 	}

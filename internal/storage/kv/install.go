@@ -24,8 +24,9 @@ type Installer struct {
 	handle   *shardHandle
 	keyspace keyspaceID
 	// header is set by the first chunk. cursor is that of the expected chunk, and empty after the last.
-	header *imageHeader
-	cursor []byte
+	header        *imageHeader
+	encodedHeader string
+	cursor        []byte
 	// fault and discarded are set when DiscardRange removes staged records.
 	fault     Fault
 	discarded Loss
@@ -58,11 +59,11 @@ func (i *Installer) WriteChunk(data []byte) error {
 		return fmt.Errorf("%w: chunk of shard=%d with a deduplication window of %ds, expected shard=%d and %ds",
 			codec.ErrMalformed, header.shard, header.windowSeconds, shard, window)
 	}
-	if !bytes.Equal(decoded.cursor, i.cursor) || i.header != nil && (*i.header != header || len(i.cursor) == 0) {
+	if !bytes.Equal(decoded.cursor, i.cursor) || i.header != nil && (i.encodedHeader != string(decoded.encodedHeader) || len(i.cursor) == 0) {
 		return fmt.Errorf("%w: shard=%d: chunk of the image at index=%d does not follow the previous chunk",
 			codec.ErrMalformed, shard, header.id.Index)
 	}
-	i.header, i.cursor = &header, decoded.next
+	i.header, i.encodedHeader, i.cursor = &header, string(decoded.encodedHeader), decoded.next
 	for _, record := range decoded.records {
 		i.batch.key = append(appendKeyspacePrefix(i.batch.key[:0], record.kind, shard, i.keyspace), record.key...)
 		i.batch.restoreRecord(i.handle, i.batch.key, record.value)
@@ -106,6 +107,7 @@ func (i *Installer) replaceShard(meta raft.ImageMeta, keepsArchive bool) error {
 		exists:            true,
 		keyspace:          i.keyspace,
 		clock:             i.header.clock,
+		extensions:        i.header.extensions,
 		effectsKnownAfter: meta.Index,
 		discarded:         i.discarded,
 		replacementCount:  handle.replacementCount + 1,

@@ -28,6 +28,8 @@ const (
 	// kindNoEffect is followed by the shard and the index of a command. The value is empty if that wrote nothing, and
 	// otherwise has the sums of its additions. Any other command has no record.
 	kindNoEffect keyKind = 'n'
+	// kindInstalledPart is followed by the shard, the index of an entry and a suffix. Two such records hold an InstalledPart.
+	kindInstalledPart keyKind = 'p'
 	// kindRequest is followed by the shard, the keyspace, the period and the request ID. The value is a requestRecord.
 	kindRequest keyKind = 'r'
 	// kindShard is followed by the shard. The value is a shardRecord.
@@ -35,7 +37,24 @@ const (
 	// kindUndo is followed by the shard, the keyspace, the user's escaped key, keyTerminator and the epoch in which the
 	// storedValue was replaced.
 	kindUndo keyKind = 'u'
+	// kindInternal is followed by the shard, the keyspace and a namespace, which defines the rest of the key and the value.
+	// These records are replicated like kindData, and exist from version.V5 on.
+	kindInternal keyKind = 'x'
 )
+
+// namespace divides the kindInternal records.
+type namespace byte
+
+const (
+	// namespaceJobPart is followed by the ID of a job and the index of a part, which is the value.
+	namespaceJobPart namespace = iota + 1
+	// namespaceJobScratch is followed by the ID of a job. The records belong to its kind, and are deleted at its end.
+	namespaceJobScratch
+)
+
+func (r *shardRecord) appendNamespacePrefix(buffer []byte, space namespace) []byte {
+	return append(appendKeyspacePrefix(buffer, kindInternal, r.Shard, r.keyspace), byte(space))
+}
 
 const (
 	shardPrefixSize    = engine.ShardPrefixSize
@@ -54,7 +73,7 @@ const (
 )
 
 // keyspaceKinds are the kinds that an image transfers, in key order.
-var keyspaceKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo}
+var keyspaceKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo, kindInternal}
 
 // localKeyspaceKinds add the kind that each replica derives by itself.
 var localKeyspaceKinds = append(keyspaceKinds[:], kindExpiry)

@@ -37,7 +37,7 @@ func (s *Image) IterateWritesAfter(start raft.ImageMeta) iter.Seq2[command.Item,
 // VisitVersions visits each version in the keys, the request IDs and the history, with repetitions and zeros.
 func (s *Image) VisitVersions(visit func(base.Version)) error {
 	var decodeError error
-	err := s.scanRecords(keyspaceKinds[:], nil, func(kind keyKind, _, stored []byte) bool {
+	err := s.scanRecords([]keyKind{kindChanges, kindData, kindRequest, kindUndo}, nil, func(kind keyKind, _, stored []byte) bool {
 		var value storedValue
 		var record requestRecord
 		switch kind {

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,7 +37,7 @@ func (s *Store) QueryThrough(reader engine.Reader, shard base.ShardID, query *co
 }
 
 func (p pastReader) runQuery(query *command.Query) (command.Page, error) {
-	if err := p.record.checkReadable(p.epoch); err != nil {
+	if err := cmp.Or(p.record.checkReadable(p.epoch), p.record.checkUnlocked(p.epoch)); err != nil {
 		return command.Page{}, err
 	}
 	switch query.Kind {

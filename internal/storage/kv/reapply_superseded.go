@@ -53,8 +53,8 @@ func (l *supersededList) hasEffectiveRange() bool {
 }
 
 // appendSupersededRecord returns the index of record, which a repeated command does not store again.
-func (b *Batch) appendSupersededRecord(list *supersededList, record *command.RequestRecord) int {
-	restoreEpoch, annotation := uint64(b.command.RestoreEpoch), record.EncodeAnnotation()
+func (b *Batch) appendSupersededRecord(list *supersededList, record *command.RequestRecord, comparedEpoch base.Epoch) int {
+	restoreEpoch, annotation := uint64(comparedEpoch), record.EncodeAnnotation()
 	index := slices.IndexFunc(list.records, func(other command.RequestRecord) bool {
 		return other.Fingerprint == restoreEpoch && other.Result == record.Result && bytes.Equal(other.EncodeAnnotation(), annotation)
 	})
@@ -66,19 +66,35 @@ func (b *Batch) appendSupersededRecord(list *supersededList, record *command.Req
 	return index
 }
 
-// storeSupersededRange executes b.command, which has IsSupersededRange.
-func (b *Batch) storeSupersededRange(handle *shardHandle) error {
-	list, err := b.loadSupersededList(handle, uint32(b.command.Imports[0].Fingerprint))
+// storeSupersededRange takes a result of command.MakeSupersededRange.
+func (b *Batch) storeSupersededRange(handle *shardHandle, record *command.RequestRecord, exemptHashes []uint64, comparedEpoch base.Epoch) error {
+	list, err := b.loadSupersededList(handle, uint32(record.Fingerprint))
 	if err != nil {
 		return err
 	}
-	index, exemption := b.appendSupersededRecord(list, &b.command.Imports[0]), requestRecord{epoch: b.epoch}
-	for _, keyList := range b.command.Imports[1:] {
-		for _, hash := range keyList.Rewind.KeptHashes {
-			b.writes.Set(list.makeExemptionKey(index, hash), exemption.appendTo(nil), nil)
-		}
+	index, exemption := b.appendSupersededRecord(list, record, comparedEpoch), requestRecord{epoch: b.epoch}
+	for _, hash := range exemptHashes {
+		b.writes.Set(list.makeExemptionKey(index, hash), exemption.appendTo(nil), nil)
 	}
 	return nil
+}
+
+// storeRewindDecisions stores what part means for later reapplications. Repeating it after an error is harmless.
+func (b *Batch) storeRewindDecisions(handle *shardHandle, part *command.RewindPart) error {
+	for _, superseded := range part.Superseded {
+		record := command.MakeSupersededRange(superseded.Generation, superseded.Prefix, superseded.End, superseded.Last)
+		if err := b.storeSupersededRange(handle, &record, superseded.ExemptHashes, part.ComparedEpoch); err != nil {
+			return err
+		}
+	}
+	index := slices.IndexFunc(part.Rewinds, func(rewind command.Rewind) bool { return rewind.End != 0 })
+	if index < 0 {
+		return nil
+	}
+	// A restore starts at epoch zero. It is inexact, because its backup may have the result of a revert that was undone since.
+	first := part.Rewinds[index]
+	later := command.Rewind{Prefix: first.Prefix, First: first.First, End: part.ComparedEpoch, IsFinished: true, IsInexact: first.First == 0}
+	return b.storeLaterRewind(handle, &command.RequestRecord{Result: command.Result{Status: command.StatusApplied}, Rewind: &later}, part.ComparedEpoch)
 }
 
 // loadSupersededLists returns the lists of the two generations whose exports can be applied.
@@ -110,15 +126,15 @@ func (b *Batch) isCommandExempt(handle *shardHandle) (bool, error) {
 	return false, err
 }
 
-// storeLaterRewind executes b.command, which has IsLaterRewind.
-func (b *Batch) storeLaterRewind(handle *shardHandle) error {
+// storeLaterRewind keeps the Rewind of record with the results of command.MakeRevertedRange, which it may undo or bring back.
+func (b *Batch) storeLaterRewind(handle *shardHandle, record *command.RequestRecord, comparedEpoch base.Epoch) error {
 	lists, err := b.loadSupersededLists(handle)
 	if err != nil { // Damage must be found before the first change.
 		return err
 	}
 	for _, list := range lists {
 		if slices.ContainsFunc(list.records, func(record command.RequestRecord) bool { return record.IsRevertedRange() }) {
-			b.appendSupersededRecord(list, &b.command.Imports[1])
+			b.appendSupersededRecord(list, record, comparedEpoch)
 		}
 	}
 	return nil

@@ -97,10 +97,15 @@ func (s *Image) FindOldestRequestEpoch() (base.Epoch, error) {
 // has sent again since the start of the restore, because that write is now present twice, or was rejected although present.
 func (b *Batch) importRequests(handle *shardHandle, version base.Version) (command.Result, error) {
 	if b.command.IsSupersededRange() {
-		return command.Result{Status: command.StatusApplied, Version: version}, b.storeSupersededRange(handle)
+		var exemptHashes []uint64
+		for _, keyList := range b.command.Imports[1:] {
+			exemptHashes = keyList.Rewind.KeptHashes
+		}
+		err := b.storeSupersededRange(handle, &b.command.Imports[0], exemptHashes, b.command.RestoreEpoch)
+		return command.Result{Status: command.StatusApplied, Version: version}, err
 	}
 	if b.command.IsLaterRewind() {
-		return command.Result{Status: command.StatusApplied, Version: version}, b.storeLaterRewind(handle)
+		return command.Result{Status: command.StatusApplied, Version: version}, b.storeLaterRewind(handle, &b.command.Imports[1], b.command.RestoreEpoch)
 	}
 	rewindRecords, _, err := b.listSlots(handle, nil)
 	if err != nil {

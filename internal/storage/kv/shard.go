@@ -27,6 +27,7 @@ type shardRecord struct {
 	exists   bool
 	keyspace keyspaceID
 	clock    deduplicationClock
+	extensions
 	// archiveEnd is the number of bytes archived since the archive was last empty.
 	archiveEnd int64
 	// All kindNoEffect records are from noEffectFirst to noEffectLast, which are both zero if there are none.
@@ -52,7 +53,7 @@ func (r *shardRecord) appendTo(buffer []byte) []byte {
 		buffer = codec.AppendUvarint(buffer, index)
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.ArchiveSize), r.archiveEnd)
-	buffer = appendHistoryBounds(codec.AppendBool(buffer, r.Fault == FaultDiscarded), &r.HistoryBounds)
+	buffer = appendHistoryBounds(r.appendExtensions(codec.AppendBool(buffer, r.Fault == FaultDiscarded)), &r.HistoryBounds)
 	return r.discarded.appendTo(codec.AppendBytes(buffer, r.recentChanges))
 }
 
@@ -69,6 +70,7 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 	if reader.GetRemaining() > 0 && reader.ReadBool() {
 		r.Fault = FaultDiscarded
 	}
+	r.extensions = readExtensions(&reader)
 	if reader.GetRemaining() > 0 { // A record of format version 1 has no history.
 		r.HistoryBounds, r.recentChanges = readHistoryBounds(&reader), append([]byte(nil), reader.ReadBytes()...)
 	}

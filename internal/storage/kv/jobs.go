@@ -1,0 +1,139 @@
+package kv
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/staging"
+)
+
+// ErrShardLocked refuses a read that would see a part of a running job.
+var ErrShardLocked = errors.New("the shard is installing a staged change")
+
+// GetJobs returns the committed jobs of shard, from memory. It is safe on any goroutine.
+func (s *Store) GetJobs(shard base.ShardID) (jobs *staging.Table, appliedIndex base.LogIndex) {
+	record := s.getCommitted(shard)
+	return record.jobs, record.Applied.Index
+}
+
+// GetJobs returns the jobs of the image.
+func (s *Image) GetJobs() *staging.Table { return s.record.jobs }
+
+// ReadJobPart returns a staged part that is not installed yet. It fails with ErrCorrupt for any other.
+func (s *Image) ReadJobPart(id command.JobID, index int) ([]byte, error) {
+	key := s.record.makePartKey(id, index)
+	part, found, err := s.view.Get(key, nil)
+	if !found {
+		err = cmp.Or(err, makeRecordError(key))
+	}
+	return part, s.damage.observeError(s.record.Shard, err)
+}
+
+// checkUnlocked fails if the state at epoch includes a job that is still running.
+func (r *shardRecord) checkUnlocked(epoch base.Epoch) error {
+	if r.jobs.IsLockedAt(epoch) {
+		return fmt.Errorf("%w: shard=%d", ErrShardLocked, r.Shard)
+	}
+	return nil
+}
+
+func (r *shardRecord) makeJobPrefix(space namespace, id command.JobID) []byte {
+	return binary.BigEndian.AppendUint64(r.appendNamespacePrefix(nil, space), uint64(id))
+}
+
+func (r *shardRecord) makePartKey(id command.JobID, index int) []byte {
+	return binary.BigEndian.AppendUint32(r.makeJobPrefix(namespaceJobPart, id), uint32(index))
+}
+
+// applyJobCommand executes c as the command of b.entry.
+func (b *Batch) applyJobCommand(handle *shardHandle, c *command.JobCommand) (result command.Result, err error) {
+	b.beforeWait.Call()
+	entry := staging.Entry{Index: b.entry.Index, Term: b.entry.Term, Epoch: b.epoch, Stamp: b.command.Stamp}
+	job, _ := handle.jobs.FindJob(c.ID)
+	if job.IsRunning() {
+		b.epoch, b.command.Stamp = job.Commit.Epoch, job.Commit.Stamp
+	} else if job.Kind == command.JobRewind && job.Phase == staging.PhaseStaging && c.Operation == command.JobCommit {
+		if isHeld, err := b.startClientCommand(handle, &b.entry); isHeld || err != nil {
+			return command.Result{Status: command.StatusWritesHeld}, err
+		}
+	}
+	handle.jobs, result, err = handle.jobs.ApplyCommand(&jobShard{batch: b, handle: handle}, c, entry)
+	b.epoch = entry.Epoch
+	return result, err
+}
+
+// CompleteRunningJob performs the remaining steps of the job that locks shard, if any, without their entries. The result
+// differs from other replicas at the same applied index, so it suits only a copy in memory, or one that replaces them all.
+func (s *Store) CompleteRunningJob(shard base.ShardID) error {
+	batch := s.NewBatch()
+	handle, err := batch.findHandle(shard)
+	for err == nil {
+		job, isRunning := handle.jobs.FindRunningJob()
+		if !isRunning {
+			return nil
+		}
+		batch.markChanged(handle)
+		batch.entry = raft.Entry{Index: handle.Applied.Index + 1, Term: handle.Applied.Term}
+		_, err = batch.applyJobCommand(handle, &command.JobCommand{Operation: command.JobStep, ID: job.ID})
+		batch.deleteInstalledParts(handle, batch.entry.Index, batch.entry.Index) // No entry with that index is applied.
+		err = errors.Join(err, batch.Commit())
+	}
+	return err
+}
+
+// jobShard implements staging.Shard.
+type jobShard struct {
+	batch  *Batch
+	handle *shardHandle
+	// loaded is the record of the last result of LoadPart.
+	loaded engine.Record
+}
+
+func (s *jobShard) StorePart(job *staging.Job, index int, part []byte) {
+	s.batch.writes.SetLogged(s.handle.makePartKey(job.ID, index), nil, part, s.batch.findOrigin(part))
+}
+
+func (s *jobShard) LoadPart(job *staging.Job) ([]byte, error) {
+	b, key := s.batch, s.handle.makePartKey(job.ID, job.Cursor)
+	record, err := b.readRecord(key)
+	if err != nil || !record.Exists() {
+		return nil, cmp.Or(err, makeRecordError(key))
+	}
+	s.loaded = append(s.loaded[:0], record...)
+	b.part, err = b.reader.ReadValue(key, s.loaded, b.part[:0])
+	return b.part, err
+}
+
+func (s *jobShard) ReleasePart(job *staging.Job) {
+	s.batch.writes.Delete(s.handle.makePartKey(job.ID, job.Cursor))
+	if job.Result.Status == command.StatusApplied && !job.Result.Replayed {
+		s.batch.recordInstalledPart(s.handle, job, s.loaded)
+	}
+}
+
+func (s *jobShard) DeleteRecords(job *staging.Job) {
+	for _, space := range [...]namespace{namespaceJobPart, namespaceJobScratch} {
+		deletePrefix(s.batch.writes, s.handle.makeJobPrefix(space, job.ID))
+	}
+}
+
+func (s *jobShard) GetHandler(kind command.JobKind) staging.Handler {
+	if kind == command.JobRewind {
+		return rewindHandler{s.batch, s.handle}
+	}
+	return rejectingHandler{}
+}
+
+// rejectingHandler is the staging.Handler of a kind whose parts the store cannot install.
+type rejectingHandler struct{ staging.Handler }
+
+func (rejectingHandler) ValidatePart(job *staging.Job, _ []byte) (bool, error) {
+	job.Result = command.Result{Status: command.StatusJobMalformed}
+	return false, nil
+}

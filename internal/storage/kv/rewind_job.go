@@ -1,0 +1,176 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/staging"
+)
+
+// rewindHandler implements staging.Handler for a command.JobRewind. A conflict has command.StatusConditionFailed for a
+// key, or command.StatusRequestIDReused for a request ID, and that key or ID is the job's State.
+type rewindHandler struct {
+	batch  *Batch
+	handle *shardHandle
+}
+
+func isStagingRewind(job *staging.Job) bool {
+	return job.Kind == command.JobRewind && job.Phase == staging.PhaseStaging
+}
+
+// hasStagingRewind reports whether the shard must forget no request ID, because a validation will look for retries.
+func (r *shardRecord) hasStagingRewind() bool {
+	return slices.ContainsFunc(r.jobs.ListJobs(), func(job staging.Job) bool { return isStagingRewind(&job) })
+}
+
+// recordDeleteForRewinds stores the epoch of a delete for each job that may write key. An absent key has no version, and
+// the history differs between replicas, so nothing else tells that key was changed and is absent again.
+func (b *Batch) recordDeleteForRewinds(handle *shardHandle, key []byte) {
+	jobs := handle.jobs.ListJobs()
+	for index := range jobs {
+		if job := &jobs[index]; isStagingRewind(job) && bytes.HasPrefix(key, []byte(job.Prefix)) {
+			b.writes.Set(append(handle.makeJobPrefix(namespaceJobScratch, job.ID), key...), codec.AppendUvarint(nil, b.epoch), nil)
+		}
+	}
+}
+
+func (h rewindHandler) ValidatePart(job *staging.Job, data []byte) (isValid bool, _ error) {
+	reject := func(status command.Status, subject []byte) {
+		job.Result, job.State = command.Result{Status: status}, string(subject)
+	}
+	part, err := command.DecodeRewindPart(data)
+	if isMalformed := err != nil || part.ComparedEpoch <= job.BeginEpoch; isMalformed {
+		reject(command.StatusJobMalformed, nil)
+		return false, nil
+	}
+	deletePrefix := slices.Grow(h.handle.makeJobPrefix(namespaceJobScratch, job.ID), command.MaxKeySize)
+	h.prefetchKeys(part)
+	for index := range part.Writes {
+		if isChanged, err := h.isKeyChanged(&part.Writes[index], part.ComparedEpoch, deletePrefix); isChanged || err != nil {
+			reject(command.StatusConditionFailed, part.Writes[index].Key)
+			return false, err
+		}
+	}
+	for _, imported := range part.Requests {
+		existing, _, err := h.batch.listSlots(h.handle, imported.RequestID)
+		isRetry := func(other command.RequestRecord) bool {
+			return other.Fingerprint == imported.Fingerprint && other.Epoch >= part.ComparedEpoch && !other.IsImported
+		}
+		if err != nil || slices.ContainsFunc(existing, isRetry) { // That write would be present twice, or rejected although present.
+			reject(command.StatusRequestIDReused, imported.RequestID)
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// prefetchKeys lets the lookups of the keys of part share the reads of their blocks.
+func (h rewindHandler) prefetchKeys(part *command.RewindPart) {
+	b, p := h.batch, &h.batch.prefetch
+	b.knownRecords.Reset() // A validation writes nothing, so no commit would bound the cache.
+	p.keys, p.keyData = p.keys[:0], p.keyData[:0]
+	for index := range part.Writes {
+		p.addKey(h.handle, part.Writes[index].Key)
+	}
+	b.excludeAbsentKeys()
+	b.store.engine.CollectRecords(p.keys, &b.knownRecords)
+}
+
+func (h rewindHandler) isKeyChanged(write *command.RewindWrite, comparedEpoch base.Epoch, deletePrefix []byte) (bool, error) {
+	version, err := h.batch.readVersion(h.handle, write.Key)
+	if err != nil || version != 0 || write.ReplacedVersion != 0 {
+		return version != write.ReplacedVersion, err
+	}
+	deleteEpoch, err := h.batch.readValue(append(deletePrefix, write.Key...))
+	reader := codec.MakeReader(deleteEpoch)
+	return base.ReadEpoch(&reader) >= comparedEpoch, err
+}
+
+func (h rewindHandler) InstallPart(job *staging.Job, data []byte) error {
+	part, err := command.DecodeRewindPart(data)
+	if err != nil {
+		return err
+	}
+	records := listRewindRecords(job, part)
+	if err := h.readInputs(part, records); err != nil {
+		return err
+	}
+	if err := h.batch.storeRewindDecisions(h.handle, part); err != nil {
+		return err
+	}
+	for index := range part.Writes {
+		write := &part.Writes[index].Write
+		if write.Delete {
+			err = h.batch.recordTombstones(h.handle, h.handle.getCurrentTombstones(deletedKey), []command.Write{*write})
+		}
+		if err = errors.Join(err, h.batch.writeKey(h.handle, write, job.Commit.GetVersion())); err != nil {
+			return err
+		}
+	}
+	for index := range records {
+		if err := h.storeRecord(&records[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listRewindRecords returns the records that part adds to the request IDs. The first part with writes adds the ID by which
+// an export recognizes the writes of a restore or a revert.
+func listRewindRecords(job *staging.Job, part *command.RewindPart) []command.RequestRecord {
+	records := part.Requests
+	for index := range records {
+		records[index].IsImported = true
+	}
+	if len(part.Writes) > 0 {
+		records = append(records, command.RequestRecord{RequestID: command.MakeRewindRequestID(fmt.Sprintf("%016x", job.ID)), Result: job.Result})
+	}
+	for index := range part.Rewinds {
+		records = append(records, command.RequestRecord{Result: job.Result, Rewind: &part.Rewinds[index]})
+	}
+	return records
+}
+
+// readInputs finds any damage before the first change of a step.
+func (h rewindHandler) readInputs(part *command.RewindPart, records []command.RequestRecord) error {
+	b := h.batch
+	h.prefetchKeys(part)
+	for index := range part.Writes {
+		if _, err := b.readHeader(h.handle, part.Writes[index].Key); errors.Is(err, disk.ErrReadFailed) {
+			return err // writeKey replaces a record with any other damage.
+		}
+	}
+	for index := range records {
+		if _, _, err := b.listSlots(h.handle, records[index].RequestID); err != nil {
+			return err
+		}
+	}
+	_, _, err := b.loadTombstoneHeader(h.handle, h.handle.getCurrentTombstones(deletedKey))
+	return err
+}
+
+// storeRecord omits a record that the job has stored before, such as one from several shards of a backup.
+func (h rewindHandler) storeRecord(record *command.RequestRecord) error {
+	b := h.batch
+	existing, freeSlot, err := b.listSlots(h.handle, record.RequestID)
+	isDuplicate := func(other command.RequestRecord) bool {
+		return other.Epoch == b.epoch && other.Fingerprint == record.Fingerprint && other.Result == record.Result &&
+			bytes.Equal(other.EncodeAnnotation(), record.EncodeAnnotation())
+	}
+	if err != nil || slices.ContainsFunc(existing, isDuplicate) {
+		return err
+	}
+	b.storeSlot(h.handle, freeSlot, record)
+	if record.IsRewindEnd() {
+		b.recordRewindRequest(h.handle, new(command.MakeRewindEnd(record.Rewind, record.Result.Version)))
+	} else if !record.IsImported {
+		b.recordRewindRequest(h.handle, record)
+	}
+	return nil
+}

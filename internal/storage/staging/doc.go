@@ -1,0 +1,26 @@
+// Package staging is the state machine of jobs. A job is a change of one shard that is too large for one log entry.
+//
+// Its sender begins it, stages its parts in order, and commits it (command.JobCommand). No reader sees a staged part. The
+// commit locks the shard, and the sender has no further role: whoever leads the shard appends steps (package jobdriver).
+// Each step validates one part, and after the last of those each installs one. A job of one part ends within its commit.
+//
+//	PhaseStaging ─commit→ PhaseValidating ─→ PhaseInstalling ─→ PhaseInstalled
+//	     │                       └─────────→ PhaseRejected
+//	     └─commit of a kind without installation→ PhaseSealed
+//
+// Guarantees:
+//   - The Table and the parts of a shard are a function of its log. Images and checksums include them.
+//   - A job equals one entry at its commit. Every step writes with the epoch of that entry, and no other command changes
+//     or reads a key until the last step. A read of a snapshot that has the commit fails until then.
+//   - A log with the commit has all parts. So each successor of its leader, also after a promotion or a forced recovery,
+//     ends the job with the same result. A log without the commit has none of the job's writes.
+//   - A job that fails its validation has changed no key.
+//   - Each Policy bounds the jobs of its kind. An uncommitted job is deleted by an abort, by too many later ones, or by its
+//     leader once no command has named it for AbandonTimeout.
+//
+// The jobs of different shards commit independently. A sender that needs several stages all of them before the first
+// commit. The Table remembers installed jobs, which tells whether a snapshot has only some.
+//
+// Every command returns the job's status (Job.GetResult), or command.StatusJobUnknown. A stage or a commit that does not
+// match the staged parts returns command.StatusOutOfOrder. A commit returns command.StatusShardLocked while another job runs.
+package staging

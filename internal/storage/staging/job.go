@@ -1,0 +1,158 @@
+package staging
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// AbandonTimeout is the time without a command after which a leader aborts a job with Job.CanBeAbandoned.
+const AbandonTimeout = 10 * time.Minute
+
+// Phase is the state of a Job.
+type Phase uint8
+
+const (
+	// PhaseStaging accepts parts.
+	PhaseStaging Phase = iota
+	// PhaseValidating locks the shard, and has changed no key.
+	PhaseValidating
+	// PhaseInstalling locks the shard, and has installed the parts before Job.Cursor.
+	PhaseInstalling
+	// PhaseInstalled has ended with command.StatusApplied.
+	PhaseInstalled
+	// PhaseRejected has ended with any other status.
+	PhaseRejected
+	// PhaseSealed keeps all parts until an abort.
+	PhaseSealed
+)
+
+// Policy has the rules for the jobs of one kind. It must be the same on all replicas.
+type Policy struct {
+	// MaxStagingCount bounds the jobs in PhaseStaging. A further one replaces the one whose last command is the oldest.
+	MaxStagingCount int
+	// MaxInstalledCount and MaxRejectedCount bound the remembered jobs in those phases.
+	MaxInstalledCount, MaxRejectedCount int
+	// IsRetained makes the commit start PhaseSealed, and exempts the job from AbandonTimeout.
+	IsRetained bool
+}
+
+var policies = [command.JobKindCount]Policy{
+	command.JobRewind:        {MaxStagingCount: 8, MaxInstalledCount: 32, MaxRejectedCount: 8},
+	command.JobReapplication: {MaxStagingCount: 1, MaxInstalledCount: 1, MaxRejectedCount: 1},
+	command.JobRemoval:       {MaxStagingCount: 1, IsRetained: true},
+}
+
+// Entry describes the log entry of a command.
+type Entry struct {
+	Index base.LogIndex
+	Term  base.Term
+	Epoch base.Epoch
+	Stamp command.Stamp
+}
+
+// GetVersion returns the version of a key that e writes.
+func (e Entry) GetVersion() base.Version { return base.ComputeVersion(e.Term, e.Index) }
+
+// Job is the replicated state of one job.
+type Job struct {
+	ID    command.JobID
+	Kind  command.JobKind
+	Phase Phase
+	// Prefix and Descriptor are those of the begin, whose entry has BeginEpoch.
+	Prefix, Descriptor string
+	BeginEpoch         base.Epoch
+	// LastIndex is that of the last entry that has named the job before its end.
+	LastIndex base.LogIndex
+	// PartCount, Size, Checksum and HasExpiry describe all parts that were staged.
+	PartCount int
+	Size      int64
+	Checksum  uint64
+	HasExpiry bool
+	// Commit is zero in PhaseStaging.
+	Commit Entry
+	// Cursor is the index of the part of the next step.
+	Cursor int
+	// Result is the outcome. The commit sets command.StatusApplied and its own version, and a Handler may replace that.
+	Result command.Result
+	// State belongs to the Handler. It must stay small, because the shard's record holds it.
+	State string
+}
+
+// IsRunning reports whether j locks its shard.
+func (j *Job) IsRunning() bool { return j.Phase == PhaseValidating || j.Phase == PhaseInstalling }
+
+// CanBeAbandoned reports whether AbandonTimeout applies to j.
+func (j *Job) CanBeAbandoned() bool { return j.Phase == PhaseStaging && !policies[j.Kind].IsRetained }
+
+// IsAtLastPart reports whether Cursor names the last part.
+func (j *Job) IsAtLastPart() bool { return j.Cursor == j.PartCount-1 }
+
+// CountRemainingSteps returns the number of steps after which j has ended at the latest.
+func (j *Job) CountRemainingSteps() int {
+	switch j.Phase {
+	case PhaseValidating:
+		return 2*j.PartCount - j.Cursor
+	case PhaseInstalling:
+		return j.PartCount - j.Cursor
+	default:
+		return 0
+	}
+}
+
+// GetResult returns command.StatusJobStaging with the number of parts in FailedCondition, command.StatusJobRunning, or
+// else Result with Replayed.
+func (j *Job) GetResult() command.Result {
+	switch {
+	case j.Phase == PhaseStaging:
+		return command.Result{Status: command.StatusJobStaging, FailedCondition: j.PartCount}
+	case j.IsRunning():
+		return command.Result{Status: command.StatusJobRunning}
+	default:
+		result := j.Result
+		result.Replayed = true
+		return result
+	}
+}
+
+// AppendTo appends the encoding of j.
+func (j *Job) AppendTo(buffer []byte) []byte {
+	buffer = append(codec.AppendUint64(buffer, j.ID), byte(j.Kind), byte(j.Phase))
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, j.Prefix), j.Descriptor)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.BeginEpoch), j.LastIndex)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.PartCount), j.Size)
+	buffer = codec.AppendBool(codec.AppendUint64(buffer, j.Checksum), j.HasExpiry)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, j.Commit.Index), j.Commit.Term), j.Commit.Epoch)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.Commit.Stamp.Monotonic), j.Commit.Stamp.WallTime)
+	buffer = codec.AppendBool(append(codec.AppendUvarint(buffer, j.Cursor), byte(j.Result.Status)), j.Result.Replayed)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.Result.FailedCondition), j.Result.Version)
+	return codec.AppendBytes(codec.AppendBytes(buffer, j.Result.Counters), j.State)
+}
+
+// ReadJob is the inverse of Job.AppendTo. The result aliases nothing.
+func ReadJob(reader *codec.Reader) Job {
+	job := Job{
+		ID: command.JobID(reader.ReadUint64()), Kind: command.JobKind(reader.ReadBounded(uint64(command.JobKindCount - 1))),
+		Phase:  Phase(reader.ReadBounded(uint64(PhaseSealed))),
+		Prefix: string(reader.ReadBytes()), Descriptor: string(reader.ReadBytes()),
+		BeginEpoch: base.ReadEpoch(reader), LastIndex: base.LogIndex(reader.ReadUvarint()),
+		PartCount: int(reader.ReadBounded(command.MaxJobPartCount)), Size: int64(reader.ReadUvarint()),
+		Checksum: reader.ReadUint64(), HasExpiry: reader.ReadBool(),
+		Commit: Entry{
+			Index: base.LogIndex(reader.ReadUvarint()), Term: base.Term(reader.ReadUvarint()), Epoch: base.ReadEpoch(reader),
+			Stamp: command.Stamp{Monotonic: command.ReadMilliseconds(reader), WallTime: command.ReadMilliseconds(reader)},
+		},
+		Cursor: int(reader.ReadBounded(command.MaxJobPartCount)),
+		Result: command.Result{
+			Status: command.Status(reader.ReadUint8()), Replayed: reader.ReadBool(), FailedCondition: int(reader.ReadUvarint()),
+			Version: base.Version(reader.ReadUvarint()), Counters: command.ReadCounters(reader),
+		},
+		State: string(reader.ReadBytes()),
+	}
+	if job.Kind == 0 || job.IsRunning() && (job.Cursor >= job.PartCount || policies[job.Kind].IsRetained) {
+		reader.Fail()
+	}
+	return job
+}

@@ -1,0 +1,140 @@
+package staging
+
+import "github.com/puvela/twinkv/internal/core/command"
+
+// Handler gives the parts of one command.JobKind their meaning. Each call belongs to one log entry, is deterministic, and
+// takes the part at job.Cursor. It may change job.Result and job.State. After an error it must have changed no record.
+type Handler interface {
+	// ValidatePart changes no key, and treats a malformed part as invalid. Unless isValid is set, the job ends with
+	// job.Result, which must then not have command.StatusApplied.
+	ValidatePart(job *Job, part []byte) (isValid bool, err error)
+	// InstallPart follows the validation of all parts.
+	InstallPart(job *Job, part []byte) error
+}
+
+// Shard is the storage of one shard, while it applies one entry.
+type Shard interface {
+	StorePart(job *Job, index int, part []byte)
+	// LoadPart returns the part at job.Cursor. It fails if that is missing or unreadable.
+	LoadPart(job *Job) ([]byte, error)
+	// ReleasePart deletes the result of LoadPart, which has been installed.
+	ReleasePart(job *Job)
+	// DeleteRecords deletes all that the shard stores for job.
+	DeleteRecords(job *Job)
+	GetHandler(kind command.JobKind) Handler
+}
+
+// ApplyCommand executes c, which entry holds, and returns the next table. The result lacks Replayed if this entry has
+// ended the job. After an error the shard is unchanged.
+func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*Table, command.Result, error) {
+	job, isKnown := t.FindJob(c.ID)
+	switch {
+	case !isKnown && c.Operation != command.JobBegin:
+		return t, command.Result{Status: command.StatusJobUnknown}, nil
+	case !isKnown:
+		job = Job{ID: c.ID, Kind: c.Kind, Prefix: string(c.Prefix), Descriptor: string(c.Descriptor), BeginEpoch: entry.Epoch}
+	case c.Operation == command.JobAbort && !job.IsRunning() && job.Phase != PhaseInstalled:
+		shard.DeleteRecords(&job)
+		return t.RemoveJob(job.ID), command.Result{Status: command.StatusJobUnknown}, nil
+	case c.Operation == command.JobStep && job.IsRunning():
+		if err := runStep(shard, &job); err != nil {
+			return t, command.Result{}, err
+		}
+	case job.Phase != PhaseStaging:
+		return t, job.GetResult(), nil
+	case c.Operation == command.JobStage && c.PartCount > job.PartCount, c.Operation == command.JobCommit && !job.matchesCommit(c):
+		return t, command.Result{Status: command.StatusOutOfOrder, FailedCondition: job.PartCount}, nil
+	case c.Operation == command.JobStage && c.PartCount == job.PartCount:
+		shard.StorePart(&job, job.PartCount, c.Part)
+		job.PartCount, job.Size = job.PartCount+1, job.Size+int64(len(c.Part))
+		job.Checksum, job.HasExpiry = command.ExtendJobChecksum(job.Checksum, c.Part), job.HasExpiry || c.HasExpiry
+	case c.Operation == command.JobCommit:
+		if _, isLocked := t.FindRunningJob(); isLocked && !policies[job.Kind].IsRetained {
+			return t, command.Result{Status: command.StatusShardLocked}, nil
+		}
+		if err := commitJob(shard, &job, entry); err != nil {
+			return t, command.Result{}, err
+		}
+	}
+	job.LastIndex = entry.Index
+	next, result := t.storeJob(shard, job), job.GetResult()
+	if c.Operation.MayChangeKeys() {
+		next.lastStepIndex = entry.Index
+	}
+	result.Replayed = result.Replayed && job.Result.Replayed
+	return next, result, nil
+}
+
+func (j *Job) matchesCommit(c *command.JobCommand) bool {
+	hasParts := j.PartCount > 0 || policies[j.Kind].IsRetained
+	return hasParts && c.PartCount == j.PartCount && c.Checksum == j.Checksum && c.HasExpiry == j.HasExpiry
+}
+
+// storeJob is PutJob, followed by the removal of a job that exceeds its Policy.
+func (t *Table) storeJob(shard Shard, job Job) *Table {
+	next := t.PutJob(job)
+	excess, isFound := next.findExcessJob(&job)
+	if !isFound {
+		return next
+	}
+	next = next.RemoveJob(excess.ID)
+	if excess.Phase == PhaseInstalled {
+		next.forgottenEpoch[excess.Kind] = excess.Commit.Epoch
+	}
+	if excess.Phase == PhaseStaging {
+		shard.DeleteRecords(&excess)
+	}
+	return next
+}
+
+func commitJob(shard Shard, job *Job, entry Entry) error {
+	job.Phase, job.Commit, job.Result = PhaseValidating, entry, command.Result{Status: command.StatusApplied, Version: entry.GetVersion()}
+	if policies[job.Kind].IsRetained {
+		job.Phase = PhaseSealed
+	}
+	for job.PartCount == 1 && job.IsRunning() {
+		if err := runStep(shard, job); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func runStep(shard Shard, job *Job) error {
+	part, err := shard.LoadPart(job)
+	if err != nil {
+		return err
+	}
+	if job.Phase == PhaseValidating {
+		return validatePart(shard, job, part)
+	}
+	if err := shard.GetHandler(job.Kind).InstallPart(job, part); err != nil {
+		return err
+	}
+	shard.ReleasePart(job)
+	if job.Cursor++; job.Cursor == job.PartCount {
+		endJob(shard, job, job.Result.Status == command.StatusApplied)
+	}
+	return nil
+}
+
+func validatePart(shard Shard, job *Job, part []byte) error {
+	switch isValid, err := shard.GetHandler(job.Kind).ValidatePart(job, part); {
+	case err != nil:
+		return err
+	case !isValid:
+		endJob(shard, job, false)
+	case job.IsAtLastPart():
+		job.Phase, job.Cursor = PhaseInstalling, 0
+	default:
+		job.Cursor++
+	}
+	return nil
+}
+
+func endJob(shard Shard, job *Job, isInstalled bool) {
+	if job.Phase = PhaseRejected; isInstalled {
+		job.Phase = PhaseInstalled
+	}
+	shard.DeleteRecords(job)
+}

@@ -1,0 +1,123 @@
+package staging
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// Table has the jobs of one shard. It is immutable, and so safe on any goroutine. Nil is the table of a new shard.
+type Table struct {
+	// jobs are ordered by their last change.
+	jobs           []Job
+	forgottenEpoch [command.JobKindCount]base.Epoch
+	lastStepIndex  base.LogIndex
+}
+
+// ListJobs returns all jobs. The caller must not change them.
+func (t *Table) ListJobs() []Job {
+	if t == nil {
+		return nil
+	}
+	return t.jobs
+}
+
+// FindJob returns a copy of the job with id.
+func (t *Table) FindJob(id command.JobID) (Job, bool) {
+	return t.findFirst(func(job *Job) bool { return job.ID == id })
+}
+
+// FindRunningJob returns a copy of the job that locks the shard.
+func (t *Table) FindRunningJob() (Job, bool) { return t.findFirst((*Job).IsRunning) }
+
+// IsLockedAt reports whether the snapshot with epoch has the commit of a running job. base.MaxEpoch is the current state.
+func (t *Table) IsLockedAt(epoch base.Epoch) bool {
+	for index := range t.ListJobs() {
+		if job := &t.jobs[index]; job.IsRunning() {
+			return job.Commit.Epoch < epoch
+		}
+	}
+	return false
+}
+
+func (t *Table) findFirst(isMatch func(*Job) bool) (Job, bool) {
+	for index := range t.ListJobs() {
+		if isMatch(&t.jobs[index]) {
+			return t.jobs[index], true
+		}
+	}
+	return Job{}, false
+}
+
+// GetForgottenEpoch returns the highest commit epoch of an installed job of kind that Policy.MaxInstalledCount has removed.
+func (t *Table) GetForgottenEpoch(kind command.JobKind) base.Epoch {
+	if t == nil {
+		return 0
+	}
+	return t.forgottenEpoch[kind]
+}
+
+// GetLastStepIndex returns an index after which no entry has installed a part.
+func (t *Table) GetLastStepIndex() base.LogIndex {
+	if t == nil {
+		return 0
+	}
+	return t.lastStepIndex
+}
+
+// RemoveJob returns a copy of t without the job with id. The caller deletes the records of that job.
+func (t *Table) RemoveJob(id command.JobID) *Table {
+	next := &Table{}
+	if t != nil {
+		*next = *t
+	}
+	next.jobs = slices.DeleteFunc(slices.Clone(next.jobs), func(job Job) bool { return job.ID == id })
+	return next
+}
+
+// PutJob returns a copy of t in which job replaces any other with its ID.
+func (t *Table) PutJob(job Job) *Table {
+	next := t.RemoveJob(job.ID)
+	next.jobs = append(next.jobs, job)
+	return next
+}
+
+// findExcessJob returns the oldest job with the kind and the phase of added, if their Policy does not allow that many.
+func (t *Table) findExcessJob(added *Job) (Job, bool) {
+	policy := policies[added.Kind]
+	maxCount := [PhaseSealed + 1]int{
+		PhaseStaging: policy.MaxStagingCount, PhaseInstalled: policy.MaxInstalledCount, PhaseRejected: policy.MaxRejectedCount,
+	}[added.Phase]
+	peers := slices.DeleteFunc(slices.Clone(t.jobs), func(job Job) bool { return job.Kind != added.Kind || job.Phase != added.Phase })
+	if maxCount == 0 || len(peers) <= maxCount {
+		return Job{}, false
+	}
+	return peers[0], true
+}
+
+// AppendTo appends the encoding of t, which must not be nil.
+func (t *Table) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, t.lastStepIndex), len(t.forgottenEpoch))
+	for _, epoch := range t.forgottenEpoch {
+		buffer = codec.AppendUvarint(buffer, epoch)
+	}
+	buffer = codec.AppendUvarint(buffer, len(t.jobs))
+	for index := range t.jobs {
+		buffer = t.jobs[index].AppendTo(buffer)
+	}
+	return buffer
+}
+
+// ReadTable is the inverse of Table.AppendTo.
+func ReadTable(reader *codec.Reader) *Table {
+	t := &Table{lastStepIndex: base.LogIndex(reader.ReadUvarint())}
+	for kind := range reader.ReadBounded(uint64(command.JobKindCount)) {
+		t.forgottenEpoch[kind] = base.ReadEpoch(reader)
+	}
+	for count := reader.ReadCount(); count > 0 && reader.GetError() == nil; count-- {
+		t.jobs = append(t.jobs, ReadJob(reader))
+	}
+	return t
+}
