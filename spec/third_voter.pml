@@ -45,11 +45,9 @@ hidden byte i1_holds, i2_holds, i7_holds, is_electable, is_recoverable;
 #define MAY_LEAD(m) true
 #endif
 
-#ifdef WITHOUT_DATA_IN_EACH_SITE
+/* C may represent the primary site at any time, which covers every timing of the leader's choice. */
 #define IS_IN_PRIMARY(index) (REPRESENTS(A, index) || REPRESENTS(B, index) || REPRESENTS(C, index))
-#else
-#define IS_IN_PRIMARY(index) (REPRESENTS(A, index) || REPRESENTS(B, index))
-#endif
+#define CAN_REACH(m, index) (HOLDS(m, index) || HOLDS(C, index) && HOLDS(m, discard_index))
 
 #ifdef WITHOUT_RETENTION
 #define MAY_DISCARD(index) true
@@ -94,7 +92,7 @@ inline elect_leader(winner) {
 
 inline check_properties() {
   /* Either site alone has the data of every sync write, whatever the role of S is when the other is destroyed. */
-  i2_holds = HOLDS(S, sync_index) && (HOLDS(A, sync_index) || HOLDS(B, sync_index));
+  i2_holds = HOLDS(S, sync_index) && (CAN_REACH(A, sync_index) || CAN_REACH(B, sync_index));
   assert(i2_holds);
   i7_holds = !IS_TWO_SITE || incoming_learner[last_index] != S;
   assert(i7_holds);

@@ -103,9 +103,12 @@ func (f *siteFacts) findMissingMembers(logs []ReplicaLog) (marker base.StateID, 
 	if isProven {
 		marker = f.last - 1
 	}
+	// During a switchover, a log-only voter can have represented this site. A promotion drops the entries that only it holds.
+	droppedLogs := listLongerLogs(logs)
 	for _, member := range chosen.listMembers() {
-		hasLog := slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID == member.ID })
-		hasAnswered := f.stores[member.ID.GetStore()] && (hasLog || isProven)
+		isOfMember := func(log ReplicaLog) bool { return log.ID == member.ID }
+		hasAnswered := f.stores[member.ID.GetStore()] && (slices.ContainsFunc(logs, isOfMember) || isProven) &&
+			!slices.ContainsFunc(droppedLogs, isOfMember)
 		if member.Site == f.site && !member.Suspended && !hasAnswered {
 			missing = append(missing, member.ID.GetNode())
 		}

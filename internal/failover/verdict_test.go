@@ -67,6 +67,19 @@ func TestVerdict(t *testing.T) {
 	}
 }
 
+// The third voter has represented its site, and a switchover has made that site the one to promote.
+func TestVerdictNamesEntriesOfLogOnlyVoter(t *testing.T) {
+	for _, isAhead := range []bool{false, true} {
+		logOnly := makeLog(4, 0)
+		if isAhead {
+			logOnly = makeLog(4, 0, raft.Entry{Term: 1})
+		}
+		logOnly.Committed.IsLogOnly = true
+		report := computeShardVerdict(1, 1, true, makeLog(3, 0), logOnly)
+		require.Equal(t, isAhead, report.Verdict == VerdictPossibleDataLoss)
+	}
+}
+
 // Every disk is current, but the replica that held the marker of state 3 is deleted.
 func TestVerdictNamesSyncStateOfDeletedReplica(t *testing.T) {
 	logs := RankLogs([]ReplicaLog{makeLog(3, 1, makeConfigEntry(3))})

@@ -58,10 +58,10 @@ func (c *Cluster) waitForThirdVoter() (host *Process) {
 	return host
 }
 
-// dropEntriesTo lets only heartbeats, probes and control frames reach receiver, until Network.Filter is reset.
-func (c *Cluster) dropEntriesTo(receiver *Process) {
+// dropEntriesTo lets only heartbeats, probes and control frames reach receivers, until Network.Filter is reset.
+func (c *Cluster) dropEntriesTo(receivers ...*Process) {
 	c.Network.Filter = func(frame *Frame) bool {
-		return frame.To != receiver || frame.IsLivenessCheck() || frame.Header.Kind == wire.KindControl
+		return !slices.Contains(receivers, frame.To) || frame.IsLivenessCheck() || frame.Header.Kind == wire.KindControl
 	}
 }
 
@@ -239,24 +239,6 @@ func TestPrimaryIsDestroyedDuringSwapBack(t *testing.T) {
 			})
 		})
 	}
-}
-
-// With both primary replicas down, the third voter and the secondary's are a majority, but not two sites.
-func TestThirdVoterDoesNotRepresentItsSite(t *testing.T) {
-	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
-		for _, p := range layout[:topology.SlotSecondaryVoter] {
-			defer p.Start()
-		}
-		layout[topology.SlotPrimaryVoter].CutPower()
-		c.waitForThirdVoter()
-		layout[topology.SlotLeader].CutPower()
-		put := c.NewPut(0, 0)
-		c.RunOperations(10*time.Second, put)
-		require.Equal(t, base.ModeAsync, put.Response.StateID.GetMode())
-		require.False(t, put.Response.BothSites)
-		c.RunFor(20 * time.Second)
-		require.NotEqual(t, base.ModeSync, c.GetStateID().GetMode())
-	})
 }
 
 // Each stop follows the previous start at once, and the first precedes the third voter.

@@ -28,6 +28,8 @@ func FindSwitchoverBlocker(status *twinkvv1.Status) (blocker string, isTransient
 		return "replicas are moving: " + status.Operation, true
 	case status.ServingShardCount < status.ShardCount:
 		return fmt.Sprintf("only %d of %d shards are serving", status.ServingShardCount, status.ShardCount), true
+	case status.LaggingShardCount > 0:
+		return FormatCount(status.LaggingShardCount, "shard") + " not current in both sites", true
 	default:
 		return "", false
 	}

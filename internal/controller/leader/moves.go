@@ -80,6 +80,7 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		upCount, count := l.countUpNodes(base.SiteID(site))
 		isSiteDown[site] = 2*upCount < count
 	}
+	repairDelays := [base.SiteCount]time.Duration{l.getRepairDelay(0), l.getRepairDelay(1)}
 	var nodes []placement.Node
 	for index, node := range l.state.Topology.Nodes {
 		if node.Role != topology.RoleStorage {
@@ -92,7 +93,7 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		load := s.report.Load
 		nodes = append(nodes, placement.Node{
 			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.isUp(s), IsRetired: isRetired, IsSlow: load.GetSlow(),
-			IsLeaving:    node.State != topology.NodeActive || isRetired || l.now.Sub(s.upAt) >= l.getRepairDelay(node.Site),
+			IsLeaving:    node.State != topology.NodeActive || isRetired || l.now.Sub(s.upAt) >= repairDelays[node.Site],
 			IsImporting:  !isRetired && l.isImportTarget(&node),
 			CurrentCount: int(load.GetReplicaCount()) - int(load.GetTemporaryCount()) - int(load.GetCatchUpCount()),
 		})
@@ -115,8 +116,12 @@ func (l *Leader) collectServedShards() []bool {
 
 // getRepairDelay returns how long a node of site is down before its replicas are rebuilt elsewhere.
 func (l *Leader) getRepairDelay(site base.SiteID) time.Duration {
-	delay := l.state.Settings.RepairAfter
-	if site == l.state.Topology.PrimarySite && l.state.Mode.ActiveID.GetMode() != base.ModeSync {
+	delay, hasSingleSiteData := l.state.Settings.RepairAfter, l.state.Mode.ActiveID.GetMode() != base.ModeSync
+	for node, s := range l.iterateStorageNodes {
+		// A leader in the other site that reaches no copy in this one.
+		hasSingleSiteData = hasSingleSiteData || node.Site != site && l.isUp(s) && s.report.Load.GetUnconfirmedCount() > 0
+	}
+	if site == l.state.Topology.PrimarySite && hasSingleSiteData {
 		delay = min(delay, timing.SingleSiteRepairDelay)
 	}
 	return max(delay, 2*timing.ReportTimeout)

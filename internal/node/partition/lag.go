@@ -21,12 +21,13 @@ type shardLag struct {
 // getLagEntryCount returns the number of committed entries that no replica in the other site is known to
 // hold. A replica that has not answered this leader counts as empty, and so does one whose disk was replaced.
 // An unreachable replica may have lost its disk, so it counts only if the shard is reported as unconfirmed. The same
-// applies to a damaged one.
+// applies to a damaged one, and to a log-only voter that represents its site.
 func (r *replica) getLagEntryCount() uint64 {
 	isUnconfirmed := r.leadership.status.has(statusUnconfirmed)
 	var remoteIndex base.LogIndex
 	for _, member := range r.getMembers() {
-		if member.Site == r.partition.options.Self.Site || member.LogOnly || r.isReplaced(member.ID) {
+		isCopy := !member.LogOnly || isUnconfirmed && r.group.CountsForSite(&member)
+		if member.Site == r.partition.options.Self.Site || !isCopy || r.isReplaced(member.ID) {
 			continue
 		}
 		if isUnconfirmed || r.IsReachable(member.ID) && !r.isDamaged(member.ID) {

@@ -67,6 +67,7 @@ func (r *replica) visitLeader() bool {
 		return true
 	}
 	r.group.SetLogOnlyTrimming(r.mayTrimLogOnlyMembers())
+	r.updateRepresentative()
 	hasRequests := r.expireRequests()
 	if !r.group.NeedsPromptRetry() {
 		l.retriedAt = now

@@ -56,14 +56,18 @@ func (r *replica) needsData(self *raft.Member) bool {
 	if !self.LogOnly || r.isAssigned() {
 		return true
 	}
+	if usage := p.space.GetUsage(); !self.Voter || usage.FreeSize < usage.TotalSize/copyFreeSpaceDivisor {
+		return false
+	}
+	if self.Site == p.topology.PrimarySite && !r.hasIntactMember(self.Site, r.IsReachable) {
+		return true
+	}
 	// No forced recovery can use a log that does not connect to the other site's, so that replica does not wait.
-	if !self.Voter || p.now.Sub(r.logOnly.firstSeenAt) < p.settings.RepairAfter && !r.group.LacksOutageEntries() {
+	if p.now.Sub(r.logOnly.firstSeenAt) < p.settings.RepairAfter && !r.group.LacksOutageEntries() {
 		return false
 	}
 	// The controller replaces a missing node. A missing site has no replacement, and leaves only two copies.
-	hasRemoteVoter := r.hasReachableVoter(r.group.GetConfig(), self.Site.GetOther())
-	usage := p.space.GetUsage()
-	return !hasRemoteVoter && usage.FreeSize >= usage.TotalSize/copyFreeSpaceDivisor
+	return !r.hasReachableVoter(r.group.GetConfig(), self.Site.GetOther())
 }
 
 // advanceCopies runs at every tick. A replica without a source applies again, so that its log stays bounded.

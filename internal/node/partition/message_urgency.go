@@ -58,7 +58,7 @@ func (r *replica) getAppendUrgency(message *raft.Message) urgency {
 func (r *replica) isPromptForAppend(member *raft.Member) bool {
 	if r.group.IsTwoSiteRuleActive() {
 		site := r.partition.options.Self.Site
-		return !member.LogOnly && (member.Site != site || !r.hasReachableVoter(r.group.GetConfig(), site.GetOther()))
+		return (!member.LogOnly || r.group.CountsForSite(member)) && (member.Site != site || !r.hasReachableVoter(r.group.GetConfig(), site.GetOther()))
 	}
 	chosen := r.chooseLocalVoter()
 	return chosen == 0 || chosen == member.ID

@@ -221,7 +221,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 // nothing about the link, and it may stay blocked, so it must not use the byte window that all shards of the node share.
 func (r *replica) sendsToRemoteVoter() bool {
 	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
-		if !member.Voter || member.LogOnly || member.Site == r.partition.options.Self.Site {
+		if !r.group.CountsForSite(&member) || member.Site == r.partition.options.Self.Site {
 			return false
 		}
 		progress, _ := r.group.GetProgress(member.ID)

@@ -122,7 +122,7 @@ func (r *replica) isBlocked(wait time.Duration) bool {
 	}
 	return wait >= timing.BlockedAfter && !slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
 		remote := p.findPeer(member.ID.GetNode())
-		return member.Voter && !member.LogOnly && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
+		return r.group.CountsForSite(&member) && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
 			remote != nil && p.now.Sub(remote.acknowledgedAt) < remote.computeSilenceTimeout(p.now)
 	})
 }

@@ -193,6 +193,6 @@ func TestJointMajorityMatchesEtcd(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, base.LogIndex(joint.CommittedIndex(acknowledged)), config.computeCommitIndex(&matches, false))
+		require.Equal(t, base.LogIndex(joint.CommittedIndex(acknowledged)), config.computeCommitIndex(&matches, commitRule{}))
 	})
 }

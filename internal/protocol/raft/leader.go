@@ -22,6 +22,8 @@ type leadership struct {
 	transferTarget base.ReplicaID
 	// trimsLogOnlyMembers is the argument of SetLogOnlyTrimming.
 	trimsLogOnlyMembers bool
+	// representative is the argument of SetRepresentative.
+	representative base.ReplicaID
 	// retiredStores is the argument of SetRetiredStores.
 	retiredStores []base.StoreID
 	// isReadRequested is set if a read waits for the next Flush.
@@ -260,11 +262,11 @@ func (g *Group) RefreshCommit() {
 	}
 	matches := g.collectMatches()
 	stateID := g.host.GetStateID()
-	isTwoSite := isTwoSiteRule(stateID, g.marker)
-	if isTwoSite && g.HasPendingConfig() {
+	rule := commitRule{isTwoSiteRule(stateID, g.marker), g.leadership.representative}
+	if rule.isTwoSite && g.HasPendingConfig() {
 		g.omitUninformedVoters(&matches)
 	}
-	index := g.GetConfig().computeCommitIndex(&matches, isTwoSite)
+	index := g.GetConfig().computeCommitIndex(&matches, rule)
 	if index > g.state.Commit && index >= g.leadership.firstIndex {
 		g.leadership.commitStateID = stateID
 		g.advanceCommit(index)

@@ -9,7 +9,7 @@ import (
 // A log-only member stores the entries from the index at which it joined, and none of the data that they produce.
 // It therefore joins without a copy. It votes and acknowledges like any voter, with three differences:
 //
-//   - It never represents its site in the two-site rule, because a site cannot continue from a log alone.
+//   - It counts for its site in the two-site rule only after SetRepresentative, because a site cannot continue from a log alone.
 //   - Log-only voters are never a majority, so every committed entry is on a voter with data.
 //   - It can free entries without waiting for the other site's learners, which may be absent for weeks.
 //
@@ -31,6 +31,28 @@ func (g *Group) IsMemberLogOnly(member Member) bool {
 	}
 	follower := g.findPeer(member.ID)
 	return follower == nil || !follower.hasReportedData
+}
+
+// SetRepresentative makes a leader count the log-only voter id for its site, or none if id is zero. That voter keeps the
+// entries which the other voters lack, so the site holds them as long as one of its disks with data exists.
+func (g *Group) SetRepresentative(id base.ReplicaID) {
+	if g.role == RoleLeader {
+		g.leadership.representative = id
+		g.RefreshCommit()
+	}
+}
+
+// GetRepresentative returns the argument of this leadership's last SetRepresentative, or zero.
+func (g *Group) GetRepresentative() base.ReplicaID {
+	if g.role != RoleLeader {
+		return 0
+	}
+	return g.leadership.representative
+}
+
+// CountsForSite reports whether member is a voter of the new configuration that satisfies the two-site rule for its site.
+func (g *Group) CountsForSite(member *Member) bool {
+	return member.Voter && commitRule{representative: g.GetRepresentative()}.countsForSite(member)
 }
 
 // GetDiscardIndex returns the index through which the replica need not keep applied entries for other members.

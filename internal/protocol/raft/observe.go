@@ -86,11 +86,11 @@ func (g *Group) GetMajorityIndex() base.LogIndex {
 	return base.LogIndex(g.GetConfig().computeMajority(&matches))
 }
 
-// GetTwoSiteIndex returns the highest index that a voter of each site holds. It is zero unless the replica
+// GetTwoSiteIndex returns the highest index that a voter with data holds in each site. It is zero unless the replica
 // leads.
 func (g *Group) GetTwoSiteIndex() base.LogIndex {
 	matches := g.collectMatches()
-	return base.LogIndex(g.GetConfig().computeTwoSiteIndex(&matches))
+	return base.LogIndex(g.GetConfig().computeTwoSiteIndex(&matches, commitRule{}))
 }
 
 // GetSiteIndex returns the highest index that a member with data holds in site. It is zero unless the replica leads.
@@ -121,6 +121,10 @@ func (c *Config) hasMajorityWithout(site base.SiteID) bool {
 
 // IsTwoSiteRuleActive reports whether a commit needs a voter in each site.
 func (g *Group) IsTwoSiteRuleActive() bool { return isTwoSiteRule(g.host.GetStateID(), g.marker) }
+
+func (g *Group) getCommitRule() commitRule {
+	return commitRule{g.IsTwoSiteRuleActive(), g.GetRepresentative()}
+}
 
 // HasCommittedInTerm reports whether the replica leads and an entry of its term has committed.
 func (g *Group) HasCommittedInTerm() bool {

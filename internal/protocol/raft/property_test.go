@@ -28,7 +28,7 @@ func TestCommitRuleMatchesBruteForce(t *testing.T) {
 						expected = base.LogIndex(index)
 					}
 				}
-				require.Equal(t, expected, config.computeCommitIndex(&matches, isTwoSite))
+				require.Equal(t, expected, config.computeCommitIndex(&matches, commitRule{isTwoSite: isTwoSite}))
 			}
 		}
 	})

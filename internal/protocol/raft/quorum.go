@@ -39,11 +39,23 @@ func (c *Config) hasMajority(values *memberValues, threshold uint64) bool {
 	return incomingBalance > 0 && (!isJoint || outgoingBalance > 0)
 }
 
-// computeTwoSiteIndex returns the highest index that a voter with data holds in each site.
-func (c *Config) computeTwoSiteIndex(matches *memberValues) uint64 {
+// commitRule is what a commit needs besides a majority.
+type commitRule struct {
+	// isTwoSite requires a voter in each site.
+	isTwoSite bool
+	// representative is the one log-only voter that counts for its site, or zero.
+	representative base.ReplicaID
+}
+
+func (r commitRule) countsForSite(member *Member) bool {
+	return !member.IsLearner() && (!member.LogOnly || member.ID == r.representative)
+}
+
+// computeTwoSiteIndex returns the highest index that each site holds on a voter that rule counts.
+func (c *Config) computeTwoSiteIndex(matches *memberValues, rule commitRule) uint64 {
 	var highest [base.SiteCount]uint64
 	for i := range c.Members {
-		if member := &c.Members[i]; !member.IsLearner() && !member.LogOnly {
+		if member := &c.Members[i]; rule.countsForSite(member) {
 			highest[member.Site] = max(highest[member.Site], matches[i])
 		}
 	}
@@ -51,19 +63,19 @@ func (c *Config) computeTwoSiteIndex(matches *memberValues) uint64 {
 }
 
 // computeCommitIndex is the commit rule, before the check of the entry's term.
-func (c *Config) computeCommitIndex(matches *memberValues, isTwoSite bool) base.LogIndex {
+func (c *Config) computeCommitIndex(matches *memberValues, rule commitRule) base.LogIndex {
 	index := c.computeMajority(matches)
-	if isTwoSite {
-		index = min(index, c.computeTwoSiteIndex(matches))
+	if rule.isTwoSite {
+		index = min(index, c.computeTwoSiteIndex(matches, rule))
 	}
 	if invariants.Enabled && index > 0 {
-		c.checkCommitIndex(matches, index, isTwoSite)
+		c.checkCommitIndex(matches, index, rule)
 	}
 	return base.LogIndex(index)
 }
 
 // checkCommitIndex asserts I1 and I2 by counting the voters that hold index. It shares no code with the rule.
-func (c *Config) checkCommitIndex(matches *memberValues, index uint64, isTwoSite bool) {
+func (c *Config) checkCommitIndex(matches *memberValues, index uint64, rule commitRule) {
 	var voterCount, holderCount int
 	var hasHolder [base.SiteCount]bool
 	for i, member := range c.Members {
@@ -73,14 +85,14 @@ func (c *Config) checkCommitIndex(matches *memberValues, index uint64, isTwoSite
 		if member.Voter && matches[i] >= index {
 			holderCount++
 		}
-		if !member.IsLearner() && !member.LogOnly && matches[i] >= index {
+		if !member.IsLearner() && (!member.LogOnly || member.ID == rule.representative) && matches[i] >= index {
 			hasHolder[member.Site] = true
 		}
 	}
 	if 2*holderCount <= voterCount {
 		invariants.Failf("I1: index=%d commits on %d of %d voters", index, holderCount, voterCount)
 	}
-	if isTwoSite && (!hasHolder[0] || !hasHolder[1]) {
+	if rule.isTwoSite && (!hasHolder[0] || !hasHolder[1]) {
 		invariants.Failf("I2: index=%d commits under the two-site rule with voters in sites=%v", index, hasHolder)
 	}
 }

@@ -136,7 +136,7 @@ func (g *Group) canCommitWithoutProbes() bool {
 			values[i] = 1
 		}
 	}
-	return g.GetConfig().computeCommitIndex(&values, g.IsTwoSiteRuleActive()) == 1
+	return g.GetConfig().computeCommitIndex(&values, g.getCommitRule()) == 1
 }
 
 // sendAppend sends one message with entries from member.next up to through.

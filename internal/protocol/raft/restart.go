@@ -35,7 +35,7 @@ func (g *Group) CanCommitAmong(isIncluded func(base.ReplicaID) bool) bool {
 			matches[i] = 1
 		}
 	}
-	return g.GetConfig().computeCommitIndex(&matches, g.IsTwoSiteRuleActive()) > 0
+	return g.GetConfig().computeCommitIndex(&matches, g.getCommitRule()) > 0
 }
 
 // FindCommittedConflict returns an index at which the sender of message, a current leader, has another entry
