@@ -217,6 +217,8 @@ type Status struct {
 	SecondarySnapshotAgeMs *int64 `protobuf:"varint,111,opt,name=secondary_snapshot_age_ms,json=secondarySnapshotAgeMs,proto3,oneof" json:"secondary_snapshot_age_ms,omitempty"`
 	// The promotion that started this generation. Unset in generation 1.
 	Promotion *PromotionStatus `protobuf:"bytes,50,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	// One element for each recovery that may have dropped acknowledged writes, the oldest first. Unknown if stale.
+	MissingWrites []*MissingWrites `protobuf:"bytes,51,rep,name=missing_writes,json=missingWrites,proto3" json:"missing_writes,omitempty"`
 	// Whether the secondary site could now prove, without an operator's evidence, that the cluster has not left sync.
 	// That needs async_policy manual or an arbiter.
 	SyncProvable bool `protobuf:"varint,100,opt,name=sync_provable,json=syncProvable,proto3" json:"sync_provable,omitempty"`
@@ -615,6 +617,13 @@ func (x *Status) GetPromotion() *PromotionStatus {
 	return nil
 }
 
+func (x *Status) GetMissingWrites() []*MissingWrites {
+	if x != nil {
+		return x.MissingWrites
+	}
+	return nil
+}
+
 func (x *Status) GetSyncProvable() bool {
 	if x != nil {
 		return x.SyncProvable
@@ -831,6 +840,219 @@ func (x *PromotionStatus) GetExportedFingerprints() []uint64 {
 	return nil
 }
 
+// MissingWrites is what has become of the acknowledged writes that one recovery may have dropped.
+type MissingWrites struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the recovery, for example promotion-2 or recover-2.1.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// One of promotion, recover, import, salvage and recovery. The last stands for one of the three before it.
+	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The generation in which it took place, or that it started.
+	Generation uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Time       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// One of unknown, not-exported, partly-exported, exported, in-conflict, applied, accepted and none.
+	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// Set unless state is one of the last three.
+	Open bool `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
+	// The state in words.
+	Summary string `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The dropped writes in the most complete export. Absent if none is recorded.
+	ExportedWriteCount *uint64 `protobuf:"varint,8,opt,name=exported_write_count,json=exportedWriteCount,proto3,oneof" json:"exported_write_count,omitempty"`
+	// The transactions that `dr reconcile apply` has listed. Absent until a run has finished.
+	ConflictCount *uint64 `protobuf:"varint,9,opt,name=conflict_count,json=conflictCount,proto3,oneof" json:"conflict_count,omitempty"`
+	// Set if that export has yet to be applied.
+	HasUnappliedExport bool `protobuf:"varint,10,opt,name=has_unapplied_export,json=hasUnappliedExport,proto3" json:"has_unapplied_export,omitempty"`
+	// The export of a consistent promotion, until it has been applied.
+	UnappliedRemovalPath string `protobuf:"bytes,11,opt,name=unapplied_removal_path,json=unappliedRemovalPath,proto3" json:"unapplied_removal_path,omitempty"`
+	// Set once the writes that a consistent promotion removed have been applied without a conflict.
+	RemovalApplied bool            `protobuf:"varint,12,opt,name=removal_applied,json=removalApplied,proto3" json:"removal_applied,omitempty"`
+	Acceptance     *LossAcceptance `protobuf:"bytes,13,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MissingWrites) Reset() {
+	*x = MissingWrites{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingWrites) ProtoMessage() {}
+
+func (x *MissingWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingWrites.ProtoReflect.Descriptor instead.
+func (*MissingWrites) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MissingWrites) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *MissingWrites) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *MissingWrites) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *MissingWrites) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *MissingWrites) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *MissingWrites) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *MissingWrites) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *MissingWrites) GetExportedWriteCount() uint64 {
+	if x != nil && x.ExportedWriteCount != nil {
+		return *x.ExportedWriteCount
+	}
+	return 0
+}
+
+func (x *MissingWrites) GetConflictCount() uint64 {
+	if x != nil && x.ConflictCount != nil {
+		return *x.ConflictCount
+	}
+	return 0
+}
+
+func (x *MissingWrites) GetHasUnappliedExport() bool {
+	if x != nil {
+		return x.HasUnappliedExport
+	}
+	return false
+}
+
+func (x *MissingWrites) GetUnappliedRemovalPath() string {
+	if x != nil {
+		return x.UnappliedRemovalPath
+	}
+	return ""
+}
+
+func (x *MissingWrites) GetRemovalApplied() bool {
+	if x != nil {
+		return x.RemovalApplied
+	}
+	return false
+}
+
+func (x *MissingWrites) GetAcceptance() *LossAcceptance {
+	if x != nil {
+		return x.Acceptance
+	}
+	return nil
+}
+
+// LossAcceptance is an operator's statement that missing writes will not be put back.
+type LossAcceptance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossAcceptance) Reset() {
+	*x = LossAcceptance{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossAcceptance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossAcceptance) ProtoMessage() {}
+
+func (x *LossAcceptance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossAcceptance.ProtoReflect.Descriptor instead.
+func (*LossAcceptance) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LossAcceptance) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *LossAcceptance) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *LossAcceptance) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // LinkStatus describes the link between the sites.
 type LinkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -847,7 +1069,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1081,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1094,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkStatus) GetUp() bool {
@@ -923,7 +1145,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1157,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1170,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatchUpStatus) GetReplicaCount() uint32 {
@@ -1050,7 +1272,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1284,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1297,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1259,7 +1481,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1493,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1506,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ModeChange) GetTime() *timestamppb.Timestamp {
@@ -1328,7 +1550,7 @@ type LaggingShard struct {
 
 func (x *LaggingShard) Reset() {
 	*x = LaggingShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1562,7 @@ func (x *LaggingShard) String() string {
 func (*LaggingShard) ProtoMessage() {}
 
 func (x *LaggingShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1575,7 @@ func (x *LaggingShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingShard.ProtoReflect.Descriptor instead.
 func (*LaggingShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LaggingShard) GetShard() uint32 {
@@ -1408,7 +1630,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1642,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1655,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settings) GetMaxWriteStallMs() int64 {
@@ -1521,7 +1743,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1755,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1768,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type GetHistoryResponse struct {
@@ -1561,7 +1783,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1795,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1808,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetHistoryResponse) GetEvents() []*AuditEvent {
@@ -1626,7 +1848,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1860,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1873,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -1720,7 +1942,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1954,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1967,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListShardsRequest) GetLagging() bool {
@@ -1769,7 +1991,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2003,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2016,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardStatus {
@@ -1842,7 +2064,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2076,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2089,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1940,7 +2162,7 @@ type OperationResponse struct {
 
 func (x *OperationResponse) Reset() {
 	*x = OperationResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2174,7 @@ func (x *OperationResponse) String() string {
 func (*OperationResponse) ProtoMessage() {}
 
 func (x *OperationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2187,7 @@ func (x *OperationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResponse.ProtoReflect.Descriptor instead.
 func (*OperationResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OperationResponse) GetChanged() bool {
@@ -2011,7 +2233,7 @@ type NodeSpec struct {
 
 func (x *NodeSpec) Reset() {
 	*x = NodeSpec{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2245,7 @@ func (x *NodeSpec) String() string {
 func (*NodeSpec) ProtoMessage() {}
 
 func (x *NodeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2258,7 @@ func (x *NodeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpec.ProtoReflect.Descriptor instead.
 func (*NodeSpec) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeSpec) GetId() uint32 {
@@ -2127,7 +2349,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2361,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2374,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddNodeRequest) GetNode() *NodeSpec {
@@ -2180,7 +2402,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2414,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2427,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2233,7 +2455,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2467,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2480,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2288,7 +2510,7 @@ type RetireNodesRequest struct {
 
 func (x *RetireNodesRequest) Reset() {
 	*x = RetireNodesRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2522,7 @@ func (x *RetireNodesRequest) String() string {
 func (*RetireNodesRequest) ProtoMessage() {}
 
 func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2535,7 @@ func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodesRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetireNodesRequest) GetNames() []string {
@@ -2363,7 +2585,7 @@ type PlaceShardsRequest struct {
 
 func (x *PlaceShardsRequest) Reset() {
 	*x = PlaceShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2597,7 @@ func (x *PlaceShardsRequest) String() string {
 func (*PlaceShardsRequest) ProtoMessage() {}
 
 func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2610,7 @@ func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceShardsRequest.ProtoReflect.Descriptor instead.
 func (*PlaceShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PlaceShardsRequest) GetShards() []uint32 {
@@ -2463,7 +2685,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2697,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2710,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetMaintenanceRequest) GetEnabled() bool {
@@ -2508,7 +2730,7 @@ type ForceAsyncRequest struct {
 
 func (x *ForceAsyncRequest) Reset() {
 	*x = ForceAsyncRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2742,7 @@ func (x *ForceAsyncRequest) String() string {
 func (*ForceAsyncRequest) ProtoMessage() {}
 
 func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2755,7 @@ func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceAsyncRequest.ProtoReflect.Descriptor instead.
 func (*ForceAsyncRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForceAsyncRequest) GetClusterName() string {
@@ -2553,7 +2775,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2787,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2800,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -2598,7 +2820,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2832,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2845,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SwitchoverRequest) GetSite() string {
@@ -2643,7 +2865,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2877,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2890,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RejoinRequest) GetConfirmDataLoss() string {
@@ -2676,6 +2898,306 @@ func (x *RejoinRequest) GetConfirmDataLoss() string {
 		return x.ConfirmDataLoss
 	}
 	return ""
+}
+
+type RecordExportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation that the promotion started.
+	Generation uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The revision of the promotion's verdict after the export, and whether that verdict allows for dropped writes.
+	Revision             uint32 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	MayHaveDroppedWrites bool   `protobuf:"varint,3,opt,name=may_have_dropped_writes,json=mayHaveDroppedWrites,proto3" json:"may_have_dropped_writes,omitempty"`
+	// The sum of the XXH64 hashes of the lines.
+	Checksum   uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	WriteCount uint64 `protobuf:"varint,5,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// Set if every replica of every shard was read, and no write is unproven.
+	Complete bool `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Identifies the copy of each store that was exported completely.
+	StoreFingerprints []uint64 `protobuf:"fixed64,7,rep,packed,name=store_fingerprints,json=storeFingerprints,proto3" json:"store_fingerprints,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RecordExportRequest) Reset() {
+	*x = RecordExportRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordExportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordExportRequest) ProtoMessage() {}
+
+func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordExportRequest.ProtoReflect.Descriptor instead.
+func (*RecordExportRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RecordExportRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RecordExportRequest) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RecordExportRequest) GetMayHaveDroppedWrites() bool {
+	if x != nil {
+		return x.MayHaveDroppedWrites
+	}
+	return false
+}
+
+func (x *RecordExportRequest) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *RecordExportRequest) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *RecordExportRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *RecordExportRequest) GetStoreFingerprints() []uint64 {
+	if x != nil {
+		return x.StoreFingerprints
+	}
+	return nil
+}
+
+type RecordApplyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation that the promotion started.
+	Generation uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The RecordExportRequest.checksum of each file.
+	Checksums []uint64 `protobuf:"fixed64,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// The conflicts of dropped transactions.
+	ConflictCount uint64 `protobuf:"varint,3,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
+	// Those of the transactions that a consistent promotion removed. Absent unless the files had all of them.
+	RemovalConflictCount *uint64 `protobuf:"varint,4,opt,name=removal_conflict_count,json=removalConflictCount,proto3,oneof" json:"removal_conflict_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *RecordApplyRequest) Reset() {
+	*x = RecordApplyRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordApplyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordApplyRequest) ProtoMessage() {}
+
+func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordApplyRequest.ProtoReflect.Descriptor instead.
+func (*RecordApplyRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RecordApplyRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RecordApplyRequest) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *RecordApplyRequest) GetConflictCount() uint64 {
+	if x != nil {
+		return x.ConflictCount
+	}
+	return 0
+}
+
+func (x *RecordApplyRequest) GetRemovalConflictCount() uint64 {
+	if x != nil && x.RemovalConflictCount != nil {
+		return *x.RemovalConflictCount
+	}
+	return 0
+}
+
+type AcceptLossRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's name.
+	ConfirmDataLoss string `protobuf:"bytes,1,opt,name=confirm_data_loss,json=confirmDataLoss,proto3" json:"confirm_data_loss,omitempty"`
+	Reason          string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// A MissingWrites.id. Empty selects all that are open.
+	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *AcceptLossRequest) GetConfirmDataLoss() string {
+	if x != nil {
+		return x.ConfirmDataLoss
+	}
+	return ""
+}
+
+func (x *AcceptLossRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *AcceptLossRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// CheckPurgeRequest describes a quarantined store. A zero field is unknown.
+type CheckPurgeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Store         uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	StateId       uint64                 `protobuf:"varint,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckPurgeRequest) Reset() {
+	*x = CheckPurgeRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckPurgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckPurgeRequest) ProtoMessage() {}
+
+func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckPurgeRequest.ProtoReflect.Descriptor instead.
+func (*CheckPurgeRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *CheckPurgeRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CheckPurgeRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *CheckPurgeRequest) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *CheckPurgeRequest) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
 }
 
 type ConfirmNoPromotionRequest struct {
@@ -2687,7 +3209,7 @@ type ConfirmNoPromotionRequest struct {
 
 func (x *ConfirmNoPromotionRequest) Reset() {
 	*x = ConfirmNoPromotionRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +3221,7 @@ func (x *ConfirmNoPromotionRequest) String() string {
 func (*ConfirmNoPromotionRequest) ProtoMessage() {}
 
 func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +3234,7 @@ func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmNoPromotionRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmNoPromotionRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConfirmNoPromotionRequest) GetClusterName() string {
@@ -2733,7 +3255,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +3267,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +3280,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TrustDiskRequest) GetName() string {
@@ -2783,7 +3305,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +3317,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +3330,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type RecordBackupEventRequest struct {
@@ -2822,7 +3344,7 @@ type RecordBackupEventRequest struct {
 
 func (x *RecordBackupEventRequest) Reset() {
 	*x = RecordBackupEventRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +3356,7 @@ func (x *RecordBackupEventRequest) String() string {
 func (*RecordBackupEventRequest) ProtoMessage() {}
 
 func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +3369,7 @@ func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecordBackupEventRequest) GetDetail() string {
@@ -2876,7 +3398,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3410,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3423,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetUsageRequest) GetLimit() uint32 {
@@ -2937,7 +3459,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3471,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3484,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Usage) GetPartial() bool {
@@ -3028,7 +3550,7 @@ type RequestRate struct {
 
 func (x *RequestRate) Reset() {
 	*x = RequestRate{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3562,7 @@ func (x *RequestRate) String() string {
 func (*RequestRate) ProtoMessage() {}
 
 func (x *RequestRate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3575,7 @@ func (x *RequestRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRate.ProtoReflect.Descriptor instead.
 func (*RequestRate) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RequestRate) GetWritesPerSecond() float64 {
@@ -3096,7 +3618,7 @@ type HotShard struct {
 
 func (x *HotShard) Reset() {
 	*x = HotShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3630,7 @@ func (x *HotShard) String() string {
 func (*HotShard) ProtoMessage() {}
 
 func (x *HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3643,7 @@ func (x *HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotShard.ProtoReflect.Descriptor instead.
 func (*HotShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HotShard) GetShard() uint32 {
@@ -3160,7 +3682,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3694,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3707,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HotKey) GetKeyBytes() []byte {
@@ -3236,7 +3758,7 @@ type ShardSize struct {
 
 func (x *ShardSize) Reset() {
 	*x = ShardSize{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3770,7 @@ func (x *ShardSize) String() string {
 func (*ShardSize) ProtoMessage() {}
 
 func (x *ShardSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3783,7 @@ func (x *ShardSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
 func (*ShardSize) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShardSize) GetShard() uint32 {
@@ -3299,7 +3821,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3833,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3846,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeUsage) GetName() string {
@@ -3383,7 +3905,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3917,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3930,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DiskUsage) GetTotalBytes() int64 {
@@ -3465,7 +3987,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa7\x12\n" +
+	"\x10GetStatusRequest\"\xe8\x12\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -3525,7 +4047,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMs\x12-\n" +
 	"\x12secondary_snapshot\x18n \x01(\tR\x11secondarySnapshot\x12>\n" +
 	"\x19secondary_snapshot_age_ms\x18o \x01(\x03H\x02R\x16secondarySnapshotAgeMs\x88\x01\x01\x128\n" +
-	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotion\x12#\n" +
+	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotion\x12?\n" +
+	"\x0emissing_writes\x183 \x03(\v2\x18.twinkv.v1.MissingWritesR\rmissingWrites\x12#\n" +
 	"\rsync_provable\x18d \x01(\bR\fsyncProvable\x12%\n" +
 	"\x0earbiter_health\x18e \x01(\tR\rarbiterHealth\x12#\n" +
 	"\rasync_blocked\x18f \x01(\bR\fasyncBlockedB\x1a\n" +
@@ -3549,7 +4072,32 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x0fexport_unneeded\x18\t \x01(\bR\x0eexportUnneeded\x12'\n" +
 	"\x0fexported_stores\x18\n" +
 	" \x03(\rR\x0eexportedStores\x123\n" +
-	"\x15exported_fingerprints\x18\v \x03(\x06R\x14exportedFingerprints\"\x95\x01\n" +
+	"\x15exported_fingerprints\x18\v \x03(\x06R\x14exportedFingerprints\"\xa4\x04\n" +
+	"\rMissingWrites\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12.\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\x12\x12\n" +
+	"\x04open\x18\x06 \x01(\bR\x04open\x12\x18\n" +
+	"\asummary\x18\a \x01(\tR\asummary\x125\n" +
+	"\x14exported_write_count\x18\b \x01(\x04H\x00R\x12exportedWriteCount\x88\x01\x01\x12*\n" +
+	"\x0econflict_count\x18\t \x01(\x04H\x01R\rconflictCount\x88\x01\x01\x120\n" +
+	"\x14has_unapplied_export\x18\n" +
+	" \x01(\bR\x12hasUnappliedExport\x124\n" +
+	"\x16unapplied_removal_path\x18\v \x01(\tR\x14unappliedRemovalPath\x12'\n" +
+	"\x0fremoval_applied\x18\f \x01(\bR\x0eremovalApplied\x129\n" +
+	"\n" +
+	"acceptance\x18\r \x01(\v2\x19.twinkv.v1.LossAcceptanceR\n" +
+	"acceptanceB\x17\n" +
+	"\x15_exported_write_countB\x11\n" +
+	"\x0f_conflict_count\"n\n" +
+	"\x0eLossAcceptance\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x95\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\"\n" +
@@ -3708,7 +4256,37 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x11SwitchoverRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
 	"\rRejoinRequest\x12*\n" +
-	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\">\n" +
+	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\"\x90\x02\n" +
+	"\x13RecordExportRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\x125\n" +
+	"\x17may_have_dropped_writes\x18\x03 \x01(\bR\x14mayHaveDroppedWrites\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\x12\x1f\n" +
+	"\vwrite_count\x18\x05 \x01(\x04R\n" +
+	"writeCount\x12\x1a\n" +
+	"\bcomplete\x18\x06 \x01(\bR\bcomplete\x12-\n" +
+	"\x12store_fingerprints\x18\a \x03(\x06R\x11storeFingerprints\"\xcf\x01\n" +
+	"\x12RecordApplyRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x1c\n" +
+	"\tchecksums\x18\x02 \x03(\x06R\tchecksums\x12%\n" +
+	"\x0econflict_count\x18\x03 \x01(\x04R\rconflictCount\x129\n" +
+	"\x16removal_conflict_count\x18\x04 \x01(\x04H\x00R\x14removalConflictCount\x88\x01\x01B\x19\n" +
+	"\x17_removal_conflict_count\"g\n" +
+	"\x11AcceptLossRequest\x12*\n" +
+	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x86\x01\n" +
+	"\x11CheckPurgeRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\x12\x19\n" +
+	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12 \n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\">\n" +
 	"\x19ConfirmNoPromotionRequest\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"I\n" +
 	"\x10TrustDiskRequest\x12\x12\n" +
@@ -3779,8 +4357,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x03\x12\x1b\n" +
 	"\x17SHARD_CONDITION_LAGGING\x10\x04\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x05\x12\x1b\n" +
-	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xca\n" +
-	"\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xf8\f\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +
@@ -3802,7 +4379,13 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"Switchover\x12\x1c.twinkv.v1.SwitchoverRequest\x1a\x1c.twinkv.v1.OperationResponse\x12@\n" +
 	"\x06Rejoin\x12\x18.twinkv.v1.RejoinRequest\x1a\x1c.twinkv.v1.OperationResponse\x12X\n" +
 	"\x12ConfirmNoPromotion\x12$.twinkv.v1.ConfirmNoPromotionRequest\x1a\x1c.twinkv.v1.OperationResponse\x12V\n" +
-	"\x11RecordBackupEvent\x12#.twinkv.v1.RecordBackupEventRequest\x1a\x1c.twinkv.v1.OperationResponse\x12F\n" +
+	"\x11RecordBackupEvent\x12#.twinkv.v1.RecordBackupEventRequest\x1a\x1c.twinkv.v1.OperationResponse\x12L\n" +
+	"\fRecordExport\x12\x1e.twinkv.v1.RecordExportRequest\x1a\x1c.twinkv.v1.OperationResponse\x12J\n" +
+	"\vRecordApply\x12\x1d.twinkv.v1.RecordApplyRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
+	"\n" +
+	"AcceptLoss\x12\x1c.twinkv.v1.AcceptLossRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
+	"\n" +
+	"CheckPurge\x12\x1c.twinkv.v1.CheckPurgeRequest\x1a\x1c.twinkv.v1.OperationResponse\x12F\n" +
 	"\tTrustDisk\x12\x1b.twinkv.v1.TrustDiskRequest\x1a\x1c.twinkv.v1.OperationResponse\x12R\n" +
 	"\x0fFinalizeUpgrade\x12!.twinkv.v1.FinalizeUpgradeRequest\x1a\x1c.twinkv.v1.OperationResponseB\\\n" +
 	"\x1bcom.github.puvela.twinkv.v1B\n" +
@@ -3821,120 +4404,138 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(ShardCondition)(0),               // 0: twinkv.v1.ShardCondition
 	(*GetStatusRequest)(nil),          // 1: twinkv.v1.GetStatusRequest
 	(*Status)(nil),                    // 2: twinkv.v1.Status
 	(*Alarm)(nil),                     // 3: twinkv.v1.Alarm
 	(*PromotionStatus)(nil),           // 4: twinkv.v1.PromotionStatus
-	(*LinkStatus)(nil),                // 5: twinkv.v1.LinkStatus
-	(*CatchUpStatus)(nil),             // 6: twinkv.v1.CatchUpStatus
-	(*NodeStatus)(nil),                // 7: twinkv.v1.NodeStatus
-	(*ModeChange)(nil),                // 8: twinkv.v1.ModeChange
-	(*LaggingShard)(nil),              // 9: twinkv.v1.LaggingShard
-	(*Settings)(nil),                  // 10: twinkv.v1.Settings
-	(*GetHistoryRequest)(nil),         // 11: twinkv.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),        // 12: twinkv.v1.GetHistoryResponse
-	(*AuditEvent)(nil),                // 13: twinkv.v1.AuditEvent
-	(*ListShardsRequest)(nil),         // 14: twinkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 15: twinkv.v1.ListShardsResponse
-	(*ShardStatus)(nil),               // 16: twinkv.v1.ShardStatus
-	(*OperationResponse)(nil),         // 17: twinkv.v1.OperationResponse
-	(*NodeSpec)(nil),                  // 18: twinkv.v1.NodeSpec
-	(*AddNodeRequest)(nil),            // 19: twinkv.v1.AddNodeRequest
-	(*DrainNodeRequest)(nil),          // 20: twinkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 21: twinkv.v1.RemoveNodeRequest
-	(*RetireNodesRequest)(nil),        // 22: twinkv.v1.RetireNodesRequest
-	(*PlaceShardsRequest)(nil),        // 23: twinkv.v1.PlaceShardsRequest
-	(*SetMaintenanceRequest)(nil),     // 24: twinkv.v1.SetMaintenanceRequest
-	(*ForceAsyncRequest)(nil),         // 25: twinkv.v1.ForceAsyncRequest
-	(*UpdateSettingsRequest)(nil),     // 26: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 27: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 28: twinkv.v1.RejoinRequest
-	(*ConfirmNoPromotionRequest)(nil), // 29: twinkv.v1.ConfirmNoPromotionRequest
-	(*TrustDiskRequest)(nil),          // 30: twinkv.v1.TrustDiskRequest
-	(*FinalizeUpgradeRequest)(nil),    // 31: twinkv.v1.FinalizeUpgradeRequest
-	(*RecordBackupEventRequest)(nil),  // 32: twinkv.v1.RecordBackupEventRequest
-	(*GetUsageRequest)(nil),           // 33: twinkv.v1.GetUsageRequest
-	(*Usage)(nil),                     // 34: twinkv.v1.Usage
-	(*RequestRate)(nil),               // 35: twinkv.v1.RequestRate
-	(*HotShard)(nil),                  // 36: twinkv.v1.HotShard
-	(*HotKey)(nil),                    // 37: twinkv.v1.HotKey
-	(*ShardSize)(nil),                 // 38: twinkv.v1.ShardSize
-	(*NodeUsage)(nil),                 // 39: twinkv.v1.NodeUsage
-	(*DiskUsage)(nil),                 // 40: twinkv.v1.DiskUsage
-	(*timestamppb.Timestamp)(nil),     // 41: google.protobuf.Timestamp
+	(*MissingWrites)(nil),             // 5: twinkv.v1.MissingWrites
+	(*LossAcceptance)(nil),            // 6: twinkv.v1.LossAcceptance
+	(*LinkStatus)(nil),                // 7: twinkv.v1.LinkStatus
+	(*CatchUpStatus)(nil),             // 8: twinkv.v1.CatchUpStatus
+	(*NodeStatus)(nil),                // 9: twinkv.v1.NodeStatus
+	(*ModeChange)(nil),                // 10: twinkv.v1.ModeChange
+	(*LaggingShard)(nil),              // 11: twinkv.v1.LaggingShard
+	(*Settings)(nil),                  // 12: twinkv.v1.Settings
+	(*GetHistoryRequest)(nil),         // 13: twinkv.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),        // 14: twinkv.v1.GetHistoryResponse
+	(*AuditEvent)(nil),                // 15: twinkv.v1.AuditEvent
+	(*ListShardsRequest)(nil),         // 16: twinkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 17: twinkv.v1.ListShardsResponse
+	(*ShardStatus)(nil),               // 18: twinkv.v1.ShardStatus
+	(*OperationResponse)(nil),         // 19: twinkv.v1.OperationResponse
+	(*NodeSpec)(nil),                  // 20: twinkv.v1.NodeSpec
+	(*AddNodeRequest)(nil),            // 21: twinkv.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 22: twinkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 23: twinkv.v1.RemoveNodeRequest
+	(*RetireNodesRequest)(nil),        // 24: twinkv.v1.RetireNodesRequest
+	(*PlaceShardsRequest)(nil),        // 25: twinkv.v1.PlaceShardsRequest
+	(*SetMaintenanceRequest)(nil),     // 26: twinkv.v1.SetMaintenanceRequest
+	(*ForceAsyncRequest)(nil),         // 27: twinkv.v1.ForceAsyncRequest
+	(*UpdateSettingsRequest)(nil),     // 28: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 29: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 30: twinkv.v1.RejoinRequest
+	(*RecordExportRequest)(nil),       // 31: twinkv.v1.RecordExportRequest
+	(*RecordApplyRequest)(nil),        // 32: twinkv.v1.RecordApplyRequest
+	(*AcceptLossRequest)(nil),         // 33: twinkv.v1.AcceptLossRequest
+	(*CheckPurgeRequest)(nil),         // 34: twinkv.v1.CheckPurgeRequest
+	(*ConfirmNoPromotionRequest)(nil), // 35: twinkv.v1.ConfirmNoPromotionRequest
+	(*TrustDiskRequest)(nil),          // 36: twinkv.v1.TrustDiskRequest
+	(*FinalizeUpgradeRequest)(nil),    // 37: twinkv.v1.FinalizeUpgradeRequest
+	(*RecordBackupEventRequest)(nil),  // 38: twinkv.v1.RecordBackupEventRequest
+	(*GetUsageRequest)(nil),           // 39: twinkv.v1.GetUsageRequest
+	(*Usage)(nil),                     // 40: twinkv.v1.Usage
+	(*RequestRate)(nil),               // 41: twinkv.v1.RequestRate
+	(*HotShard)(nil),                  // 42: twinkv.v1.HotShard
+	(*HotKey)(nil),                    // 43: twinkv.v1.HotKey
+	(*ShardSize)(nil),                 // 44: twinkv.v1.ShardSize
+	(*NodeUsage)(nil),                 // 45: twinkv.v1.NodeUsage
+	(*DiskUsage)(nil),                 // 46: twinkv.v1.DiskUsage
+	(*timestamppb.Timestamp)(nil),     // 47: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	41, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
-	9,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
-	7,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
-	8,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
-	5,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
-	6,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
-	10, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
+	47, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	11, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
+	9,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
+	10, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
+	7,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
+	8,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
+	12, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	3,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
 	4,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
-	41, // 9: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	41, // 10: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
-	3,  // 11: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	41, // 12: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
-	13, // 13: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	41, // 14: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	16, // 15: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
-	0,  // 16: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
-	18, // 17: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
-	10, // 18: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	36, // 19: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
-	37, // 20: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
-	38, // 21: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
-	39, // 22: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
-	35, // 23: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
-	35, // 24: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
-	35, // 25: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
-	40, // 26: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
-	1,  // 27: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	11, // 28: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	14, // 29: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	33, // 30: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
-	19, // 31: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	20, // 32: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	21, // 33: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	22, // 34: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	23, // 35: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	24, // 36: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	25, // 37: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
-	26, // 38: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	27, // 39: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	28, // 40: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	29, // 41: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	32, // 42: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	30, // 43: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	31, // 44: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
-	2,  // 45: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	12, // 46: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	15, // 47: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	34, // 48: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
-	17, // 49: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	17, // 50: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	17, // 51: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	17, // 52: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	17, // 53: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	17, // 54: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	17, // 55: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	17, // 56: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	17, // 57: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	17, // 58: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	17, // 59: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	17, // 60: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	17, // 61: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	17, // 62: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
-	45, // [45:63] is the sub-list for method output_type
-	27, // [27:45] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 9: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
+	47, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	47, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
+	6,  // 12: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
+	47, // 13: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
+	47, // 14: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	3,  // 15: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
+	47, // 16: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	15, // 17: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
+	47, // 18: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	18, // 19: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
+	0,  // 20: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
+	20, // 21: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
+	12, // 22: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
+	42, // 23: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	43, // 24: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	44, // 25: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	45, // 26: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	41, // 27: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	41, // 28: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	41, // 29: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	46, // 30: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	1,  // 31: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	13, // 32: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	16, // 33: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	39, // 34: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	21, // 35: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	22, // 36: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	23, // 37: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	24, // 38: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	25, // 39: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	26, // 40: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	27, // 41: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	28, // 42: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	29, // 43: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	30, // 44: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	35, // 45: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	38, // 46: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	31, // 47: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
+	32, // 48: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
+	33, // 49: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
+	34, // 50: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
+	36, // 51: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	37, // 52: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
+	2,  // 53: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	14, // 54: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	17, // 55: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	40, // 56: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	19, // 57: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	19, // 58: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	19, // 59: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	19, // 60: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	19, // 61: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	19, // 62: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	19, // 63: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	19, // 64: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	19, // 65: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	19, // 66: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	19, // 67: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	19, // 68: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	19, // 69: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
+	19, // 70: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
+	19, // 71: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
+	19, // 72: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
+	19, // 73: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	19, // 74: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
+	53, // [53:75] is the sub-list for method output_type
+	31, // [31:53] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }
@@ -3943,15 +4544,17 @@ func file_api_twinkv_v1_admin_proto_init() {
 		return
 	}
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,10 @@ const (
 	Admin_Rejoin_FullMethodName             = "/twinkv.v1.Admin/Rejoin"
 	Admin_ConfirmNoPromotion_FullMethodName = "/twinkv.v1.Admin/ConfirmNoPromotion"
 	Admin_RecordBackupEvent_FullMethodName  = "/twinkv.v1.Admin/RecordBackupEvent"
+	Admin_RecordExport_FullMethodName       = "/twinkv.v1.Admin/RecordExport"
+	Admin_RecordApply_FullMethodName        = "/twinkv.v1.Admin/RecordApply"
+	Admin_AcceptLoss_FullMethodName         = "/twinkv.v1.Admin/AcceptLoss"
+	Admin_CheckPurge_FullMethodName         = "/twinkv.v1.Admin/CheckPurge"
 	Admin_TrustDisk_FullMethodName          = "/twinkv.v1.Admin/TrustDisk"
 	Admin_FinalizeUpgrade_FullMethodName    = "/twinkv.v1.Admin/FinalizeUpgrade"
 )
@@ -75,6 +79,14 @@ type AdminClient interface {
 	ConfirmNoPromotion(ctx context.Context, in *ConfirmNoPromotionRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// RecordBackupEvent adds the start or the end of a backup, a restore or a reconciliation to the audit log.
 	RecordBackupEvent(ctx context.Context, in *RecordBackupEventRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// RecordExport adds the result of `dr reconcile` to Status.missing_writes.
+	RecordExport(ctx context.Context, in *RecordExportRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// RecordApply does so for a `dr reconcile apply` that has processed all of its files.
+	RecordApply(ctx context.Context, in *RecordApplyRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// AcceptLoss declares that the writes which are still missing will not be put back.
+	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// CheckPurge changes nothing, and fails if a quarantined store may hold a missing write.
+	CheckPurge(ctx context.Context, in *CheckPurgeRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// FinalizeUpgrade raises the cluster version for good. It fails unless every process is up and supports the new one.
@@ -249,6 +261,46 @@ func (c *adminClient) RecordBackupEvent(ctx context.Context, in *RecordBackupEve
 	return out, nil
 }
 
+func (c *adminClient) RecordExport(ctx context.Context, in *RecordExportRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_RecordExport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RecordApply(ctx context.Context, in *RecordApplyRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_RecordApply_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_AcceptLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) CheckPurge(ctx context.Context, in *CheckPurgeRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_CheckPurge_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OperationResponse)
@@ -305,6 +357,14 @@ type AdminServer interface {
 	ConfirmNoPromotion(context.Context, *ConfirmNoPromotionRequest) (*OperationResponse, error)
 	// RecordBackupEvent adds the start or the end of a backup, a restore or a reconciliation to the audit log.
 	RecordBackupEvent(context.Context, *RecordBackupEventRequest) (*OperationResponse, error)
+	// RecordExport adds the result of `dr reconcile` to Status.missing_writes.
+	RecordExport(context.Context, *RecordExportRequest) (*OperationResponse, error)
+	// RecordApply does so for a `dr reconcile apply` that has processed all of its files.
+	RecordApply(context.Context, *RecordApplyRequest) (*OperationResponse, error)
+	// AcceptLoss declares that the writes which are still missing will not be put back.
+	AcceptLoss(context.Context, *AcceptLossRequest) (*OperationResponse, error)
+	// CheckPurge changes nothing, and fails if a quarantined store may hold a missing write.
+	CheckPurge(context.Context, *CheckPurgeRequest) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error)
 	// FinalizeUpgrade raises the cluster version for good. It fails unless every process is up and supports the new one.
@@ -366,6 +426,18 @@ func (UnimplementedAdminServer) ConfirmNoPromotion(context.Context, *ConfirmNoPr
 }
 func (UnimplementedAdminServer) RecordBackupEvent(context.Context, *RecordBackupEventRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordBackupEvent not implemented")
+}
+func (UnimplementedAdminServer) RecordExport(context.Context, *RecordExportRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordExport not implemented")
+}
+func (UnimplementedAdminServer) RecordApply(context.Context, *RecordApplyRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordApply not implemented")
+}
+func (UnimplementedAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedAdminServer) CheckPurge(context.Context, *CheckPurgeRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckPurge not implemented")
 }
 func (UnimplementedAdminServer) TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
@@ -682,6 +754,78 @@ func _Admin_RecordBackupEvent_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RecordExport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordExportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecordExport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecordExport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecordExport(ctx, req.(*RecordExportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RecordApply_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordApplyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecordApply(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecordApply_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecordApply(ctx, req.(*RecordApplyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptLossRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AcceptLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AcceptLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AcceptLoss(ctx, req.(*AcceptLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_CheckPurge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckPurgeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CheckPurge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CheckPurge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CheckPurge(ctx, req.(*CheckPurgeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TrustDiskRequest)
 	if err := dec(in); err != nil {
@@ -788,6 +932,22 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordBackupEvent",
 			Handler:    _Admin_RecordBackupEvent_Handler,
+		},
+		{
+			MethodName: "RecordExport",
+			Handler:    _Admin_RecordExport_Handler,
+		},
+		{
+			MethodName: "RecordApply",
+			Handler:    _Admin_RecordApply_Handler,
+		},
+		{
+			MethodName: "AcceptLoss",
+			Handler:    _Admin_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "CheckPurge",
+			Handler:    _Admin_CheckPurge_Handler,
 		},
 		{
 			MethodName: "TrustDisk",

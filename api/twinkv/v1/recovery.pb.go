@@ -337,8 +337,11 @@ type PromotionReport struct {
 	// The state IDs that this and earlier promotions of old disks have skipped. No list names them: a range is
 	// possibly missing if a list has the ID just below or just above it.
 	SkippedStateIds []*StateIdRange `protobuf:"bytes,210,rep,name=skipped_state_ids,json=skippedStateIds,proto3" json:"skipped_state_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only `dr report` sets the next two, from the current Status. writes_held is absent if no controller leader answers.
+	MissingWrites []*MissingWrites `protobuf:"bytes,220,rep,name=missing_writes,json=missingWrites,proto3" json:"missing_writes,omitempty"`
+	WritesHeld    *bool            `protobuf:"varint,221,opt,name=writes_held,json=writesHeld,proto3,oneof" json:"writes_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PromotionReport) Reset() {
@@ -600,6 +603,20 @@ func (x *PromotionReport) GetSkippedStateIds() []*StateIdRange {
 		return x.SkippedStateIds
 	}
 	return nil
+}
+
+func (x *PromotionReport) GetMissingWrites() []*MissingWrites {
+	if x != nil {
+		return x.MissingWrites
+	}
+	return nil
+}
+
+func (x *PromotionReport) GetWritesHeld() bool {
+	if x != nil && x.WritesHeld != nil {
+		return *x.WritesHeld
+	}
+	return false
 }
 
 // StateIdRange includes both of its ends.
@@ -1114,7 +1131,7 @@ var File_api_twinkv_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\x05\n" +
+	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x19api/twinkv/v1/admin.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\x05\n" +
 	"\x05Fence\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1e\n" +
 	"\n" +
@@ -1140,8 +1157,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xd4\n" +
-	"\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xcd\v\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -1187,7 +1203,11 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\vhold_writes\x186 \x01(\bR\n" +
 	"holdWrites\x12<\n" +
 	"\x1aconsistent_before_state_id\x18\x82\x01 \x01(\x04R\x17consistentBeforeStateId\x12D\n" +
-	"\x11skipped_state_ids\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\x0fskippedStateIds\"8\n" +
+	"\x11skipped_state_ids\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\x0fskippedStateIds\x12@\n" +
+	"\x0emissing_writes\x18\xdc\x01 \x03(\v2\x18.twinkv.v1.MissingWritesR\rmissingWrites\x12%\n" +
+	"\vwrites_held\x18\xdd\x01 \x01(\bH\x00R\n" +
+	"writesHeld\x88\x01\x01B\x0e\n" +
+	"\f_writes_held\"8\n" +
 	"\fStateIdRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xa2\x02\n" +
@@ -1261,6 +1281,7 @@ var file_api_twinkv_v1_recovery_proto_goTypes = []any{
 	(*AffectedShard)(nil),         // 7: twinkv.v1.AffectedShard
 	(*ShardRecoveryReport)(nil),   // 8: twinkv.v1.ShardRecoveryReport
 	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*MissingWrites)(nil),         // 10: twinkv.v1.MissingWrites
 }
 var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
 	9,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
@@ -1273,17 +1294,18 @@ var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
 	5,  // 7: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
 	4,  // 8: twinkv.v1.PromotionReport.removal:type_name -> twinkv.v1.Removal
 	3,  // 9: twinkv.v1.PromotionReport.skipped_state_ids:type_name -> twinkv.v1.StateIdRange
-	9,  // 10: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
-	9,  // 11: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
-	6,  // 12: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
-	6,  // 13: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
-	6,  // 14: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
-	7,  // 15: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 10: twinkv.v1.PromotionReport.missing_writes:type_name -> twinkv.v1.MissingWrites
+	9,  // 11: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
+	9,  // 12: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
+	6,  // 13: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 14: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 15: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
+	7,  // 16: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }
@@ -1291,6 +1313,8 @@ func file_api_twinkv_v1_recovery_proto_init() {
 	if File_api_twinkv_v1_recovery_proto != nil {
 		return
 	}
+	file_api_twinkv_v1_admin_proto_init()
+	file_api_twinkv_v1_recovery_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_twinkv_v1_recovery_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -8,6 +8,7 @@ package controlpb
 
 import (
 	v1 "github.com/puvela/twinkv/api/twinkv/v1"
+	lossespb "github.com/puvela/twinkv/internal/controller/losses/lossespb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -50,6 +51,8 @@ type ClusterState struct {
 	FormerLayouts []byte `protobuf:"bytes,31,opt,name=former_layouts,json=formerLayouts,proto3" json:"former_layouts,omitempty"`
 	// The packed plan of that promotion, which outlasts the promoted disks. It needs cluster version 4.
 	PromotionPlan []byte `protobuf:"bytes,40,opt,name=promotion_plan,json=promotionPlan,proto3" json:"promotion_plan,omitempty"`
+	// Unset below cluster version 5.
+	Losses *lossespb.Ledger `protobuf:"bytes,50,opt,name=losses,proto3" json:"losses,omitempty"`
 	// See Envelope.promotion_unix_ns.
 	PromotionUnixNs int64              `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
 	StateIdGaps     []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
@@ -213,6 +216,13 @@ func (x *ClusterState) GetPromotionPlan() []byte {
 	return nil
 }
 
+func (x *ClusterState) GetLosses() *lossespb.Ledger {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 func (x *ClusterState) GetPromotionUnixNs() int64 {
 	if x != nil {
 		return x.PromotionUnixNs
@@ -239,9 +249,10 @@ type Change struct {
 	// Each replaces the witness in the record of its node.
 	Witnesses []*Witness `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// If not zero, the raised cluster version.
-	ClusterVersion uint32          `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	Promotion      *PromotionState `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
-	PromotionPlan  []byte          `protobuf:"bytes,40,opt,name=promotion_plan,json=promotionPlan,proto3" json:"promotion_plan,omitempty"`
+	ClusterVersion uint32           `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Promotion      *PromotionState  `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	PromotionPlan  []byte           `protobuf:"bytes,40,opt,name=promotion_plan,json=promotionPlan,proto3" json:"promotion_plan,omitempty"`
+	Losses         *lossespb.Ledger `protobuf:"bytes,50,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -342,6 +353,13 @@ func (x *Change) GetPromotion() *PromotionState {
 func (x *Change) GetPromotionPlan() []byte {
 	if x != nil {
 		return x.PromotionPlan
+	}
+	return nil
+}
+
+func (x *Change) GetLosses() *lossespb.Ledger {
+	if x != nil {
+		return x.Losses
 	}
 	return nil
 }
@@ -1356,7 +1374,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\"\xd9\x06\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\"\x88\a\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1380,9 +1398,10 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12<\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
 	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\x12%\n" +
-	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12+\n" +
+	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12-\n" +
+	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12+\n" +
 	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\x12<\n" +
-	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xf8\x03\n" +
+	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xa7\x04\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1393,7 +1412,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\twitnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12<\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
-	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\"\x92\x01\n" +
+	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12-\n" +
+	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"\x92\x01\n" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +
 	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +
@@ -1517,8 +1537,9 @@ var file_internal_controller_controlpb_state_proto_goTypes = []any{
 	(*v1.Settings)(nil),     // 15: twinkv.v1.Settings
 	(*v1.AuditEvent)(nil),   // 16: twinkv.v1.AuditEvent
 	(*PromotionState)(nil),  // 17: twinkv.control.PromotionState
-	(*v1.StateIdRange)(nil), // 18: twinkv.v1.StateIdRange
-	(*v1.NodeSpec)(nil),     // 19: twinkv.v1.NodeSpec
+	(*lossespb.Ledger)(nil), // 18: twinkv.losses.Ledger
+	(*v1.StateIdRange)(nil), // 19: twinkv.v1.StateIdRange
+	(*v1.NodeSpec)(nil),     // 20: twinkv.v1.NodeSpec
 }
 var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	3,  // 0: twinkv.control.ClusterState.nodes:type_name -> twinkv.control.NodeRecord
@@ -1527,34 +1548,36 @@ var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	10, // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
 	16, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
 	17, // 5: twinkv.control.ClusterState.promotion:type_name -> twinkv.control.PromotionState
-	18, // 6: twinkv.control.ClusterState.state_id_gaps:type_name -> twinkv.v1.StateIdRange
-	3,  // 7: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
-	5,  // 8: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
-	15, // 9: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
-	6,  // 10: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
-	10, // 11: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
-	16, // 12: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
-	4,  // 13: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
-	17, // 14: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
-	19, // 15: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
-	2,  // 16: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
-	4,  // 17: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
-	4,  // 18: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
-	9,  // 19: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
-	8,  // 20: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
-	7,  // 21: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
-	7,  // 22: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
-	7,  // 23: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
-	0,  // 24: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
-	13, // 25: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
-	4,  // 26: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
-	14, // 27: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	11, // 28: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 6: twinkv.control.ClusterState.losses:type_name -> twinkv.losses.Ledger
+	19, // 7: twinkv.control.ClusterState.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	3,  // 8: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
+	5,  // 9: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
+	15, // 10: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
+	6,  // 11: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
+	10, // 12: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
+	16, // 13: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
+	4,  // 14: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
+	17, // 15: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
+	18, // 16: twinkv.control.Change.losses:type_name -> twinkv.losses.Ledger
+	20, // 17: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
+	2,  // 18: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
+	4,  // 19: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
+	4,  // 20: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
+	9,  // 21: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
+	8,  // 22: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
+	7,  // 23: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
+	7,  // 24: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
+	7,  // 25: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
+	0,  // 26: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
+	13, // 27: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
+	4,  // 28: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
+	14, // 29: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
+	11, // 30: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_state_proto_init() }

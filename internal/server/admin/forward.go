@@ -134,3 +134,19 @@ func (s *Service) TrustDisk(ctx context.Context, request *twinkvv1.TrustDiskRequ
 func (s *Service) RecordBackupEvent(ctx context.Context, request *twinkvv1.RecordBackupEventRequest) (*outcome, error) {
 	return s.forwardOperation(ctx, request)
 }
+
+func (s *Service) RecordExport(ctx context.Context, request *twinkvv1.RecordExportRequest) (*outcome, error) {
+	return s.forwardOperation(ctx, request)
+}
+
+func (s *Service) RecordApply(ctx context.Context, request *twinkvv1.RecordApplyRequest) (*outcome, error) {
+	return s.forwardOperation(ctx, request)
+}
+
+func (s *Service) AcceptLoss(ctx context.Context, request *twinkvv1.AcceptLossRequest) (*outcome, error) {
+	return s.forwardOperation(ctx, request)
+}
+
+func (s *Service) CheckPurge(ctx context.Context, request *twinkvv1.CheckPurgeRequest) (*outcome, error) {
+	return s.forwardOperation(ctx, request)
+}

@@ -17,6 +17,9 @@ type Fingerprint uint64
 // MakeFingerprint returns the Fingerprint of store without any log.
 func MakeFingerprint(store base.StoreID) Fingerprint { return Fingerprint(store) << 32 }
 
+// GetStore returns the store of which f identifies a copy.
+func (f Fingerprint) GetStore() base.StoreID { return base.StoreID(f >> 32) }
+
 // AddLog adds the log of shard, which ends with last. The order of the calls does not matter.
 func (f *Fingerprint) AddLog(shard base.ShardID, last raft.EntryID) {
 	if last.Index != 0 {
@@ -26,7 +29,7 @@ func (f *Fingerprint) AddLog(shard base.ShardID, last raft.EntryID) {
 
 // IsOtherCopy reports whether fingerprints has the store of f, but only with other logs.
 func (f Fingerprint) IsOtherCopy(fingerprints []uint64) bool {
-	hasSameStore := func(other uint64) bool { return other>>32 == uint64(f>>32) }
+	hasSameStore := func(other uint64) bool { return Fingerprint(other).GetStore() == f.GetStore() }
 	return slices.ContainsFunc(fingerprints, hasSameStore) && !slices.Contains(fingerprints, uint64(f))
 }
 
