@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// ErrReadFailed reports a read that the device has failed with EIO. Unlike a wrong checksum it says nothing about the
+// ErrReadFailed reports a read that the device has failed. Unlike a wrong checksum it says nothing about the
 // stored bytes: the cause is either an unreadable sector, or an outage of the device or of the path to it.
 var ErrReadFailed = errors.New("the device failed a read")
 
@@ -22,9 +22,20 @@ const DefaultReadRetryInterval = 3 * time.Second
 // maxReadFailureCount is the number of consecutive failures on an available device that confirm an unreadable sector.
 const maxReadFailureCount = 6
 
-// ClassifyReadError makes the error of a read match ErrReadFailed if it is EIO.
+// deviceErrors are the failures of Linux's block layer. The page cache turns them into EIO, and a direct read does not.
+var deviceErrors = []syscall.Errno{
+	syscall.EIO, syscall.ETIMEDOUT, syscall.ENOLINK, syscall.EREMOTEIO, syscall.EBADE, syscall.ENODATA, syscall.EILSEQ, syscall.ENODEV,
+}
+
+// IsDeviceError reports whether err is a failure of the device, or of the path to it.
+func IsDeviceError(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && slices.Contains(deviceErrors, errno)
+}
+
+// ClassifyReadError makes the error of a read match ErrReadFailed if IsDeviceError holds.
 func ClassifyReadError(err error) error {
-	if errors.Is(err, syscall.EIO) {
+	if IsDeviceError(err) {
 		return fmt.Errorf("%w: %w", ErrReadFailed, err)
 	}
 	return err
@@ -46,7 +57,7 @@ func (r ReadRetrier) RetryReads(ctx context.Context, attempt func() error) error
 		if !errors.Is(err, ErrReadFailed) {
 			return err
 		}
-		isUnavailable := slices.ContainsFunc(r.Directories, isDeviceUnavailable)
+		isUnavailable := slices.ContainsFunc(r.Directories, func(path string) bool { return isDeviceUnavailable(path, readFirstBlock) })
 		if isUnavailable {
 			failureCount = 0
 		} else if failureCount == maxReadFailureCount {
@@ -61,18 +72,18 @@ func (r ReadRetrier) RetryReads(ctx context.Context, attempt func() error) error
 	}
 }
 
-// isDeviceUnavailable reports whether the directory path, or the first block of most of its files, fails with EIO.
-func isDeviceUnavailable(path string) bool {
+// isDeviceUnavailable reports whether the directory path, or the first block of most of its files, has a device error.
+func isDeviceUnavailable(path string, readBlock func(path string) (int, error)) bool {
 	entries, err := os.ReadDir(path)
 	failedCount, readableCount := 0, 0
 	for _, entry := range entries {
-		if size, err := readFirstBlock(filepath.Join(path, entry.Name())); errors.Is(err, syscall.EIO) {
+		if size, err := readBlock(filepath.Join(path, entry.Name())); IsDeviceError(err) {
 			failedCount++
 		} else if size > 0 {
 			readableCount++
 		}
 	}
-	return errors.Is(err, syscall.EIO) || failedCount > readableCount
+	return IsDeviceError(err) || failedCount > readableCount
 }
 
 // readFirstBlock bypasses the page cache.

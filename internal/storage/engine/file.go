@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -72,15 +71,15 @@ func (f *storedFile) classifyError(err error) error {
 	if err == nil || errors.Is(err, ErrNotCached) || errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	causes := []error{table.ErrCorrupt, wal.ErrCorrupt, codec.ErrMalformed, io.EOF, syscall.EIO}
-	if !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
+	causes := []error{table.ErrCorrupt, wal.ErrCorrupt, codec.ErrMalformed, io.EOF}
+	if !disk.IsDeviceError(err) && !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
 		return fmt.Errorf("read %s: %w", f.name, err)
 	}
 	if !f.isDamaged.Swap(true) {
 		f.owner.damagedCount.Add(1)
 		f.owner.logger.Error("found a damaged file", "file", f.name, "error", err)
 	}
-	if errors.Is(err, syscall.EIO) {
+	if disk.IsDeviceError(err) {
 		return fmt.Errorf("%w: %s: %w", ErrCorrupt, f.name, disk.ClassifyReadError(err))
 	}
 	return fmt.Errorf("%w: %s: %s", ErrCorrupt, f.name, err.Error())

@@ -62,7 +62,7 @@ func (quietLogger) Errorf(string, ...any) {}
 // classifyError counts every failure as damage, unless the operating system has refused a call for another reason.
 func classifyError(err error) error {
 	var errno syscall.Errno
-	if err == nil || errors.As(err, &errno) && errno != syscall.EIO && errno != syscall.ENOENT {
+	if err == nil || errors.As(err, &errno) && !disk.IsDeviceError(err) && errno != syscall.ENOENT {
 		return err
 	}
 	return fmt.Errorf("%w: %w", engine.ErrCorrupt, disk.ClassifyReadError(err))
