@@ -102,7 +102,7 @@ func (r *configReport) checkFile(name string) error {
 	}
 	credentials, err := ca.LoadNode(cluster, node, slog.New(slog.DiscardHandler))
 	if credentials != nil && time.Until(credentials.GetExpiry()) < expiryWarningPeriod {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("the certificate of %s expires at %s", name, credentials.GetExpiry().Format(time.RFC3339)))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the certificate of %s, or its authority, expires at %s", name, credentials.GetExpiry().Format(time.RFC3339)))
 	}
 	return err
 }

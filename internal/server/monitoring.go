@@ -49,7 +49,7 @@ func newMonitoringMux(gatherer prometheus.Gatherer, credentials *security.Creden
 	if credentials != nil {
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "twinkv_certificate_expiry_timestamp_seconds", Help: "When the certificate of the process expires."},
+			prometheus.GaugeOpts{Name: "twinkv_certificate_expiry_timestamp_seconds", Help: "When the certificate of the process, or an authority in its chain, expires."},
 			func() float64 { return float64(credentials.GetExpiry().Unix()) }))
 		gatherer = prometheus.Gatherers{gatherer, registry}
 	}

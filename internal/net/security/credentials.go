@@ -46,6 +46,8 @@ type material struct {
 	certificate tls.Certificate
 	identity    Identity
 	resumption  resumptionState
+	// expiry is the result of verifyChain for certificate.
+	expiry time.Time
 }
 
 // Credentials are an identity and the authorities that it trusts. They follow changes of their files,
@@ -110,7 +112,7 @@ func (c *Credentials) reloadFiles() (err error) {
 		return fmt.Errorf("certificate %s: %w", c.files.Certificate, err)
 	}
 	if c.current != nil {
-		c.logger.Info("reloaded the TLS files", "certificate", c.files.Certificate, "expires_at", loaded.certificate.Leaf.NotAfter)
+		c.logger.Info("reloaded the TLS files", "certificate", c.files.Certificate, "expires_at", loaded.expiry)
 	}
 	loaded.resumption = newResumptionState(c.check != nil)
 	c.current = loaded
@@ -145,7 +147,7 @@ func (c *Credentials) validateCertificate(loaded *material) error {
 	if err != nil {
 		return err
 	}
-	if err := verifyChain(chain, loaded.roots, x509.ExtKeyUsageClientAuth); err != nil {
+	if loaded.expiry, err = verifyChain(chain, loaded.roots, x509.ExtKeyUsageClientAuth); err != nil {
 		return err
 	}
 	if loaded.identity, err = ParseIdentity(chain[0]); err != nil || c.check == nil {
@@ -154,20 +156,27 @@ func (c *Credentials) validateCertificate(loaded *material) error {
 	if err := c.check(loaded); err != nil {
 		return err
 	}
-	if err := verifyChain(chain, loaded.roots, x509.ExtKeyUsageServerAuth); err != nil {
+	if _, err := verifyChain(chain, loaded.roots, x509.ExtKeyUsageServerAuth); err != nil {
 		return fmt.Errorf("a server needs the extended key usage serverAuth: %w", err)
 	}
 	return nil
 }
 
-// verifyChain checks the first certificate of chain for usage, with the others as intermediates.
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) error {
+// verifyChain checks the first certificate of chain for usage, with the others as intermediates. It returns when the last
+// path to a root expires. A path expires with the first of its certificates, the root included.
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (expiry time.Time, err error) {
 	intermediates := x509.NewCertPool()
 	for _, certificate := range chain[1:] {
 		intermediates.AddCert(certificate)
 	}
-	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
-	return err
+	paths, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry, err
 }
 
 func (c *Credentials) getMaterial() *material {
@@ -185,8 +194,8 @@ func (c *Credentials) getMaterial() *material {
 	return c.current
 }
 
-// GetExpiry returns when the certificate in use expires.
-func (c *Credentials) GetExpiry() time.Time { return c.getMaterial().certificate.Leaf.NotAfter }
+// GetExpiry returns when the certificate in use, or an authority that it needs, expires.
+func (c *Credentials) GetExpiry() time.Time { return c.getMaterial().expiry }
 
 func (m *material) makeConfig() *tls.Config {
 	return &tls.Config{

@@ -70,7 +70,7 @@ func (c *revalidatedConn) revalidateChain() {
 	var err error
 	if roots != c.checkedRoots || slices.ContainsFunc(c.chain, hasExpired) {
 		c.checkedRoots = roots
-		err = verifyChain(c.chain, roots, c.usage)
+		_, err = verifyChain(c.chain, roots, c.usage)
 	}
 	if err == nil {
 		c.scheduleRevalidation()

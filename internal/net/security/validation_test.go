@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +50,40 @@ func TestServerCertificateNeedsServerUsage(t *testing.T) {
 	})
 	_, err := ca.LoadNode(cluster, &cluster.Nodes[0], discardLogger)
 	require.ErrorContains(t, err, "serverAuth")
+}
+
+func TestExpiryCoversEveryAuthority(t *testing.T) {
+	for _, expiringName := range []string{"root", "intermediate"} {
+		cluster, _ := createCluster(t)
+		directory := cluster.Security.CertificateDirectory
+		files, authorityFiles := security.LocateFiles(directory, config.DefaultIdentity), security.LocateFiles(directory, security.AuthorityName)
+		authority, err := tls.LoadX509KeyPair(authorityFiles.Certificate, authorityFiles.Key)
+		require.NoError(t, err)
+		leaf, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+		require.NoError(t, err)
+		expiry := time.Now().Add(time.Hour).Truncate(time.Second)
+		makeAuthority := func(name string) *x509.Certificate {
+			template := *authority.Leaf
+			template.RawSubject, template.Subject.CommonName, template.MaxPathLen, template.MaxPathLenZero = nil, name, 1, false
+			if name == expiringName {
+				template.NotAfter = expiry
+			}
+			return &template
+		}
+		signCertificate := func(template, parent *x509.Certificate) []byte {
+			encoded, err := x509.CreateCertificate(rand.Reader, template, parent, template.PublicKey, authority.PrivateKey)
+			require.NoError(t, err)
+			return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})
+		}
+		root, intermediate := makeAuthority("root"), makeAuthority("intermediate")
+		require.NoError(t, os.WriteFile(files.Authority, signCertificate(root, root), 0o600))
+		chain := slices.Concat(signCertificate(leaf.Leaf, intermediate), signCertificate(intermediate, root))
+		require.NoError(t, os.WriteFile(files.Certificate, chain, 0o600))
+
+		credentials, err := security.LoadClient(files)
+		require.NoError(t, err)
+		require.WithinDuration(t, expiry, credentials.GetExpiry(), 0, "expiringName=%s", expiringName)
+	}
 }
 
 func TestTruncatedAuthorityFileIsRefused(t *testing.T) {
