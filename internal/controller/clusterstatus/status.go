@@ -26,7 +26,10 @@ func convertToMilliseconds(duration time.Duration) float64 {
 }
 
 // Builder caches the parts of a status that take time proportional to the number of shards. Its zero value is ready.
-type Builder struct{ conditions *conditionMap }
+type Builder struct {
+	conditions *conditionMap
+	racks      rackIsolation
+}
 
 // BuildStatus returns the status of the cluster.
 func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
@@ -47,7 +50,7 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 	in.addShardCounts(result, merged)
 	in.addTraffic(result)
 	in.addCatchUpEstimate(result.CatchUp)
-	result.DegradedReasons = append(in.listFaults(result, merged), linkReasons...)
+	result.DegradedReasons = slices.Concat(in.listFaults(result, merged), b.racks.listFaults(in.State.Topology), linkReasons)
 	result.Alarms = controlpb.EncodeAlarms("", in.Alarms)
 	controlpb.CollectAlarms(result)
 	controlpb.SetHeadline(result)
