@@ -30,6 +30,9 @@ func newProxyCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return attachExitCode(exitUsage, err)
 		}
+		if err := disableCoreDumps(); err != nil {
+			return err
+		}
 		if options.Endpoints, err = globals.resolveEndpoints(); err != nil {
 			return err
 		}

@@ -68,6 +68,9 @@ func runServer(
 	globals *globalFlags, command *cobra.Command, run func(context.Context, *daemon.Process) error,
 	findSelf func(cluster *config.Cluster, path string) (*config.Node, error),
 ) error {
+	if err := disableCoreDumps(); err != nil {
+		return err
+	}
 	cluster, path, err := globals.loadClusterFile()
 	if err != nil {
 		return err

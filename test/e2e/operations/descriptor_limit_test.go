@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -45,9 +47,6 @@ func TestIdleConnectionsExhaustNoDescriptors(t *testing.T) {
 	}
 
 	process := f.FindServer(nodeName)
-	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process.PID))
-	require.NoError(t, err)
-	require.Less(t, len(descriptors), descriptorLimit*3/4)
 	start := time.Now()
 	writer, err := client.Connect(f.Context, client.Options{Endpoints: []string{addresses.GRPC}})
 	require.NoError(t, err)
@@ -55,7 +54,10 @@ func TestIdleConnectionsExhaustNoDescriptors(t *testing.T) {
 	metrics, err := f.Cluster.Fetch(f.Context, process, "/metrics")
 	require.NoError(t, err)
 	require.Regexp(t, `\ntwinkv_evicted_connections_total [1-9]`, string(metrics))
-	t.Logf("descriptor count=%d; new gRPC and HTTP clients were served in %s", len(descriptors), time.Since(start))
+	descriptorCount, err := strconv.Atoi(regexp.MustCompile(`\nprocess_open_fds (\d+)\n`).FindStringSubmatch(string(metrics))[1])
+	require.NoError(t, err)
+	require.Less(t, descriptorCount, descriptorLimit*3/4)
+	t.Logf("descriptor count=%d; new gRPC and HTTP clients were served in %s", descriptorCount, time.Since(start))
 
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-2"))
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, "east-2"))

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sys/unix"
 
@@ -120,14 +121,12 @@ func (d *driver) hashDirectory(directory string) string {
 // rebootOnOldDisk rolls back a primary node behind a cut link, and deletes the proof that a reboot erases.
 func (d *driver) rebootOnOldDisk() {
 	node := d.chooseProcess(d.healthy.PrimarySite, roleStorage)
-	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", node.PID))
-	d.checkError(err)
-	watermarkPath := regexp.MustCompile(`/.*\.watermark`).Find(mappings)
+	watermarkPath := filepath.Join(d.ClusterDirectory, "run", fmt.Sprintf("twinkv-%d-%016x.watermark", os.Geteuid(), xxhash.Sum64String(node.DataDirectory)))
 	d.recordDuring(record.Event{Kind: record.EventUnresponsive, Nodes: []string{node.Name}}, func() { d.runDev("disk", "save", node.Name) })
 	d.separateSites(func() {
 		d.waitForAsyncAcknowledgments()
 		d.runDev("disk", "restore", node.Name)
-		d.checkError(os.Truncate(string(watermarkPath), 0)) // The file has a second name.
+		d.checkError(os.Truncate(watermarkPath, 0)) // The file has a second name.
 		d.runDev("start", node.Name)
 		d.sleepFor(statusSettleTime)
 	})
