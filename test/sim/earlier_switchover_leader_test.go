@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 )
 
@@ -52,15 +50,6 @@ func fenceWestWithoutConfirmation(c *Cluster) error {
 	c.RestoreSite(west)
 	c.Rejoin(west)
 	return err
-}
-
-func TestKnownIssueFenceRefusesAfterSwitchoverOfEarlierLeader(t *testing.T) {
-	t.Parallel()
-	runScenario(t, Options{Seed: 1, ShardCount: 3}, func(c *Cluster) {
-		switchToEarlierControllers(t, c)
-		err := fenceWestWithoutConfirmation(c)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotErrorIs(t, err, failover.ErrPromotionPossible) })
-	})
 }
 
 func TestFenceInNextSwitchoverOfEarlierLeaderNeedsConfirmation(t *testing.T) {

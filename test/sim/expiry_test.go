@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
@@ -96,17 +94,6 @@ func TestPauseDelaysExpiry(t *testing.T) {
 		require.Equal(t, 1, c.CountExpiringKeys(0))
 		c.RunFor(3 * time.Second)
 		require.Zero(t, c.CountExpiringKeys(0))
-	})
-}
-
-func TestTTLNeedsClusterVersion3(t *testing.T) {
-	t.Parallel()
-	versions := version.Range{Min: version.Negotiated, Max: version.Negotiated}
-	runScenario(t, Options{Seed: 1, ShardCount: 1, Versions: versions}, func(c *Cluster) {
-		c.WaitUntilSettled()
-		attempt := c.SubmitAttempt(c.FindLeader(0), c.NewExpiringPut(0, 0, time.Second))
-		require.Equal(t, command.CodeInvalid, attempt.Response.Code)
-		require.Zero(t, attempt.Entry)
 	})
 }
 

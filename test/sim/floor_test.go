@@ -13,7 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 )
@@ -260,18 +259,5 @@ func TestConsistentPromotionKeepsSyncWriteWithoutItsVoter(t *testing.T) {
 
 		_, err := u.promoteWithoutVoter(voter, failover.PromoteOptions{HoldWrites: true})
 		require.ErrorIs(t, err, failover.ErrMissingSyncWrite)
-	})
-}
-
-// A binary of version 2 could promote, and would ignore the floor.
-func TestClusterVersion2RefusesBothSitesOutsideSync(t *testing.T) {
-	t.Parallel()
-	runScenario(t, Options{Seed: 1, Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}, func(c *Cluster) {
-		c.WaitUntilSettled()
-		require.Equal(t, command.CodeOK, c.runAttempt(c.NewPut(0, 0).RequireBothSites()))
-		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
-		c.RunFor(10 * time.Second)
-		require.Equal(t, command.CodeSecondaryUnavailable, c.runAttempt(c.NewPut(0, 0).RequireBothSites()))
-		require.Equal(t, command.CodeSecondaryUnavailable, c.runAttempt(c.NewGet(0, 0).RequireBothSites()))
 	})
 }

@@ -464,37 +464,8 @@ func TestRandomOutagePromotions(t *testing.T) {
 	})
 }
 
-// At cluster version 2 nothing proves the end of sync, so only a complete snapshot after it is a consistent point.
-func TestPointAtClusterVersion2(t *testing.T) {
-	for name, test := range map[string]struct {
-		step     pointStep
-		expected error
-	}{
-		"sync":  {makeWaitStep(0, succeedsWithWholeSite), failover.ErrUnprovenOrder},
-		"async": {connectedAsyncStep, nil},
-	} {
-		t.Run(name, func(t *testing.T) {
-			options := Options{Seed: 1, ShardCount: 6, Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}
-			runScenario(t, options, func(c *Cluster) {
-				s := newPointCluster(t, c, exposeByWrite)
-				test.step.run(s)
-				s.writeBoth()
-				c.Network.CutLink()
-				u := &unevenCluster{Cluster: c, t: t, removals: removalRecorder{}}
-				c.RunFor(5 * time.Second)
-				u.fencePrimary()
-				report, err := u.promoteConsistently(failover.PromoteOptions{})
-				if require.ErrorIs(t, err, test.expected); err == nil {
-					require.NotEmpty(t, report.Snapshot)
-					c.CheckConsistentPromotion(report)
-				}
-			})
-		})
-	}
-}
-
 func TestPointAfterUpgradeInSync(t *testing.T) {
-	options := Options{Seed: 1, ShardCount: 6, Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}
+	options := Options{Seed: 1, ShardCount: 6, Versions: version.Range{Min: version.V4, Max: version.V4}}
 	runScenario(t, options, func(c *Cluster) {
 		for _, p := range c.Processes {
 			c.WaitUntilSettled()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -79,25 +78,6 @@ func TestSecondPromotionWithLossMakesEarlierExportConflict(t *testing.T) {
 		require.Subset(t, []reconcile.Reason{reconcile.ReasonLaterPromotion}, reasons)
 		require.Empty(t, s.readContents())
 	})
-}
-
-// Version 2 keeps no tombstone of a rejection, so only held writes rule one out.
-func TestClusterVersion2AppliesConditionalWritesOnlyWhileHeld(t *testing.T) {
-	for _, isHeld := range []bool{false, true} {
-		t.Run(fmt.Sprint("held=", isHeld), func(t *testing.T) {
-			runReconcileTest(t, Options{Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}, func(s *reconciledShard) {
-				file, _, _ := s.dropTransactions(failover.PromoteOptions{HoldWrites: isHeld})
-				if isHeld {
-					require.Empty(t, s.applyExport(file))
-					require.Equal(t, s.getLastState(), s.readContents())
-					return
-				}
-				_, err := s.tryApply(file, false)
-				require.ErrorContains(t, err, "cluster version 2 cannot check")
-				require.Empty(t, s.readContents())
-			})
-		})
-	}
 }
 
 func TestDroppedRestoreIsConflict(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -136,7 +135,7 @@ func TestWriteIsNotAppliedWithoutItsCause(t *testing.T) {
 }
 
 func TestDivergedConditionKeyIsConflictWithHeldWrites(t *testing.T) {
-	runAtVersions3And4(t, Options{}, func(s *reconciledShard) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		s.retainUncommittedCommand(s.newConditionalPut("canceled0", "paid0", 0), func() {
 			s.commitConditionalPut("paid0", "canceled0", 0)
 			s.commitConditionalPut("paid1", "canceled1", 0)
@@ -145,19 +144,6 @@ func TestDivergedConditionKeyIsConflictWithHeldWrites(t *testing.T) {
 		require.Equal(s.t, []reconcile.Reason{reconcile.ReasonKeyDiverged}, s.applyExport(file))
 		require.NotEmpty(s.t, s.readValue("paid1"))
 		require.Len(s.t, s.readContents(), 2)
-	})
-}
-
-func TestClusterVersion3ChecksConditionKeysOnlyWhileHeld(t *testing.T) {
-	runReconcileTest(t, Options{Versions: version.Range{Min: version.Negotiated, Max: version.V3}}, func(s *reconciledShard) {
-		s.cutLinkUntilAsync()
-		s.commitTransaction(s.makePut("order0", 0))
-		s.commitConditionalPut("paid0", "canceled0", 0)
-		s.promoteAfterLoss(east, failover.PromoteOptions{})
-		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
-		_, err := s.tryApply(file, false)
-		require.ErrorContains(t, err, "cluster version 3 cannot check")
-		require.Empty(t, s.readContents())
 	})
 }
 

@@ -3,11 +3,9 @@ package sim
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -26,20 +24,16 @@ func (s *reconciledShard) applyAfterDivergence(runSuccessor func()) (predicted, 
 
 // The dry run does not create the counter, whose absence at the second addition is not due to the retained entry.
 func TestDryRunListsNoCreatedKeyAsDiverged(t *testing.T) {
-	for name, options := range map[string]Options{"version 3": reconcileVersion3Options, "version 4": {}} {
-		t.Run(name, func(t *testing.T) {
-			runReconcileTest(t, options, func(s *reconciledShard) {
-				s.commitTransaction(s.makePut("unrelated0", 0))
-				predicted, actual := s.applyAfterDivergence(func() {
-					s.commitTransaction(s.makeAddition("balance0", 73))
-					s.commitTransaction(s.makeAddition("balance0", -4))
-				})
-				require.Empty(t, actual)
-				require.Equal(t, "69", s.readValue("balance0"))
-				require.Empty(t, predicted)
-			})
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		s.commitTransaction(s.makePut("unrelated0", 0))
+		predicted, actual := s.applyAfterDivergence(func() {
+			s.commitTransaction(s.makeAddition("balance0", 73))
+			s.commitTransaction(s.makeAddition("balance0", -4))
 		})
-	}
+		require.Empty(t, actual)
+		require.Equal(t, "69", s.readValue("balance0"))
+		require.Empty(t, predicted)
+	})
 }
 
 // The unconditional put replaces the retained value before the conditional one reads the key.
@@ -70,11 +64,4 @@ func (s *reconciledShard) applyRepeatedDelete() []reconcile.Conflict {
 
 func TestApplyRestoresRepeatedDeleteAfterDivergence(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) { require.Empty(t, s.applyRepeatedDelete()) })
-}
-
-func TestKnownIssueVersion3ApplyListsRepeatedDeleteAsDiverged(t *testing.T) {
-	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
-		conflicts := s.applyRepeatedDelete()
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, conflicts) })
-	})
 }

@@ -28,7 +28,7 @@ func (s *reconciledShard) requireReleaseWithoutHold() {
 }
 
 func TestApplyRemovesExpiredKeyOfCondition(t *testing.T) {
-	runAtVersions3And4(t, Options{}, func(s *reconciledShard) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		s.cutLinkUntilAsync()
 		s.commitExpiringHold(time.Minute)
 		s.releaseExpiredHold(time.Minute)

@@ -12,21 +12,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
-
-// runAtVersions3And4 runs script with and without the formats of cluster version 4.
-func runAtVersions3And4(t *testing.T, options Options, script func(*reconciledShard)) {
-	t.Parallel()
-	for _, clusterVersion := range []version.Version{version.V3, version.V4} {
-		t.Run(fmt.Sprint("version=", clusterVersion), func(t *testing.T) {
-			options := options
-			options.Versions = version.Range{Min: version.Negotiated, Max: clusterVersion}
-			runReconcileTest(t, options, script)
-		})
-	}
-}
 
 func (s *reconciledShard) recoverWithout(deadNodes ...string) {
 	s.RunFor(10 * time.Second)
@@ -62,7 +49,7 @@ func (s *reconciledShard) dropWritesByRecovery() (dropped *Operation) {
 }
 
 func TestExportIgnoresStoresFromBeforeForcedRecovery(t *testing.T) {
-	runAtVersions3And4(t, Options{}, func(s *reconciledShard) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		s.dropWritesByRecovery()
 		s.RestoreSite(east)
 		s.WaitUntilSettled()
@@ -116,7 +103,7 @@ func (s *reconciledShard) recoverFromLaggingReplica() shardContents {
 }
 
 func TestExportHasWritesWithIndexesOfRetainedEntries(t *testing.T) {
-	runAtVersions3And4(t, Options{NodeCount: 2, CheckpointSize: 64 << 20}, func(s *reconciledShard) {
+	runReconcileTest(t, Options{NodeCount: 2, CheckpointSize: 64 << 20}, func(s *reconciledShard) {
 		s.recoverFromLaggingReplica()
 		s.commitTransaction(s.makeAddition("payment0", 5), command.Write{Key: s.makeKey("hold1/0"), Delete: true})
 		expected := s.getLastState()
@@ -130,20 +117,16 @@ func TestExportHasWritesWithIndexesOfRetainedEntries(t *testing.T) {
 }
 
 func TestMergedExportKeepsKeysThatOnlyPromotedSiteRetained(t *testing.T) {
-	runAtVersions3And4(t, Options{NodeCount: 2, CheckpointSize: 8 << 10, MaxArchiveSize: 8 << 10}, func(s *reconciledShard) {
+	runReconcileTest(t, Options{NodeCount: 2, CheckpointSize: 8 << 10, MaxArchiveSize: 8 << 10}, func(s *reconciledShard) {
 		survivor := s.GetLayout(0)[1]
 		retained := s.recoverFromLaggingReplica()
 		s.commitPayments(200)
 		s.RunFor(30 * time.Second)
 		s.promoteAfterLoss(east, heldPromotion)
-		file, summary := s.exportDisks(survivor)
+		file, _ := s.exportDisks(survivor)
 		require.Contains(s.t, string(file), "balance0")
 		require.NotContains(s.t, string(file), "missed0")
 		expected := reconcile.ReasonKeyDiverged // A retained entry may have deleted any key that the merged transaction writes.
-		if s.Options.Versions.Max < version.V4 {
-			expected = reconcile.ReasonUnproven
-			require.Len(s.t, summary.Unreadable, 1)
-		}
 		require.Equal(s.t, []reconcile.Reason{expected}, s.applyExport(file)[:1])
 		require.Equal(s.t, retained, s.readContents())
 	})

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
@@ -51,12 +49,5 @@ func TestTransactionsOfMergedConflictAreListed(t *testing.T) {
 		require.Zero(t, summary.SkippedCount)
 		require.Len(t, summary.Conflicts, 3)
 		require.Equal(t, reconcile.ReasonEarlierConflict, summary.Conflicts[1].Reason)
-	})
-}
-
-func TestKnownIssueVersion3PassesTransactionsOfMergedConflict(t *testing.T) {
-	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
-		summary := s.applyAfterMergedConflict()
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Len(t, summary.Conflicts, 3) })
 	})
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -177,76 +176,6 @@ func TestUncommittedReapplicationsReturnOnce(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A shard of cluster version 3 does not record which writes the other export has put back.
-func TestVersion3UncommittedReapplicationsReturnOnce(t *testing.T) {
-	for _, firstCount := range []int{0, 1, 4, 6} { // The transactions that the first export applies before the second.
-		for _, isFinalized := range []bool{false, true} {
-			t.Run(fmt.Sprintf("count=%d,finalized=%t", firstCount, isFinalized), func(t *testing.T) {
-				runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
-					file, secondFile := s.exportUncommittedReapplications()
-					lines := bytes.SplitAfter(file, []byte("\n"))
-					require.Empty(t, s.applyExport(bytes.Join(lines[:firstCount+firstCount/2], nil)))
-					if isFinalized && firstCount > 0 {
-						s.Rejoin(west)
-						s.upgradeAndFinalize()
-					}
-					expected := slices.Repeat([]reconcile.Reason{reconcile.ReasonEarlierExport}, 6-firstCount)
-					reasons := s.applyExport(secondFile)
-					require.Equal(t, s.states[firstCount], s.readContents())
-					require.ElementsMatch(t, expected, reasons)
-					if isFinalized && firstCount == 0 {
-						s.Rejoin(west)
-						s.upgradeAndFinalize()
-					}
-					for _, next := range [][]byte{file, secondFile} {
-						require.Empty(t, s.applyExport(next))
-						require.Equal(t, s.getLastState(), s.readContents())
-					}
-				})
-			})
-		}
-	}
-}
-
-// The uncommitted sum of a client lacks the addition that the first export puts back after the second promotion.
-func TestVersion3UncommittedSumDoesNotReplaceEarlierExport(t *testing.T) {
-	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
-		restoreLink := s.cutLinkUntilAsync()
-		s.commitTransaction(s.makeAddition("counter0", 5))
-		s.promoteAfterLoss(east, failover.PromoteOptions{})
-		restoreLink()
-		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
-		s.Rejoin(east)
-		s.WaitUntilSettled()
-		s.RunFor(5 * time.Second)
-		s.commitTransaction(s.makePut("committed0", 0))
-		restoreLink = s.Network.CutLink()
-		s.SubmitAttempt(s.FindLeader(0), s.NewWrite(0, command.Command{Writes: []command.Write{s.makeAddition("counter0", 1)}}))
-		s.RunFor(300 * time.Millisecond)
-		s.promoteAfterLoss(west, heldPromotion)
-		restoreLink()
-		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
-		require.Empty(t, s.applyExport(file))
-		require.Equal(t, []reconcile.Reason{reconcile.ReasonEarlierExport}, s.applyExport(secondFile))
-		s.Rejoin(west)
-		s.upgradeAndFinalize()
-		require.Equal(t, []reconcile.Reason{reconcile.ReasonEarlierExport}, s.applyExport(secondFile))
-		require.Equal(t, "5", s.readValue("counter0"))
-	})
-}
-
-// An operator who has lost the first export can apply the second after `upgrade finalize`.
-func TestUncommittedReapplicationsReturnAfterFinalize(t *testing.T) {
-	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
-		_, secondFile := s.exportUncommittedReapplications()
-		require.Contains(t, s.applyExport(secondFile), reconcile.ReasonEarlierExport)
-		s.Rejoin(west)
-		s.upgradeAndFinalize()
-		require.Empty(t, s.applyExport(secondFile))
-		require.Equal(t, s.getLastState(), s.readContents())
-	})
 }
 
 // The merged transaction has a reapplied write, and a client's write of a key whose dropped write never returned.

@@ -5,12 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -46,15 +43,6 @@ func TestExportAfterPromotedDisksAreReplaced(t *testing.T) {
 		response, err := s.callLeader(&twinkvv1.GetStatusRequest{})
 		require.NoError(t, err)
 		require.Contains(t, response.(*twinkvv1.Status).Promotion.ExportedStores, uint32(unrecordedStore))
-	})
-}
-
-func TestKnownIssueVersion3ExportNeedsPromotedDisk(t *testing.T) {
-	runReconcileTest(t, Options{NodeCount: 2, Versions: version.Range{Min: version.Negotiated, Max: version.V3}}, func(s *reconciledShard) {
-		s.dropTransactions(failover.PromoteOptions{})
-		s.replacePromotedDisks()
-		_, err := s.NewCoordinator(nil).ReadPlan() // This is the first step of `dr reconcile`.
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }
 

@@ -7,14 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
 // The replica whose log the promotion chose dies before its lagging partner has received that log.
 func TestExportFollowsForcedRecoveryAfterPromotion(t *testing.T) {
-	runAtVersions3And4(t, Options{}, func(s *reconciledShard) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		layout := s.GetLayout(0)
 		s.commitTransaction(s.makeAddition("source0", 100))
 		s.RunFor(time.Second)
@@ -35,18 +33,5 @@ func TestExportFollowsForcedRecoveryAfterPromotion(t *testing.T) {
 		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
 		require.Empty(s.t, s.applyExport(slices.Concat(earlierFile, file)))
 		require.Equal(s.t, s.getLastState(), s.readContents())
-	})
-}
-
-func TestClusterVersion2RefusesExportWithTTLBeforeApplying(t *testing.T) {
-	runReconcileTest(t, Options{Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}, func(s *reconciledShard) {
-		last := s.commitTransaction(s.makePut("retained0", 0)).Response.Result.Version
-		s.promoteAfterLoss(east, heldPromotion)
-		expiring := s.makePut("expiring0", 0)
-		expiring.Expiry = command.MakeExpiry(time.Hour, time.Time{})
-		file := s.encodeExport(last, command.ReapplicationRules{}, []command.Write{s.makePut("permanent0", 0)}, []command.Write{expiring})
-		_, err := s.tryApply(file, false)
-		require.ErrorContains(t, err, "upgrade finalize")
-		require.Equal(t, s.getLastState(), s.readContents())
 	})
 }

@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // retryAfterUndoneRevert returns the result of a retry whose first execution an undone revert has brought back. Its second
@@ -34,12 +32,5 @@ func TestApplyKeepsRecordOfRevertedWrite(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		require.True(t, s.retryAfterUndoneRevert().Replayed)
 		require.Equal(t, "100", s.readValue("balance0"))
-	})
-}
-
-func TestKnownIssueVersion3ApplyReplacesRecordOfRevertedWrite(t *testing.T) {
-	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
-		result := s.retryAfterUndoneRevert()
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, result.Replayed) })
 	})
 }

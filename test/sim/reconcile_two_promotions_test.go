@@ -2,13 +2,11 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -73,18 +71,6 @@ func (s *reconciledShard) exportRedemptions() (file, secondFile []byte) {
 	})
 }
 
-func TestEarlierExportConflictsWithVersion3Delete(t *testing.T) {
-	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
-		file, secondFile := s.exportRedemptions()
-		require.Empty(t, s.applyExport(secondFile))
-		require.NotEmpty(t, s.readValue("second0"))
-		s.Rejoin(west)
-		s.upgradeAndFinalize()
-		require.Equal(t, []reconcile.Reason{reconcile.ReasonPossiblyDeleted}, s.applyExport(file))
-		require.Empty(t, s.readValue("first0"))
-	})
-}
-
 func TestEarlierExportConflictsWithReappliedDelete(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		file, secondFile := s.exportRedemptions()
@@ -92,46 +78,6 @@ func TestEarlierExportConflictsWithReappliedDelete(t *testing.T) {
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(file))
 		require.Empty(t, s.readValue("first0"))
 		require.NotEmpty(t, s.readValue("second0"))
-	})
-}
-
-func TestVersion3UncommittedRetryIsAppliedOnce(t *testing.T) {
-	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
-		file, secondFile := s.exportUncommittedCommand(func() *Operation {
-			original := s.commitTransaction(s.makePut("job0", 0))
-			s.commitTransaction(command.Write{Key: s.makeKey("job0"), Delete: true})
-			return &Operation{Command: original.Command, request: command.Request{Command: original.request.Command}}
-		})
-		require.Empty(t, s.applyExport(file))
-		require.Empty(t, s.readValue("job0"))
-		require.Equal(t, []reconcile.Reason{reconcile.ReasonEarlierExport}, s.applyExport(secondFile))
-		require.Empty(t, s.readValue("job0"))
-	})
-}
-
-func TestVersion3CompletesInterruptedTransactionAfterSecondPromotion(t *testing.T) {
-	options := reconcileVersion3Options
-	options.CheckpointSize = 64 << 20
-	runReconcileTest(t, options, func(s *reconciledShard) {
-		s.skipVersions()
-		s.CreateSnapshot(time.Minute)
-		last := s.commitTransaction(command.Write{Key: s.makeKey("absent0"), Delete: true}).Response.Result.Version
-		s.promoteAfterLoss(east, heldPromotion)
-		var writes []command.Write
-		for index := range largeKeyCount {
-			writes = append(writes, s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
-		}
-		file := s.encodeExport(last, command.ReapplicationRules{}, writes)
-		s.Rejoin(east)
-		s.WaitUntilSettled()
-		s.applyFirstParts(file)
-		s.RunFor(5 * time.Second)
-		s.promoteAfterLoss(west, heldPromotion)
-		require.Equal(t, []base.ShardID{0}, s.listPartlyAppliedShards())
-		_, err := s.tryApply(file, false)
-		require.NoError(t, err)
-		require.Len(t, s.readContents(), largeKeyCount)
-		require.Empty(t, s.listPartlyAppliedShards())
 	})
 }
 
@@ -161,27 +107,19 @@ func TestEarlierExportConflictsWithReappliedCondition(t *testing.T) {
 }
 
 func TestEarlierExportFollowsUnrelatedLaterExport(t *testing.T) {
-	for name, options := range map[string]Options{"version=3": reconcileVersion3Options, "version=4": {}} {
-		t.Run(name, func(t *testing.T) {
-			runReconcileTest(t, options, func(s *reconciledShard) {
-				s.commitTransaction(s.makeAddition("counter0", 1))
-				file, secondFile := s.exportUncommittedCommand(func() *Operation {
-					for range 2 {
-						s.commitTransaction(s.makeAddition("counter0", 1), s.makeAddition("created0", 1))
-					}
-					s.commitTransaction(command.Write{Key: s.makeKey("absent0"), Delete: true})
-					return s.makeWriteUnlessPresent("second0", "unwritten0")
-				})
-				require.Empty(t, s.applyExport(secondFile))
-				if name == "version=3" {
-					s.Rejoin(west)
-					s.upgradeAndFinalize()
-				}
-				require.Empty(t, s.applyExport(file))
-				require.Equal(t, []string{"3", "2"}, []string{s.readValue("counter0"), s.readValue("created0")})
-			})
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		s.commitTransaction(s.makeAddition("counter0", 1))
+		file, secondFile := s.exportUncommittedCommand(func() *Operation {
+			for range 2 {
+				s.commitTransaction(s.makeAddition("counter0", 1), s.makeAddition("created0", 1))
+			}
+			s.commitTransaction(command.Write{Key: s.makeKey("absent0"), Delete: true})
+			return s.makeWriteUnlessPresent("second0", "unwritten0")
 		})
-	}
+		require.Empty(t, s.applyExport(secondFile))
+		require.Empty(t, s.applyExport(file))
+		require.Equal(t, []string{"3", "2"}, []string{s.readValue("counter0"), s.readValue("created0")})
+	})
 }
 
 func (s *reconciledShard) makeWriteUnlessPresent(writtenName, absentName string) *Operation {
@@ -209,7 +147,7 @@ func TestLaterExportDoesNotSplitRevertOfEarlierExport(t *testing.T) {
 }
 
 func TestEarlierExportWithoutConditionsIsRefusedAfterLaterExport(t *testing.T) {
-	runReconcileTest(t, reconcileVersion3Options, func(s *reconciledShard) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
 		s.commitTransaction(s.makeAddition("counter0", 1))
 		file, secondFile := s.exportFromIdleShard(func() *Operation {
 			s.commitTransaction(s.makeAddition("counter0", 1))

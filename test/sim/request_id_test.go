@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -34,27 +32,22 @@ func TestRequestIDSurvivesOscillatingClock(t *testing.T) {
 // Each repetition is sent at the end of the deduplication window, and has the longest delay that the servers accept.
 // The first calls cover every offset within a period of the shard.
 func TestRequestIDSurvivesDelayedRepetition(t *testing.T) {
-	for _, clusterVersion := range []version.Version{version.V3, version.V4} {
-		t.Run(fmt.Sprintf("version=%d", clusterVersion), func(t *testing.T) {
-			t.Parallel()
-			versions := version.Range{Min: version.Negotiated, Max: clusterVersion}
-			runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1, Versions: versions}, func(c *Cluster) {
-				const writeInterval, repetitionCount = 20 * time.Second, 35
-				const delayInWrites = int((kv.DefaultDeduplicationWindow + inputage.MaxDelay) / writeInterval)
-				c.WaitUntilSettled()
-				writes := make([]*Operation, delayInWrites+repetitionCount)
-				for index := range writes {
-					writes[index] = c.NewPut(0, 0)
-					c.RunOperations(time.Second, writes[index])
-					if index >= delayInWrites {
-						original := writes[index-delayInWrites]
-						repetition := &Operation{Command: original.Command, request: command.Request{Command: original.request.Command}}
-						c.RunOperations(time.Second, repetition)
-						require.True(t, repetition.Response.Result.Replayed, "age=%s", c.now-original.StartedAt)
-					}
-					c.RunFor(writeInterval)
-				}
-			})
-		})
-	}
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		const writeInterval, repetitionCount = 20 * time.Second, 35
+		const delayInWrites = int((kv.DefaultDeduplicationWindow + inputage.MaxDelay) / writeInterval)
+		c.WaitUntilSettled()
+		writes := make([]*Operation, delayInWrites+repetitionCount)
+		for index := range writes {
+			writes[index] = c.NewPut(0, 0)
+			c.RunOperations(time.Second, writes[index])
+			if index >= delayInWrites {
+				original := writes[index-delayInWrites]
+				repetition := &Operation{Command: original.Command, request: command.Request{Command: original.request.Command}}
+				c.RunOperations(time.Second, repetition)
+				require.True(t, repetition.Response.Result.Replayed, "age=%s", c.now-original.StartedAt)
+			}
+			c.RunFor(writeInterval)
+		}
+	})
 }

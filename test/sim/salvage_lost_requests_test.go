@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -47,30 +45,6 @@ func TestLostRequestIDsEndByElapsedTime(t *testing.T) {
 		later := c.NewPut(0, 1)
 		c.RunOperations(time.Second, later)
 		require.Equal(t, command.StatusApplied, later.Response.Result.Status)
-	})
-}
-
-func TestVersion3ImportWaitsForRetriesOfLostRequestIDs(t *testing.T) {
-	t.Parallel()
-	versions := version.Range{Min: version.Negotiated, Max: version.V3}
-	runScenario(t, Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 1, Versions: versions}, func(c *Cluster) {
-		c.damageRequestIDs()
-		for _, p := range c.GetLayout(0) {
-			require.NoError(t, p.Storage.State.GetEngine().Flush())
-			p.holdDown()
-		}
-		c.HasChangedNodes, c.AllowsRebuilds = true, true
-		c.RunFor(5 * time.Second)
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
-		require.ErrorContains(t, err, "repeat the command after")
-
-		c.RunFor(20 * time.Minute)
-		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
-		var unconfirmed *failover.UnconfirmedLossError
-		require.ErrorAs(t, err, &unconfirmed)
-		_, err = c.confirmImportLoss(unconfirmed)
-		require.NoError(t, err)
-		c.RunOperations(time.Minute, c.NewScan(0))
 	})
 }
 

@@ -5,14 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 )
 
@@ -128,15 +125,5 @@ func TestStatedStateIDDoesNotLimitSkip(t *testing.T) {
 		require.Greater(t, report.StateId, uint64(3*forgottenOutageCount+1), "I5")
 		c.RestoreSite(west)
 		c.CheckPromotion(report)
-	})
-}
-
-func TestKnownIssueVersion3OldDisksReuseStateIDs(t *testing.T) {
-	t.Parallel()
-	options := Options{Seed: 1, NodeCount: 2, ShardCount: 1, Versions: version.Range{Min: version.Negotiated, Max: version.V3}}
-	runScenario(t, options, func(c *Cluster) {
-		report, lostStateID := c.promoteOldDisks(t)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, report.StateId, lostStateID, "I5") })
-		c.rejoinAfterOldDisks(t)
 	})
 }

@@ -7,22 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // A forgets that it promoted the third voter and committed with it. B learned of the promotion from that voter, so it
 // has no witness of A's lost batches.
 func TestRolledBackVoterWaitsForPromotedThirdVoter(t *testing.T) {
 	runSchedule(t, makeThirdVoterRollbackScript(t))
-}
-
-func TestRolledBackVoterWaitsForPromotedThirdVoterAtVersion2(t *testing.T) {
-	options := Options{NodeCount: 3, Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}
-	runThirdVoterTest(t, options, func(c *Cluster, layout shardLayout) {
-		c.RunFor(time.Second)
-		makeThirdVoterRollbackScript(t)(c, layout[0], layout[1], layout[2], layout[3])
-		c.startAllExcept()
-	})
 }
 
 func makeThirdVoterRollbackScript(t *testing.T) func(c *Cluster, a, b, s, l *Process) {

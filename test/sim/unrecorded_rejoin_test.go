@@ -12,14 +12,14 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
-// version3Caller models nodes of cluster version 3, which do not know NodeState.Rejoined.
+// version3Caller models nodes that have started on disks of cluster version 3, which record no rejoin.
 type version3Caller struct{ failover.Caller }
 
 func (c version3Caller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failover.Reply {
 	replies := c.Caller.CallNodes(nodes, request, timeout)
 	for _, reply := range replies {
 		if state := reply.Response.GetState(); state != nil {
-			state.Rejoined = false
+			state.Rejoined, state.Membership.Topology.ClusterVersion = false, uint32(version.V3)
 		}
 	}
 	return replies
@@ -27,7 +27,7 @@ func (c version3Caller) CallNodes(nodes []topology.Node, request *failoverpb.Req
 
 func TestVersion3NodesNeedSilentSiteThatHasRejoined(t *testing.T) {
 	t.Parallel()
-	runScenario(t, Options{Seed: 1, NodeCount: 3, ShardCount: 1, Versions: version.Range{Min: version.V3, Max: version.V3}}, func(c *Cluster) {
+	runScenario(t, Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *Cluster) {
 		c.promoteAndRejoin()
 		c.DestroySite(east)
 		deadNodes := holdDownNodes(c.FindLeader(0))

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -42,11 +41,6 @@ func (s *scenario) stopControllersTemporarily() {
 			s.Schedule(5*time.Second, controller.Start)
 		}
 	}
-}
-
-func TestKnownIssueVersion3ApplyIgnoresRestore(t *testing.T) {
-	counts := runChild(t, 1, "-script=apply-after-version-3-restore").Counts
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 1, counts["conflict key_restored"]) })
 }
 
 // applyAfterRewind drops the put and the delete of one key. It restores a later backup, or reverts to an earlier time, and applies.

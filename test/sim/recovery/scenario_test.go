@@ -13,7 +13,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -88,12 +87,6 @@ func runScenario(seed uint64) seedResult {
 		}
 		if containsAny(*scriptName, "salvage-after", "import-after") {
 			options.NodeCount, options.ShardCount = 3, 1
-		}
-		if *scriptName == "version-3-shared-range" {
-			options.NodeCount, options.ShardCount = 2, 2
-		}
-		if containsAny(*scriptName, "version-3") {
-			options.Versions = version.Range{Min: version.V3, Max: version.V3}
 		}
 		if *printsLog {
 			options.Log = os.Stderr

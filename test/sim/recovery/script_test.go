@@ -13,20 +13,16 @@ import (
 
 // scripts replace the random steps, and have a history_retention of an hour. The key is the value of -script.
 var scripts = map[string]func(*scenario){
-	"base-on-restarted-node":          func(s *scenario) { s.continueBackupAfterCrash(true) },
-	"base-on-stopped-node":            func(s *scenario) { s.continueBackupAfterCrash(false) },
-	"apply-after-restore":             func(s *scenario) { s.applyAfterRewind(true) },
-	"apply-after-version-3-restore":   func(s *scenario) { s.applyAfterRewind(true) },
-	"apply-after-revert":              func(s *scenario) { s.applyAfterRewind(false) },
-	"revert-after-removal":            (*scenario).revertAfterRemoval,
-	"revert-to-late-time":             (*scenario).revertToUnreplicatedTime,
-	"revert-with-lagging-shard":       (*scenario).revertWithLaggingShard,
-	"salvage-before-apply":            func(s *scenario) { s.applyAfterSalvage(false) },
-	"salvage-between-applies":         func(s *scenario) { s.applyAfterSalvage(true) },
-	"short-history-version-3-restore": (*scenario).restoreWithShortHistory,
-	"version-3-salvage-after-apply":   (*scenario).salvageAfterApply,
-	"version-3-shared-range":          (*scenario).salvageSharedRange,
-	"version-3-import-after-restore":  (*scenario).importAfterRestore,
+	"base-on-restarted-node":    func(s *scenario) { s.continueBackupAfterCrash(true) },
+	"base-on-stopped-node":      func(s *scenario) { s.continueBackupAfterCrash(false) },
+	"apply-after-restore":       func(s *scenario) { s.applyAfterRewind(true) },
+	"apply-after-revert":        func(s *scenario) { s.applyAfterRewind(false) },
+	"revert-after-removal":      (*scenario).revertAfterRemoval,
+	"revert-to-late-time":       (*scenario).revertToUnreplicatedTime,
+	"revert-with-lagging-shard": (*scenario).revertWithLaggingShard,
+	"salvage-before-apply":      func(s *scenario) { s.applyAfterSalvage(false) },
+	"salvage-between-applies":   func(s *scenario) { s.applyAfterSalvage(true) },
+	"short-history-restore":     (*scenario).restoreWithShortHistory,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
 		for range 3 {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestVersion3RestoreFollowsExpiryOfHistory(t *testing.T) {
-	assert.Equal(t, 2, runChild(t, 1, "-script=short-history-version-3-restore").Counts["restore with a short history"])
+func TestRestoreFollowsExpiryOfHistory(t *testing.T) {
+	assert.Equal(t, 2, runChild(t, 1, "-script=short-history-restore").Counts["restore with a short history"])
 }
 
 // restoreWithShortHistory overwrites a shard whose request IDs are older than its history.
