@@ -81,6 +81,7 @@ func TestStatusOfDestroyedSecondarySite(t *testing.T) {
 // A log-only third voter protects the shard, but is no copy of its data.
 func TestStatusOfDeadPrimaryNodesWithThirdVoter(t *testing.T) {
 	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+		c.preventOptionalCopies()
 		observer := layout[topology.SlotLearner]
 		layout[topology.SlotPrimaryVoter].Kill()
 		c.RunFor(maxStatusStaleness)
