@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 type event struct {
 	at     time.Duration
@@ -11,21 +8,39 @@ type event struct {
 	action func()
 }
 
-// eventHeap orders events by time, then by creation.
-type eventHeap []event
-
-func (h eventHeap) Len() int      { return len(h) }
-func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *eventHeap) Push(x any)   { *h = append(*h, x.(event)) }
-
-func (h eventHeap) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].serial < h[j].serial
+// precedes orders events by time, then by creation.
+func (e *event) precedes(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.serial < other.serial
 }
 
-func (h *eventHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+// eventHeap is a binary min-heap. With container/heap, it took 5% of a simulation's CPU time.
+type eventHeap []event
+
+func (h *eventHeap) addEvent(added event) {
+	*h = append(*h, added)
+	h.siftUp(len(*h)-1, added)
+}
+
+// siftUp stores moved at the vacant index, or at one of its ancestors.
+func (h eventHeap) siftUp(index int, moved event) {
+	for index > 0 && moved.precedes(&h[(index-1)/2]) {
+		h[index], index = h[(index-1)/2], (index-1)/2
+	}
+	h[index] = moved
+}
+
+func (h *eventHeap) takeFirst() event {
+	events, lastIndex := *h, len(*h)-1
+	first, index := events[0], 0
+	for child := 1; child < lastIndex; child = 2*index + 1 {
+		if child+1 < lastIndex && events[child+1].precedes(&events[child]) {
+			child++
+		}
+		events[index], index = events[child], child
+	}
+	events.siftUp(index, events[lastIndex])
+	*h = events[:lastIndex]
+	return first
 }
 
 // GetTime returns the true time since the simulation started.
@@ -34,17 +49,7 @@ func (c *Cluster) GetTime() time.Duration { return c.now }
 // Schedule runs action after delay. The action must not advance time.
 func (c *Cluster) Schedule(delay time.Duration, action func()) {
 	c.eventCount++
-	c.events = append(c.events, event{at: c.now + max(delay, 0), serial: c.eventCount, action: action})
-	heap.Fix(&c.events, len(c.events)-1) // heap.Push would allocate.
-}
-
-// takeFirst is heap.Pop without its allocation.
-func (h *eventHeap) takeFirst() event {
-	first, lastIndex := (*h)[0], len(*h)-1
-	(*h)[0] = (*h)[lastIndex]
-	*h = (*h)[:lastIndex]
-	heap.Fix(h, 0)
-	return first
+	c.events.addEvent(event{at: c.now + max(delay, 0), serial: c.eventCount, action: action})
 }
 
 // RunUntil processes events until condition holds after one, or timeout has passed. It reports whether
