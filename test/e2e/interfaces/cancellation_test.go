@@ -112,7 +112,9 @@ func prepareLargeReads(t *testing.T, f *e2e.Fixture) map[string]proto.Message {
 func TestStalledAndCanceledCallsReleaseMemoryAndFiles(t *testing.T) {
 	const callCount, maxHeapGrowth = 8, 8 << 20
 	t.Parallel()
-	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ControllersPerSite: 1, ShardCount: 1, Environment: []string{"GODEBUG=memprofilerate=1"}})
+	// With whole stacks, a profile has so many records that its response can exceed the write timeout of the HTTP server.
+	environment := []string{"GODEBUG=memprofilerate=1,profstackdepth=4"}
+	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ControllersPerSite: 1, ShardCount: 1, Environment: environment})
 	node, largeReads := f.FindServer("east-1"), prepareLargeReads(t, f)
 	connection, err := rpc.Endpoints{DialOptions: []grpc.DialOption{grpc.WithStaticStreamWindowSize(64 << 10)}}.Dial(node.GRPCAddress)
 	require.NoError(t, err)
