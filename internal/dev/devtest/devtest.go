@@ -21,11 +21,20 @@ import (
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 )
 
-const startTimeout = 2 * time.Minute
+const (
+	startTimeout = 2 * time.Minute
+	// cacheSize is the cache of a test's storage node, and so the size of the ballast that the node preallocates.
+	cacheSize = 32 << 20
+	// binaryVariable is the environment variable in which test/run names the executable that it has built.
+	binaryVariable = "TWINKV_TEST_BINARY"
+)
 
 // buildBinary leaves the executable in the Go build cache, where the tests of all packages share it. It locks the
 // module's directory, or each concurrent test process would compile every package.
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(binaryVariable); path != "" {
+		return path, nil
+	}
 	modulePath, err := runGo("list", "-m", "-f", "{{.Dir}}")
 	if err != nil {
 		return "", err
@@ -58,7 +67,7 @@ func GetBinaryPath(tb testing.TB) string {
 }
 
 // StartCluster starts a cluster that stops with the test, and logs the end of each process's output
-// if the test fails. It defaults to 4 storage nodes and 64 shards, and skips the test under -short.
+// if the test fails. It defaults to 4 storage nodes, 64 shards and cacheSize, and skips the test under -short.
 func StartCluster(tb testing.TB, options devcluster.Options) *devcluster.Cluster {
 	tb.Helper()
 	if testing.Short() {
@@ -67,6 +76,7 @@ func StartCluster(tb testing.TB, options devcluster.Options) *devcluster.Cluster
 	options.BinaryPath = cmp.Or(options.BinaryPath, GetBinaryPath(tb))
 	options.NodeCount = cmp.Or(options.NodeCount, 4)
 	options.ShardCount = cmp.Or(options.ShardCount, 64)
+	options.CacheSize = cmp.Or(options.CacheSize, cacheSize)
 	ctx, cancel := context.WithTimeout(tb.Context(), startTimeout)
 	defer cancel()
 	cluster, err := devcluster.Start(ctx, options)
