@@ -30,8 +30,6 @@ const (
 	JobRewind JobKind = iota + 1
 	// JobReapplication is one exported transaction.
 	JobReapplication
-	// JobRemoval holds the writes that a consistent promotion has removed. Its parts are never installed.
-	JobRemoval
 	// JobKindCount exceeds every JobKind.
 	JobKindCount
 )

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -55,6 +56,11 @@ type SupersededRange struct {
 	Last       base.Version
 	// ExemptHashes are like Rewind.KeptHashes. They add to those of an equal range of the same job.
 	ExemptHashes []uint64
+}
+
+// SupersedeGeneration returns the range of a revert, which decides all writes of generation to the keys with prefix.
+func SupersedeGeneration(generation base.Generation, prefix []byte) SupersededRange {
+	return SupersededRange{Generation: generation, Prefix: prefix, End: base.MaxEpoch, Last: math.MaxInt64}
 }
 
 // HasExpiry reports whether one of p.Writes has an Expiry.

@@ -119,7 +119,7 @@ func (s *Shard) abortAbandonedJobs(now env.Instant) (isPending bool) {
 	jobs, appliedIndex := s.leadership.GetJobs()
 	var idleJobs []idleJob
 	for _, job := range jobs.ListJobs() {
-		if !job.CanBeAbandoned() {
+		if job.Phase != staging.PhaseStaging {
 			continue
 		}
 		idle := idleJob{job.LastIndex, now}

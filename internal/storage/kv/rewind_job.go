@@ -14,7 +14,8 @@ import (
 )
 
 // rewindHandler implements staging.Handler for a command.JobRewind. A conflict has command.StatusConditionFailed for a
-// key, or command.StatusRequestIDReused for a request ID, and that key or ID is the job's State.
+// key, or command.StatusRequestIDReused for a request ID, and that key or ID is the job's State. The State of an
+// installed job is its command.RewindPart.ComparedEpoch.
 type rewindHandler struct {
 	batch  *Batch
 	handle *shardHandle
@@ -118,10 +119,11 @@ func (h rewindHandler) InstallPart(job *staging.Job, data []byte) error {
 			return err
 		}
 	}
+	job.State = string(codec.AppendUvarint(nil, part.ComparedEpoch))
 	return nil
 }
 
-// listRewindRecords returns the records that part adds to the request IDs. The first part with writes adds the ID by which
+// listRewindRecords returns the records that part adds to the request IDs. A part with writes adds the ID by which
 // an export recognizes the writes of a restore or a revert.
 func listRewindRecords(job *staging.Job, part *command.RewindPart) []command.RequestRecord {
 	records := part.Requests

@@ -5,8 +5,7 @@
 // Each step validates one part, and after the last of those each installs one. A job of one part ends within its commit.
 //
 //	PhaseStaging ─commit→ PhaseValidating ─→ PhaseInstalling ─→ PhaseInstalled
-//	     │                       └─────────→ PhaseRejected
-//	     └─commit of a kind without installation→ PhaseSealed
+//	                             └─────────→ PhaseRejected
 //
 // Guarantees:
 //   - The Table and the parts of a shard are a function of its log. Images and checksums include them.

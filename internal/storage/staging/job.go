@@ -8,7 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// AbandonTimeout is the time without a command after which a leader aborts a job with Job.CanBeAbandoned.
+// AbandonTimeout is the time without a command after which a leader aborts a job in PhaseStaging.
 const AbandonTimeout = 10 * time.Minute
 
 // Phase is the state of a Job.
@@ -25,8 +25,6 @@ const (
 	PhaseInstalled
 	// PhaseRejected has ended with any other status.
 	PhaseRejected
-	// PhaseSealed keeps all parts until an abort.
-	PhaseSealed
 )
 
 // Policy has the rules for the jobs of one kind. It must be the same on all replicas.
@@ -35,14 +33,11 @@ type Policy struct {
 	MaxStagingCount int
 	// MaxInstalledCount and MaxRejectedCount bound the remembered jobs in those phases.
 	MaxInstalledCount, MaxRejectedCount int
-	// IsRetained makes the commit start PhaseSealed, and exempts the job from AbandonTimeout.
-	IsRetained bool
 }
 
 var policies = [command.JobKindCount]Policy{
 	command.JobRewind:        {MaxStagingCount: 8, MaxInstalledCount: 32, MaxRejectedCount: 8},
 	command.JobReapplication: {MaxStagingCount: 1, MaxInstalledCount: 1, MaxRejectedCount: 1},
-	command.JobRemoval:       {MaxStagingCount: 1, IsRetained: true},
 }
 
 // Entry describes the log entry of a command.
@@ -83,9 +78,6 @@ type Job struct {
 
 // IsRunning reports whether j locks its shard.
 func (j *Job) IsRunning() bool { return j.Phase == PhaseValidating || j.Phase == PhaseInstalling }
-
-// CanBeAbandoned reports whether AbandonTimeout applies to j.
-func (j *Job) CanBeAbandoned() bool { return j.Phase == PhaseStaging && !policies[j.Kind].IsRetained }
 
 // IsAtLastPart reports whether Cursor names the last part.
 func (j *Job) IsAtLastPart() bool { return j.Cursor == j.PartCount-1 }
@@ -135,7 +127,7 @@ func (j *Job) AppendTo(buffer []byte) []byte {
 func ReadJob(reader *codec.Reader) Job {
 	job := Job{
 		ID: command.JobID(reader.ReadUint64()), Kind: command.JobKind(reader.ReadBounded(uint64(command.JobKindCount - 1))),
-		Phase:  Phase(reader.ReadBounded(uint64(PhaseSealed))),
+		Phase:  Phase(reader.ReadBounded(uint64(PhaseRejected))),
 		Prefix: string(reader.ReadBytes()), Descriptor: string(reader.ReadBytes()),
 		BeginEpoch: base.ReadEpoch(reader), LastIndex: base.LogIndex(reader.ReadUvarint()),
 		PartCount: int(reader.ReadBounded(command.MaxJobPartCount)), Size: int64(reader.ReadUvarint()),
@@ -151,7 +143,7 @@ func ReadJob(reader *codec.Reader) Job {
 		},
 		State: string(reader.ReadBytes()),
 	}
-	if job.Kind == 0 || job.IsRunning() && (job.Cursor >= job.PartCount || policies[job.Kind].IsRetained) {
+	if job.Kind == 0 || job.IsRunning() && job.Cursor >= job.PartCount {
 		reader.Fail()
 	}
 	return job

@@ -49,7 +49,7 @@ func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*
 		job.PartCount, job.Size = job.PartCount+1, job.Size+int64(len(c.Part))
 		job.Checksum, job.HasExpiry = command.ExtendJobChecksum(job.Checksum, c.Part), job.HasExpiry || c.HasExpiry
 	case c.Operation == command.JobCommit:
-		if _, isLocked := t.FindRunningJob(); isLocked && !policies[job.Kind].IsRetained {
+		if _, isLocked := t.FindRunningJob(); isLocked {
 			return t, command.Result{Status: command.StatusShardLocked}, nil
 		}
 		if err := commitJob(shard, &job, entry); err != nil {
@@ -66,8 +66,7 @@ func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*
 }
 
 func (j *Job) matchesCommit(c *command.JobCommand) bool {
-	hasParts := j.PartCount > 0 || policies[j.Kind].IsRetained
-	return hasParts && c.PartCount == j.PartCount && c.Checksum == j.Checksum && c.HasExpiry == j.HasExpiry
+	return j.PartCount > 0 && c.PartCount == j.PartCount && c.Checksum == j.Checksum && c.HasExpiry == j.HasExpiry
 }
 
 // storeJob is PutJob, followed by the removal of a job that exceeds its Policy.
@@ -87,11 +86,14 @@ func (t *Table) storeJob(shard Shard, job Job) *Table {
 	return next
 }
 
+// AddInstalledJob returns a copy of t that remembers job, whose writes have reached the shard without its parts.
+func (t *Table) AddInstalledJob(job Job) *Table {
+	job.Phase, job.Result = PhaseInstalled, command.Result{Status: command.StatusApplied, Version: job.Commit.GetVersion()}
+	return t.storeJob(nil, job) // An installed job has no records to delete.
+}
+
 func commitJob(shard Shard, job *Job, entry Entry) error {
 	job.Phase, job.Commit, job.Result = PhaseValidating, entry, command.Result{Status: command.StatusApplied, Version: entry.GetVersion()}
-	if policies[job.Kind].IsRetained {
-		job.Phase = PhaseSealed
-	}
 	for job.PartCount == 1 && job.IsRunning() {
 		if err := runStep(shard, job); err != nil {
 			return err

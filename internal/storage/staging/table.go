@@ -87,7 +87,7 @@ func (t *Table) PutJob(job Job) *Table {
 // findExcessJob returns the oldest job with the kind and the phase of added, if their Policy does not allow that many.
 func (t *Table) findExcessJob(added *Job) (Job, bool) {
 	policy := policies[added.Kind]
-	maxCount := [PhaseSealed + 1]int{
+	maxCount := [PhaseRejected + 1]int{
 		PhaseStaging: policy.MaxStagingCount, PhaseInstalled: policy.MaxInstalledCount, PhaseRejected: policy.MaxRejectedCount,
 	}[added.Phase]
 	peers := slices.DeleteFunc(slices.Clone(t.jobs), func(job Job) bool { return job.Kind != added.Kind || job.Phase != added.Phase })
