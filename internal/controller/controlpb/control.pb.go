@@ -1493,8 +1493,10 @@ type TopologyUpdate struct {
 	// A version.Version.
 	ClusterVersion uint32             `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	StateIdGaps    []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Topology.ForcedRecoveries. It is unchanged if nodes is empty.
+	ForcedRecoveries []byte `protobuf:"bytes,220,opt,name=forced_recoveries,json=forcedRecoveries,proto3" json:"forced_recoveries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TopologyUpdate) Reset() {
@@ -1586,6 +1588,13 @@ func (x *TopologyUpdate) GetClusterVersion() uint32 {
 func (x *TopologyUpdate) GetStateIdGaps() []*v1.StateIdRange {
 	if x != nil {
 		return x.StateIdGaps
+	}
+	return nil
+}
+
+func (x *TopologyUpdate) GetForcedRecoveries() []byte {
+	if x != nil {
+		return x.ForcedRecoveries
 	}
 	return nil
 }
@@ -2511,7 +2520,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
 	"\tAdmission\x12!\n" +
 	"\fstore_serial\x18\x01 \x01(\rR\vstoreSerial\x12+\n" +
-	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xfc\x02\n" +
+	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xaa\x03\n" +
 	"\x0eTopologyUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -2523,7 +2532,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x05nodes\x18\x06 \x03(\v2\x14.twinkv.control.NodeR\x05nodes\x127\n" +
 	"\alayouts\x18\a \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12<\n" +
-	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xcc\x01\n" +
+	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\x12,\n" +
+	"\x11forced_recoveries\x18\xdc\x01 \x01(\fR\x10forcedRecoveries\"\xcc\x01\n" +
 	"\tPromotion\x12:\n" +
 	"\btopology\x18\x01 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
 	"\bsettings\x18\x02 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12+\n" +

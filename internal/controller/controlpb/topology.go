@@ -16,7 +16,7 @@ func EncodeMembership(current *topology.Topology) *TopologyUpdate {
 	update := &TopologyUpdate{
 		Version: current.Version, PrimarySite: uint32(current.PrimarySite),
 		SiteNames: current.SiteNames[:], ShardCount: uint32(len(current.Layouts)), ClusterVersion: uint32(current.ClusterVersion),
-		StateIdGaps: EncodeStateIDGaps(current.StateIDGaps),
+		StateIdGaps: EncodeStateIDGaps(current.StateIDGaps), ForcedRecoveries: current.ForcedRecoveries,
 	}
 	for index := range current.Nodes {
 		update.Nodes = append(update.Nodes, EncodeNode(&current.Nodes[index]))
@@ -57,10 +57,10 @@ func (u *TopologyUpdate) ApplyTo(previous *topology.Topology) (*topology.Topolog
 	}
 	copy(next.SiteNames[:], u.GetSiteNames())
 	if u.GetBaseVersion() != 0 {
-		next.Nodes, next.Layouts = previous.Nodes, previous.Layouts
+		next.Nodes, next.Layouts, next.ForcedRecoveries = previous.Nodes, previous.Layouts, previous.ForcedRecoveries
 	}
 	if len(u.GetNodes()) > 0 {
-		next.Nodes = make([]topology.Node, len(u.GetNodes()))
+		next.Nodes, next.ForcedRecoveries = make([]topology.Node, len(u.GetNodes())), u.GetForcedRecoveries()
 		for index, node := range u.GetNodes() {
 			next.Nodes[index] = DecodeNode(node)
 		}

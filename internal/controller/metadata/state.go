@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/mode"
@@ -88,14 +89,32 @@ func (s *State) rebuildTopology(layouts []topology.Layout) {
 	s.Topology = &topology.Topology{
 		ClusterID: base.ClusterID(s.Stored.ClusterId), Generation: base.Generation(s.Stored.Generation),
 		Version: s.Stored.TopologyVersion, PrimarySite: controlpb.DecodeSite(s.Stored.Roles.PrimarySite),
-		Layouts:        layouts,
-		ClusterVersion: version.DecodeStored(s.Stored.ClusterVersion),
-		StateIDGaps:    controlpb.DecodeStateIDGaps(s.Stored.StateIdGaps),
+		Layouts:          layouts,
+		ClusterVersion:   version.DecodeStored(s.Stored.ClusterVersion),
+		StateIDGaps:      controlpb.DecodeStateIDGaps(s.Stored.StateIdGaps),
+		ForcedRecoveries: s.countForcedRecoveries(),
 	}
 	copy(s.Topology.SiteNames[:], s.Stored.SiteNames)
 	for _, record := range s.Stored.Nodes {
 		s.Topology.Nodes = append(s.Topology.Nodes, controlpb.DecodeNode(record.Node))
 	}
+}
+
+// countForcedRecoveries returns topology.Topology.ForcedRecoveries.
+func (s *State) countForcedRecoveries() (counts []uint8) {
+	if version.DecodeStored(s.Stored.ClusterVersion) < version.V5 {
+		return nil // A controller of an earlier release must compute the same topology versions.
+	}
+	numbers := s.Stored.Promotion.GetImportRecoveryNumbers()
+	for shard, number := range numbers {
+		if count := recoverytoken.CountForcedRecoveries(number, base.Generation(s.Stored.Generation)); count > 0 {
+			if counts == nil {
+				counts = make([]uint8, len(numbers))
+			}
+			counts[shard] = count
+		}
+	}
+	return counts
 }
 
 func (s *State) searchRecord(id base.NodeID) (index int, found bool) {
@@ -178,6 +197,9 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 		s.Stored.ClusterVersion, delta.changesNodes = change.ClusterVersion, true
 	}
 	s.Stored.Promotion = cmp.Or(change.Promotion, s.Stored.Promotion)
+	if change.Promotion != nil && !slices.Equal(s.countForcedRecoveries(), s.Topology.ForcedRecoveries) {
+		delta.changesNodes = true
+	}
 	if len(change.PromotionPlan) > 0 {
 		s.Stored.PromotionPlan = change.PromotionPlan
 	}
@@ -225,7 +247,7 @@ func (s *State) GetTopologyUpdate(baseVersion uint64) *controlpb.TopologyUpdate 
 	for _, delta := range s.deltas[len(s.deltas)-int(full.Version-baseVersion):] {
 		shards = append(shards, delta.shards...)
 		if delta.changesNodes {
-			update.Nodes = full.Nodes
+			update.Nodes, update.ForcedRecoveries = full.Nodes, full.ForcedRecoveries
 		}
 	}
 	if len(shards) > len(s.Topology.Layouts)/2 {

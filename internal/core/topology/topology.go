@@ -87,6 +87,9 @@ type Topology struct {
 	ClusterVersion version.Version
 	// StateIDGaps is constant within a generation, and empty below version.V4.
 	StateIDGaps base.StateIDGaps
+	// ForcedRecoveries counts the forced recoveries and imports of each shard in this generation, including those that are only
+	// reserved. It is empty if there is none, and below version.V5.
+	ForcedRecoveries []uint8
 }
 
 // FindNode returns the node with the given ID, or nil.
