@@ -14,6 +14,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/rpc"
 )
 
@@ -46,6 +47,9 @@ func (g *globalFlags) fetchStatus(ctx context.Context) (*twinkvv1.Status, rpc.En
 	current, address, err := rpc.FetchStatus(ctx, endpoints)
 	if err != nil {
 		return nil, endpoints, attachExitCode(exitUnreachable, err)
+	}
+	if err := g.checkClusterVersion(version.Version(current.ClusterVersion)); err != nil {
+		return nil, endpoints, err
 	}
 	endpoints.Addresses = []string{address}
 	current.Notices = controlpb.ListNotices(current) // A node with an earlier binary sets none.

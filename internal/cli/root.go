@@ -23,6 +23,8 @@ type globalFlags struct {
 	dialTimeout time.Duration
 	security    securityFlags
 	environment Environment
+	// commandPath names the running command, such as "twinkv dr recover".
+	commandPath string
 	// outputError is the first failure to print the result of work that is done.
 	outputError error
 	// hasCoordinator is set once a failover.Coordinator exists. It takes a canceled call for an absent node.
@@ -76,10 +78,11 @@ func (e Environment) RunCommand(ctx context.Context, arguments []string, stdin i
 
 func newRootCommand(globals *globalFlags) *cobra.Command {
 	root := &cobra.Command{
-		Use:           "twinkv",
-		Short:         "A sharded key-value store for exactly two data centers",
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		Use:              "twinkv",
+		Short:            "A sharded key-value store for exactly two data centers",
+		SilenceErrors:    true,
+		SilenceUsage:     true,
+		PersistentPreRun: func(command *cobra.Command, _ []string) { globals.commandPath = command.CommandPath() },
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&globals.configPath, "config", os.Getenv(configVariable), "cluster file or client.toml (environment: "+configVariable+")")

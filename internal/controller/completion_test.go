@@ -29,7 +29,7 @@ func TestRemovedControllerMayStopAtOnce(t *testing.T) {
 }
 
 func TestFinalizationWaitsForSecondarySite(t *testing.T) {
-	runScenario(t, sim.Options{Versions: version.Range{Min: version.V3, Max: version.V3}}, func(t *testing.T, c *sim.Cluster) {
+	runScenario(t, sim.Options{Versions: version.Range{Min: version.V4, Max: version.V4}}, func(t *testing.T, c *sim.Cluster) {
 		for _, p := range c.Processes {
 			p.StopGracefully()
 			p.Kill()

@@ -85,7 +85,7 @@ func TestPromotionReadinessCoversPathsWithinSecondary(t *testing.T) {
 }
 
 func TestUpgradeNodeByNode(t *testing.T) {
-	oldRange, newRange := version.Range{Min: version.Negotiated, Max: version.Negotiated}, version.GetSupported()
+	oldRange, newRange := version.Range{Min: version.V4, Max: version.V4}, version.GetSupported()
 	runScenario(t, sim.Options{Versions: oldRange}, func(t *testing.T, c *sim.Cluster) {
 		replaceBinary := func(p *sim.Process, versions version.Range) {
 			p.StopGracefully()

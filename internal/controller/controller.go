@@ -114,7 +114,7 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 	if err := proto.Unmarshal(payload, &envelope); err != nil {
 		return err
 	}
-	if c.handleConflictingPromotion(header, &envelope) {
+	if c.handleConflictingPromotion(header, &envelope) || !c.checkSenderBinary(header, &envelope) {
 		return nil
 	}
 	if envelope.Peer != nil {
@@ -142,6 +142,7 @@ func (c *Controller) receiveFromNode(node *topology.Node, header *wire.Header, e
 	c.applyCommitted()
 	c.detectRetry(node, envelope)
 	switch {
+	case c.isLeading() && c.needsFinalization(): // The node repeats its message.
 	case envelope.AdminRequest != nil:
 		c.receiveAdminRequest(node.ID, envelope.AdminRequest)
 	case envelope.Report != nil && c.isLeading():
@@ -206,7 +207,9 @@ func (c *Controller) Advance() env.Instant {
 		c.applyCommitted()
 	}
 	deadline := c.lastTickAt.Add(timing.TickInterval)
-	if c.isLeading() {
+	if c.isLeading() && c.needsFinalization() {
+		c.leader.FinalizeAfterFullStop()
+	} else if c.isLeading() {
 		deadline = min(deadline, c.leader.Advance(c.now, isTick))
 	}
 	c.replica.Flush()

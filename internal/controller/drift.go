@@ -1,6 +1,9 @@
 package controller
 
 import (
+	"cmp"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
@@ -31,4 +34,27 @@ func (c *Controller) checkTopology() {
 		return
 	}
 	c.drift.CompareFile(state.Topology)
+}
+
+// needsFinalization reports whether the control state has a cluster version at which this binary serves nothing.
+func (c *Controller) needsFinalization() bool {
+	state := c.replica.GetState()
+	return state != nil && c.drift.GetSupportedVersions().NeedsFullStop(state.Topology.ClusterVersion)
+}
+
+// checkSenderBinary reports whether the controller may act on envelope. It stops the controller if the cluster needs a full
+// stop but a member still runs an earlier binary, because the finalization would stop all such members.
+func (c *Controller) checkSenderBinary(header *wire.Header, envelope *controlpb.Envelope) bool {
+	supported := c.drift.GetSupportedVersions()
+	configuration := cmp.Or(envelope.Peer.GetConfiguration(), envelope.Report.GetConfiguration())
+	if !c.needsFinalization() || configuration == nil || configuration.MaxClusterVersion >= uint32(supported.Max) {
+		return true
+	}
+	current := c.replica.GetState().Topology
+	sender := current.FindNode(header.From.GetNode())
+	if header.ClusterID != current.ClusterID || header.Generation != current.Generation || sender == nil || sender.State == topology.NodeRemoved {
+		return true
+	}
+	c.environment.Stop(supported.MakeFullStopError(sender.Name, current.ClusterVersion))
+	return false
 }

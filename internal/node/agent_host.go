@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/partition"
@@ -30,6 +31,7 @@ func (h *agentHost) Retire()                                { h.node.handleRemov
 func (h *agentHost) AdoptStateID(id base.StateID)           { h.node.adoptStateID(id) }
 func (h *agentHost) SetSettings(settings topology.Settings) { h.node.setSettings(settings) }
 func (h *agentHost) CollectReport() agent.ShardReport       { return h.node.CollectReport() }
+func (h *agentHost) RaiseVersion(next version.Version)      { h.log.RaiseVersion(next) }
 func (h *agentHost) GetAlarms() *alarm.Set                  { return &h.node.alarms }
 
 func (h *agentHost) SetTopology(current *topology.Topology, _ []base.ShardID) {

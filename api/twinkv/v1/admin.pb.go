@@ -3298,9 +3298,11 @@ func (x *TrustDiskRequest) GetClusterName() string {
 }
 
 type FinalizeUpgradeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Proceeds without the processes that do not answer. They can return only with a binary that supports the new version.
+	AllowMissingNodes bool `protobuf:"varint,1,opt,name=allow_missing_nodes,json=allowMissingNodes,proto3" json:"allow_missing_nodes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FinalizeUpgradeRequest) Reset() {
@@ -3331,6 +3333,13 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
 	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *FinalizeUpgradeRequest) GetAllowMissingNodes() bool {
+	if x != nil {
+		return x.AllowMissingNodes
+	}
+	return false
 }
 
 type RecordBackupEventRequest struct {
@@ -4291,8 +4300,9 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"I\n" +
 	"\x10TrustDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"\x18\n" +
-	"\x16FinalizeUpgradeRequest\"P\n" +
+	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"H\n" +
+	"\x16FinalizeUpgradeRequest\x12.\n" +
+	"\x13allow_missing_nodes\x18\x01 \x01(\bR\x11allowMissingNodes\"P\n" +
 	"\x18RecordBackupEventRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\tR\x06detail\x12\x1c\n" +
 	"\treconcile\x18\x02 \x01(\bR\treconcile\"F\n" +

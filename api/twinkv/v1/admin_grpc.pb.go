@@ -89,7 +89,7 @@ type AdminClient interface {
 	CheckPurge(ctx context.Context, in *CheckPurgeRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error)
-	// FinalizeUpgrade raises the cluster version for good. It fails unless every process is up and supports the new one.
+	// FinalizeUpgrade raises the cluster version for good. It fails if a running process does not support the new one.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 }
 
@@ -367,7 +367,7 @@ type AdminServer interface {
 	CheckPurge(context.Context, *CheckPurgeRequest) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error)
-	// FinalizeUpgrade raises the cluster version for good. It fails unless every process is up and supports the new one.
+	// FinalizeUpgrade raises the cluster version for good. It fails if a running process does not support the new one.
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*OperationResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }

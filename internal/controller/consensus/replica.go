@@ -190,7 +190,7 @@ func (r *Replica) makeHeader(kind wire.Kind) wire.Header {
 // getClusterVersion returns the version of the frames and log batches that this controller writes.
 func (r *Replica) getClusterVersion() version.Version {
 	if r.state == nil {
-		return r.options.Versions.Min
+		return version.Negotiated // A higher one would stop the processes of an earlier release.
 	}
 	return r.state.Topology.ClusterVersion
 }

@@ -1,9 +1,16 @@
 // Package version defines the cluster version, which selects the formats of frames, log records and commands.
 //
-// Each binary supports a Range of versions, and each process reports its Range to the controller leader. The
-// leader raises the persisted cluster version on an operator's request, if every process supports the new one, and never
-// lowers it. A process writes a format only when the cluster version has reached the version that introduced it.
-// Binaries whose ranges contain the cluster version can therefore run together.
+// Each binary runs at a Range of versions, and each process reports its Range to the controller leader. Finalization
+// raises the persisted cluster version, and nothing lowers it within a generation. It happens on an operator's request, as
+// part of a promotion, or when a cluster starts on data from below the Range.
+//
+// Guarantees:
+//   - A process writes a format only when the cluster version has reached the version that introduced it. Binaries whose
+//     ranges contain the cluster version can therefore run together.
+//   - Each frame and log batch starts with a version at least as high as that of its contents. A binary stops at a version
+//     above its Range, so a process that missed the finalization never decodes a later format.
+//   - The data of every release opens, but no request is served at a version below the Range.
+//   - The recovery and bulk commands run only at Latest; see CheckFinalized.
 //
 // To change a format, add a Version constant, make it Latest, write the new format only if the cluster version
 // is at least that constant, and keep reading the earlier format.
@@ -23,7 +30,7 @@ const (
 	Initial Version = 1
 	// Negotiated is the first version whose processes report their Range.
 	Negotiated Version = 2
-	// V3 is the first version that a running cluster reaches node by node.
+	// V3 adds key expiry, restores in place and the consent to sync.
 	V3 Version = 3
 	// V4 records recoveries, and what they dropped, as durable facts.
 	V4 Version = 4
@@ -36,32 +43,50 @@ const (
 // ErrUnsupported means that a binary cannot run at a cluster version. It never implies damaged data.
 var ErrUnsupported = errors.New("unsupported cluster version")
 
-// DecodeStored returns the version at which stored data runs. Negotiated reads every format of Initial, whose
-// records have no version field, so such data runs at Negotiated.
+// DecodeStored returns the version of stored data. Negotiated reads every format of Initial, whose
+// records have no version field, so such data counts as Negotiated.
 func DecodeStored(stored uint32) Version { return max(Version(min(stored, math.MaxUint8)), Negotiated) }
 
-// MakeFeatureError returns the refusal of a feature that needs a higher cluster version than actual.
+// FeatureError refuses an operation, before any change, because it needs a higher cluster version.
+type FeatureError struct {
+	Feature          string
+	Actual, Required Version
+}
+
+func (e *FeatureError) Error() string {
+	return fmt.Sprintf("cluster version=%d, and %s needs at least %d: %s", e.Actual, e.Feature, e.Required, UpgradeAdvice)
+}
+
+// MakeFeatureError returns a FeatureError.
 func MakeFeatureError(feature string, actual, required Version) error {
-	return fmt.Errorf("cluster version=%d, and %s needs at least %d: %s", actual, feature, required, UpgradeAdvice)
+	return &FeatureError{Feature: feature, Actual: actual, Required: required}
+}
+
+// CheckFinalized returns a FeatureError for feature if actual is below Latest.
+func CheckFinalized(feature string, actual Version) error {
+	if actual >= Latest {
+		return nil
+	}
+	return MakeFeatureError(feature, actual, Latest)
 }
 
 // UpgradeAdvice tells an operator how to raise the cluster version.
-const UpgradeAdvice = "upgrade every process, and run `twinkv upgrade finalize`"
+const UpgradeAdvice = "upgrade every running process, and run `twinkv upgrade finalize`"
 
 // Range is the versions from Min to Max, inclusive.
 type Range struct{ Min, Max Version }
 
-// GetSupported returns the Range of this binary.
-func GetSupported() Range { return Range{Min: Negotiated, Max: Latest} }
+// GetSupported returns the versions at which this binary serves requests.
+func GetSupported() Range { return Range{Min: V4, Max: Latest} }
 
 func (r Range) String() string { return fmt.Sprintf("%d to %d", r.Min, r.Max) }
 
-// Contains reports whether r includes actual.
-func (r Range) Contains(actual Version) bool { return r.Min <= actual && actual <= r.Max }
+// CanDecode reports whether a binary with r reads the frames and the stored data of actual.
+func (r Range) CanDecode(actual Version) bool { return Negotiated <= actual && actual <= r.Max }
 
-// CheckVersion returns an error that wraps ErrUnsupported unless r contains actual, the version of subject.
+// CheckVersion returns an error that wraps ErrUnsupported unless CanDecode holds for actual, the version of subject.
 func (r Range) CheckVersion(subject string, actual Version) error {
-	if r.Contains(actual) {
+	if r.CanDecode(actual) {
 		return nil
 	}
 	age := "old"
@@ -70,4 +95,13 @@ func (r Range) CheckVersion(subject string, actual Version) error {
 	}
 	return fmt.Errorf("%w: %s has cluster version %d, and this binary is too %s for it: it supports versions %s",
 		ErrUnsupported, subject, actual, age, r)
+}
+
+// NeedsFullStop reports whether a cluster at actual must be finalized before a binary with r serves it.
+func (r Range) NeedsFullStop(actual Version) bool { return actual < r.Min }
+
+// MakeFullStopError returns the error with which a process stops, because peer still runs the cluster at actual.
+func (r Range) MakeFullStopError(peer string, actual Version) error {
+	return fmt.Errorf("%w: %s runs an earlier binary at cluster version %d, and this binary supports versions %s: "+
+		"this upgrade needs a full stop of the cluster", ErrUnsupported, peer, actual, r)
 }

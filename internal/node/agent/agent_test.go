@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
@@ -36,10 +37,11 @@ type testNode struct {
 	calls    []string
 }
 
-func (n *testNode) GetInstant() env.Instant { return n.now }
-func (n *testNode) GetWallTime() time.Time  { return time.Unix(0, int64(n.now)) }
-func (n *testNode) GetRandom() *rand.Rand   { return rand.New(rand.NewPCG(1, 1)) }
-func (n *testNode) SetPeer(topology.Node)   {}
+func (n *testNode) RaiseVersion(version.Version) {}
+func (n *testNode) GetInstant() env.Instant      { return n.now }
+func (n *testNode) GetWallTime() time.Time       { return time.Unix(0, int64(n.now)) }
+func (n *testNode) GetRandom() *rand.Rand        { return rand.New(rand.NewPCG(1, 1)) }
+func (n *testNode) SetPeer(topology.Node)        {}
 
 func (n *testNode) SendFrame(_ base.NodeID, _ env.Lane, frame []byte) {
 	envelope := &controlpb.Envelope{}
@@ -117,7 +119,7 @@ func (n *testNode) takeReport() *controlpb.Report {
 }
 
 func makeTopology(generation base.Generation) *topology.Topology {
-	return &topology.Topology{ClusterID: 9, Generation: generation, Version: 1, Nodes: testNodes, Layouts: make([]topology.Layout, 3)}
+	return &topology.Topology{ClusterVersion: version.Latest, ClusterID: 9, Generation: generation, Version: 1, Nodes: testNodes, Layouts: make([]topology.Layout, 3)}
 }
 
 func makeAdmission() *controlpb.Directive {

@@ -13,12 +13,26 @@ func (a *Agent) CheckFrame(now env.Instant, header *wire.Header, clusterID base.
 	if err != nil {
 		a.environment.Stop(err)
 	}
+	// The sender may know of a finalization that has not reached this node. What the node stores or forwards from this frame
+	// must stop an earlier binary too.
+	if isDecodable && header.ClusterID == clusterID && header.Generation == generation && clusterID != 0 {
+		a.host.RaiseVersion(header.Version)
+	}
 	return isDecodable
 }
 
 // checkMembership reports whether the node may act on current, and otherwise stops it.
 func (a *Agent) checkMembership(current *topology.Topology) bool {
 	err := a.drift.CheckMembership(current)
+	if err != nil {
+		a.environment.Stop(err)
+	}
+	return err == nil
+}
+
+// checkServedVersion reports whether the node may serve under current, and otherwise stops it.
+func (a *Agent) checkServedVersion(current *topology.Topology) bool {
+	err := a.drift.CheckServedVersion(current)
 	if err != nil {
 		a.environment.Stop(err)
 	}

@@ -170,7 +170,7 @@ func (a *Agent) updateTopology(header *wire.Header, directive *controlpb.Directi
 			return fmt.Errorf("%w: topology has %d layouts, expected %d",
 				codec.ErrMalformed, len(next.Layouts), update.ShardCount)
 		}
-		if !a.checkMembership(next) {
+		if !a.checkMembership(next) || !a.checkServedVersion(next) {
 			return nil
 		}
 		if len(update.Nodes) > 0 || len(changed) == 0 {

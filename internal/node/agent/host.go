@@ -138,6 +138,8 @@ type ShardReport struct {
 type Host interface {
 	GetIdentity() Identity
 	MakeHeader(kind wire.Kind) wire.Header
+	// RaiseVersion sets the lowest version of the node's later log batches and frames.
+	RaiseVersion(next version.Version)
 	// IsRolledBack compares a witness with the node's own history.
 	IsRolledBack(witness base.Witness) bool
 	// MakeDiskReport and ReceiveDiskDirective exchange evidence about disks. A directive precedes Admit.

@@ -67,6 +67,15 @@ func (m *Monitor) CheckMembership(current *topology.Topology) error {
 	return cmp.Or(m.supported.CheckVersion("the cluster", current.ClusterVersion), m.file.checkIdentity(current))
 }
 
+// CheckServedVersion returns why a node must stop instead of serving under current, which the controller leader sent.
+// A leader of this release finalizes such a cluster first.
+func (m *Monitor) CheckServedVersion(current *topology.Topology) error {
+	if m.supported.NeedsFullStop(current.ClusterVersion) {
+		return m.supported.MakeFullStopError("the controller leader", current.ClusterVersion)
+	}
+	return nil
+}
+
 // CompareFile updates AlarmFile. A difference that arises after the first call does not count: the process reads
 // its file only once, so the copy on disk may have followed that change of the cluster.
 func (m *Monitor) CompareFile(current *topology.Topology) {
@@ -96,7 +105,7 @@ func (m *Monitor) CheckFrame(now env.Instant, header *wire.Header, clusterID bas
 			"cluster ID mismatch: %s has cluster ID=%016x, and this process has %016x; one of them has the data directory of another cluster",
 			m.getName(sender), header.ClusterID, clusterID))
 	}
-	if m.supported.Contains(header.Version) {
+	if m.supported.CanDecode(header.Version) {
 		return true, nil
 	}
 	isFromOwnCluster := header.ClusterID != 0 && (clusterID == 0 || header.ClusterID == clusterID)

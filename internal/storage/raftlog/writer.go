@@ -71,7 +71,10 @@ func NewWriter[Waiter any](
 
 // RaiseVersion also applies to the waiting batches, because records of the new version may be added to them.
 func (w *Writer[Waiter]) RaiseVersion(next version.Version) {
-	w.version = max(w.version, next)
+	if next <= w.version {
+		return
+	}
+	w.version = next
 	for _, b := range w.waiting {
 		b.payload[0] = byte(w.version)
 	}

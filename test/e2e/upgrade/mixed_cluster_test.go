@@ -138,7 +138,7 @@ func waitForNotice(f *e2e.Fixture, text string) {
 }
 
 func finalizeUpgrade(f *e2e.Fixture) {
-	waitForNotice(f, "every process supports cluster version 4")
+	waitForNotice(f, "every process supports cluster version 5")
 	oldVersion := f.WaitForStatus(func(*twinkvv1.Status) bool { return true }).ClusterVersion
 	require.Contains(f.T, f.RunCommand("upgrade", "finalize"), fmt.Sprintf("raised the cluster version from %d to 4", oldVersion))
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ClusterVersion == uint32(version.V4) })

@@ -179,7 +179,7 @@ func checkEveryProcessReturnsToOldBinary(t *testing.T, oldVersion version.Versio
 	verifyLoads := c.startBothLoads()
 	nodeNames, controllerNames := c.listNames(devcluster.RoleStorage), c.listNames(devcluster.RoleController)
 	c.restartProcesses(c.newRelease, slices.Concat(nodeNames, controllerNames)...)
-	waitForNotice(c.Fixture, "every process supports cluster version 4")
+	waitForNotice(c.Fixture, "every process supports cluster version 5")
 	snapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
 	require.NoError(t, err)
 	writeRound(t, c.Fixture, 1)

@@ -39,7 +39,6 @@ func finishUpgrade(t *testing.T, f *e2e.Fixture, generation uint32, expected map
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		return status.Mode == "sync" && status.PromotionReady && len(status.Alarms) == 0
 	})
-	finalizeUpgrade(f)
 	f.RunCommand("verify")
 }
 

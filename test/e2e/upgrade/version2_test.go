@@ -256,7 +256,6 @@ func checkReleasedClusterOpensWhole(t *testing.T, oldVersion version.Version) {
 	require.Contains(t, f.RunCommand("history"), incrementalBackupName)
 	require.Contains(t, f.RunCommand("dr", "report"), "possible-data-loss")
 
-	finalizeUpgrade(f)
 	result := f.TryCommand("dr", "reconcile", "apply", filepath.Join(getDataPath(f), droppedExportName))
 	require.Equal(t, 5, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stdout, "key_changed", "key=%s must have a tombstone", tombstoneKey)
