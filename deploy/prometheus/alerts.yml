@@ -86,8 +86,10 @@ groups:
           summary: Writes outpace catch-up, so the cluster is not returning to sync.
 
       - alert: TwinkvModeFlapping
-        # A return to sync advances the state ID by 3.
-        expr: max by (job) (max_over_time(twinkv_cluster_state_id[1h]) - min_over_time(twinkv_cluster_state_id[1h])) > 6
+        # A return to sync advances the state ID by 3. A promotion skips IDs.
+        expr: >-
+          max by (job) (max_over_time(twinkv_cluster_state_id[1h]) - min_over_time(twinkv_cluster_state_id[1h])) > 6
+          unless max by (job) (twinkv_node_generation) > min by (job) (min_over_time((twinkv_node_generation > 0)[65m:1m]))
         labels: { severity: warning }
         annotations:
           summary: The cluster has entered async mode more than twice within an hour.

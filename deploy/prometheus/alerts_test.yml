@@ -22,6 +22,18 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="TwinkvControllerUnreachable"}', value: 1 }]
 
+  - name: three switches to async alert, and the state IDs that a promotion skips do not
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_cluster_state_id{job="flapping"}', values: 1 2 5 8 }
+      - { series: 'twinkv_node_generation{job="flapping"}', values: 0 1 1 1 }
+      - { series: 'twinkv_cluster_state_id{job="promoted"}', values: 1 1 104 104 }
+      - { series: 'twinkv_node_generation{job="promoted"}', values: 1 1 2 2 }
+    promql_expr_test:
+      - expr: 'count by (job) (ALERTS{alertname="TwinkvModeFlapping"})'
+        eval_time: 3m
+        exp_samples: [{ labels: '{job="flapping"}', value: 1 }]
+
   - name: a total outage is critical
     interval: 1m
     input_series:

@@ -91,7 +91,7 @@ func newBenchCommand(globals *globalFlags) *cobra.Command {
 // prepareOptions validates the flags and completes the embedded Options.
 func (b *benchFlags) prepareOptions(command *cobra.Command) (err error) {
 	if b.Spec, err = workload.LoadSpec(b.workloadName); err != nil {
-		return err
+		return attachExitCode(exitUsage, err)
 	}
 	if command.Flags().Changed("value-size") {
 		b.Spec.ValueSize, b.Spec.MaxValueSize = b.valueSize, 0

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,24 +12,39 @@ import (
 )
 
 var (
-	declaredIssuePattern = regexp.MustCompile(`(?m)^func (TestKnownIssue\w+)`)
-	listedIssuePattern   = regexp.MustCompile(`TestKnownIssue\w+`)
+	declaredTestPattern = regexp.MustCompile(`(?m)^func (Test\w+)`)
+	citedTestPattern    = regexp.MustCompile("`(Test[A-Z]\\w+)`")
+	listedIssuePattern  = regexp.MustCompile(`TestKnownIssue\w+`)
 )
 
-func TestReadmeListsEveryKnownIssue(t *testing.T) {
+// collectMatches returns the first group of each match of pattern in the files below root whose names end with suffix.
+func collectMatches(t *testing.T, root, suffix string, pattern *regexp.Regexp) (names []string) {
 	files := os.DirFS("../..")
-	var declaredNames []string
-	require.NoError(t, fs.WalkDir(files, ".", func(filePath string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(filePath, "_test.go") {
+	require.NoError(t, fs.WalkDir(files, root, func(filePath string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(filePath, suffix) {
 			return err
 		}
 		source, err := fs.ReadFile(files, filePath)
-		for _, match := range declaredIssuePattern.FindAllSubmatch(source, -1) {
-			declaredNames = append(declaredNames, string(match[1]))
+		for _, match := range pattern.FindAllSubmatch(source, -1) {
+			names = append(names, string(match[1]))
 		}
 		return err
 	}))
-	readme, err := readProse(files, "README.md")
+	return names
+}
+
+func TestManualCitesOnlyExistingTests(t *testing.T) {
+	declaredNames := collectMatches(t, ".", "_test.go", declaredTestPattern)
+	require.Empty(t, slices.DeleteFunc(collectMatches(t, "docs", ".md", citedTestPattern), func(name string) bool {
+		return slices.Contains(declaredNames, name)
+	}))
+}
+
+func TestReadmeListsEveryKnownIssue(t *testing.T) {
+	declaredNames := slices.DeleteFunc(collectMatches(t, ".", "_test.go", declaredTestPattern), func(name string) bool {
+		return !listedIssuePattern.MatchString(name)
+	})
+	readme, err := readProse(os.DirFS("../.."), "README.md")
 	require.NoError(t, err)
 	require.ElementsMatch(t, declaredNames, listedIssuePattern.FindAllString(readme, -1))
 }

@@ -233,7 +233,7 @@ func (d *demo) promoteSecondary(ctx context.Context) error {
 		return err
 	}
 	d.result.PromotionSeconds = time.Since(startedAt).Round(10 * time.Millisecond).Seconds()
-	d.printEvent("Every shard serves in west, %.1f s after the fence.", d.result.PromotionSeconds)
+	d.printEvent("Every shard serves in %s, %.1f s after the fence.", report.PromotedSite, d.result.PromotionSeconds)
 	return observeLoad(ctx)
 }
 
