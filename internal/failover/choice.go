@@ -38,7 +38,7 @@ type Choice struct {
 
 func makeChoice(ranked []ReplicaLog) Choice {
 	choice := Choice{Log: ranked[0]}
-	if len(ranked) > 1 && !ranked[1].Committed.IsLogOnly && !choice.Log.HasDroppedEntry(ranked[1].Committed.EntryID) {
+	if len(ranked) > 1 && canPartnerLog(&ranked[1], &choice.Log) {
 		choice.Partner = ranked[1].ID
 	}
 	for _, log := range ranked { // A longer log has the undo's entry.
@@ -49,8 +49,8 @@ func makeChoice(ranked []ReplicaLog) Choice {
 	return choice
 }
 
-// chooseSecondaryReplica returns the best of the ranked logs in secondarySite that can follow chosen, or zero. A forced
-// configuration must keep it: a replica that is no member is deleted before its site has a new copy of the sync writes.
+// chooseSecondaryReplica returns the best of the ranked logs in secondarySite that can follow chosen, or zero. As a
+// member of the forced configuration it needs only the later entries, whereas a new one would copy the shard across the link.
 func chooseSecondaryReplica(chosen *ReplicaLog, ranked []ReplicaLog, secondarySite base.SiteID) base.ReplicaID {
 	config := chosen.computeLatest().Config
 	for _, log := range ranked {

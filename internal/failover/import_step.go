@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -25,6 +26,19 @@ type ImportedShard struct {
 	MinSerial uint32
 	// MinEpoch is a lower bound for the forced configuration.
 	MinEpoch base.Epoch
+}
+
+// MakeConfig returns the forced configuration, in which id is the imported replica.
+func (s *ImportedShard) MakeConfig(id base.ReplicaID, cluster *topology.Topology) *raft.Config {
+	config := &raft.Config{
+		Members:    []raft.Member{{ID: id, Site: cluster.FindNode(id.GetNode()).Site, Voter: true}},
+		NextSerial: id.GetSerial() + 1,
+		Recoveries: s.Log.AppendRecovery(raft.RecoveryImport, s.Term, cluster.ClusterVersion),
+	}
+	if node := cluster.FindNode(s.Learner.GetNode()); node != nil && node.ID != id.GetNode() {
+		config.Members = append(config.Members, raft.Member{ID: s.Learner, Site: node.Site})
+	}
+	return config
 }
 
 // ShardInstaller stages the image of one ImportedShard.

@@ -188,6 +188,9 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 			continue
 		}
 		choice := makeRecoveryChoice(logs)
+		if choice.hasUnlistedVoter(logs, view.Topology) {
+			choice.Partner = 0
+		}
 		if id := chooseSecondaryReplica(&choice.Log, logs, view.getSecondarySite()); !choice.IsVoter(id) {
 			choice.Learner = id
 		}

@@ -53,6 +53,7 @@ func (c *Cluster) checkCommits(r *run) {
 	c.observeDroppedReplicas(r)
 	for shard := range base.ShardID(len(r.shards)) {
 		group, observed := machine.GetGroup(shard), &r.shards[shard]
+		c.observeCopy(r.process, shard, observed.group, group)
 		if group != observed.group {
 			*observed = shardObservation{group: group}
 		}
@@ -141,6 +142,9 @@ func (c *Cluster) checkDurability(leader *Process, shard base.ShardID, observed 
 	if isTwoSite && !slices.ContainsFunc(configs, func(config *raft.Config) bool { return hasBothSites(config, holds) }) {
 		c.Failf("I2: %s committed entry=%v of shard=%d in stateID=%d with marker=%d, but not on a voter's disk in each site",
 			leader, id, shard, identity.StateID, marker)
+	}
+	if isTwoSite {
+		c.lastCopies.observeSyncCommit(shard, id)
 	}
 	c.counts["commit"]++
 }

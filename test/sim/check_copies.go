@@ -27,6 +27,9 @@ func (c *Cluster) checkRetirements(generation base.Generation, nodes []*controlp
 			if !store.isDamaged && !store.isLossConfirmed && store.generation == generation {
 				c.counts["retirement of an intact disk"]++
 				c.checkStoreIsRedundant(id)
+				if node.State == topology.NodeRemoved && c.GetProcess(node.ID).InspectDisk().Identity.Store == id {
+					c.checkRemovedCopies(c.GetProcess(node.ID))
+				}
 				store.wasRetiredIntact = true
 			}
 			store.isDamaged = store.isDamaged || c.GetProcess(node.ID).isDamaged

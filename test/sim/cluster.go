@@ -97,6 +97,7 @@ type Cluster struct {
 	generation     base.Generation
 	generations    map[base.Generation]*generationRecord
 	commits        map[commitScope]*commitRecord
+	lastCopies     lastCopyChecker
 	snapshots      map[base.Generation]*snapshotRecord
 	stores         map[base.StoreID]*storeRecord
 }
@@ -143,7 +144,7 @@ func newCluster(options Options) *Cluster {
 	}
 	c := &Cluster{
 		Options: options, Random: rand.New(rand.NewPCG(options.Seed, 0)), digest: xxhash.New(), counts: map[string]int{},
-		generations: map[base.Generation]*generationRecord{}, commits: map[commitScope]*commitRecord{}, stores: map[base.StoreID]*storeRecord{},
+		generations: map[base.Generation]*generationRecord{}, commits: map[commitScope]*commitRecord{}, lastCopies: makeLastCopyChecker(), stores: map[base.StoreID]*storeRecord{},
 	}
 	c.snapshots = map[base.Generation]*snapshotRecord{}
 	c.Network = Network{cluster: c}

@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestImportKeepsSecondaryCopies(t *testing.T) {
@@ -41,24 +39,7 @@ func TestImportKeepsLaggingSecondaryCopy(t *testing.T) {
 		c.Network.Filter = nil
 		report, lost := c.Promote(evidence)
 		require.Len(t, lost, 1, "only the async write")
-		require.Len(t, report.Shards[0].MissingMembers, 1, "the other secondary replica is deleted")
-	})
-}
-
-func TestKnownIssueSalvagingImportDeletesSecondaryCopies(t *testing.T) {
-	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
-		c.RunOperations(5*time.Second, c.NewPut(0, 0), c.NewPut(0, 1))
-		c.RunFor(time.Second)
-		index := c.blockImageTransfers()
-		for _, p := range layout[:topology.SlotSecondaryVoter] {
-			p.DamageValue(0, 0)
-		}
-		options := c.makeImportOptionsWithout(layout[:topology.SlotSecondaryVoter]...)
-		require.True(t, c.hasSecondaryCopy(index))
-		_, err := c.NewCoordinator(nil).ImportShards(options)
-		require.NoError(t, err)
-		c.RunFor(30 * time.Second)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, c.hasSecondaryCopy(index)) })
+		require.Empty(t, report.Shards[0].MissingMembers, "the other secondary replica is detached, and answers")
 	})
 }
 

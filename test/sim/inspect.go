@@ -76,14 +76,14 @@ func (i *DiskImage) recoverGroup(shard base.ShardID) *raft.Group {
 	if logged == nil || logged.ID == 0 {
 		return nil
 	}
-	state := logged.InitialState
+	state := *logged
 	if applied, _ := i.state.store.GetShardState(shard); logged.OwnsAppliedState() {
-		state.Applied = applied.Applied
+		state.SetApplied(applied.Applied)
 	}
 	if state.Validate() != nil {
 		return nil
 	}
-	return raft.NewGroup(logged.ID, nil, state)
+	return raft.NewGroup(logged.ID, nil, state.InitialState)
 }
 
 // HoldsEntry reports whether the image has a committed entry in its log or its applied state.

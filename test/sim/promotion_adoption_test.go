@@ -26,8 +26,8 @@ func TestPromotionAdoptsRemovedNode(t *testing.T) {
 				healPartner := c.Network.Block([]*Process{partner}, c.GetSite(east))
 				removed.holdDown()
 				c.RunFor(3 * time.Second)
-				c.RunOperations(time.Minute, c.NewPut(0, 2)) // It starts async, without which the removal is refused.
-				c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name})
+				c.RunOperations(time.Minute, c.NewPut(0, 2)) // It starts async.
+				c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name, ConfirmDataLoss: ClusterName})
 				c.WaitUntil("the removal", time.Minute, func() bool {
 					return spare.GetNode().GetTopology().FindNode(removed.Spec.ID).State == topology.NodeRemoved
 				})

@@ -97,7 +97,7 @@ func TestRejectionStaysRevivableWithoutSecondaryMembers(t *testing.T) {
 		replaceLeader()
 		require.True(t, runRejectedWrite(t, c).MayBeRevived)
 		for _, p := range layout[topology.SlotSecondaryVoter:] {
-			c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}})
+			c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}, ConfirmDataLoss: ClusterName})
 		}
 		c.PollUntil("the removals", time.Minute, func() bool {
 			return !slices.ContainsFunc(c.FindLeader(0).GetGroup(0).GetConfig().Members, func(member raft.Member) bool { return member.Site == west })

@@ -93,8 +93,9 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 	default:
 		return status.Errorf(codes.FailedPrecondition,
 			"some shards have no majority without %s, which may hold their last copy, "+
-				"or need them as a site's only voter until the mode is async; "+
-				"start the nodes that are down, run `twinkv dr recover` if they are lost, or pass --confirm-data-loss CLUSTER_NAME",
+				"or need them as a site's only voter until the mode is async, or reach no other current replica in that site; "+
+				"start the nodes that are down, wait for the repair, "+
+				"run `twinkv dr recover` if they are lost, or pass --confirm-data-loss CLUSTER_NAME",
 			strings.Join(names, ", "))
 	}
 }

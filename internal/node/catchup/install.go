@@ -90,7 +90,7 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 	// Commits may need a replica that has a RepairIndex, and the flush can take seconds. The checks below do not depend
 	// on its log, so an append during the install has the same result as one before it.
 	acceptsAppends := view.RepairIndex != 0 && view.Commit > 0 && !staged.meta.IsLogOnly
-	isOutdated := !staged.meta.IsLogOnly && staged.meta.Term < view.MinImageTerm
+	isOutdated := view.isImageOutdated(&staged.meta)
 	if isOutdated {
 		t.excludedNodes = append(t.excludedNodes, staged.node)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/maintenance"
+	"github.com/puvela/twinkv/internal/protocol/detachment"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -37,10 +38,22 @@ type ReplicaView struct {
 	RepairSources []base.NodeID
 	// MinImageTerm is the lowest term of the applied entry of an acceptable image with data.
 	MinImageTerm base.Term
+	// Predecessor, unless it is zero, is a detached replica whose state the first image of this empty replica replaces.
+	Predecessor base.ReplicaID
 }
 
 // getNeededIndex returns the lowest commit index of a source that has anything for the replica.
-func (v *ReplicaView) getNeededIndex() base.LogIndex { return cmp.Or(v.RepairIndex, v.Commit+1) }
+func (v *ReplicaView) getNeededIndex() base.LogIndex {
+	if v.Predecessor != 0 { // An earlier image would probably be outdated, which shows only after its transfer.
+		return max(v.LeaderCommit, 1)
+	}
+	return cmp.Or(v.RepairIndex, v.Commit+1)
+}
+
+// isImageOutdated reports whether image must not become the replica's state, whatever its index.
+func (v *ReplicaView) isImageOutdated(image *raft.ImageMeta) bool {
+	return !image.IsLogOnly && image.Term < v.MinImageTerm || v.Predecessor != 0 && !detachment.IsReplacement(image, v.Predecessor)
+}
 
 func (v *ReplicaView) acceptsSource(id base.NodeID) bool {
 	return v.RepairIndex == 0 || slices.Contains(v.RepairSources, id)

@@ -58,15 +58,19 @@ func (h catchUpHost) SendBulk(to base.NodeID, payload []byte) {
 
 func (h catchUpHost) GetReplica(shard base.ShardID) (catchup.ReplicaView, bool) {
 	r := h.findReplica(shard)
-	if r == nil {
+	if r == nil || r.detached != nil && r.getSuccessor() == nil {
 		return catchup.ReplicaView{}, false
+	}
+	if s := r.getSuccessor(); s != nil {
+		return s.makeView(r.group.GetID()), true
 	}
 	view := catchup.MakeReplicaView(&r.group)
 	view.NextEpoch = r.epochs.GetNextEpoch()
 	view.RepairIndex, view.RepairSources = r.describeRepair()
 	if view.Commit == 0 || view.Applied.IsLogOnly {
-		// An image from before the promotion can have removed writes, and no record of their undo.
-		view.MinImageTerm = failover.ComputeFirstTerm(h.identity.Generation)
+		// An image from before the promotion can have removed writes, and no record of their undo. A replica that an import
+		// has detached can have records that its salvage dropped.
+		view.MinImageTerm = max(failover.ComputeFirstTerm(h.identity.Generation), base.MakeRecoveryTerm(view.Term.GetRecoveryNumber()))
 	}
 	return view, true
 }
@@ -82,7 +86,7 @@ func (h catchUpHost) AppendCommitted(
 	shard base.ShardID, term base.Term, retain base.LogIndex, previous raft.EntryID, entries []raft.Entry,
 ) error {
 	r := h.findReplica(shard)
-	if r == nil || r.isInstalling || !h.isServing {
+	if r == nil || r.detached != nil || r.isInstalling || !h.isServing {
 		return errReplicaUnavailable
 	}
 	r.markDirty()
@@ -91,7 +95,7 @@ func (h catchUpHost) AppendCommitted(
 
 // RaiseCompleteEpoch does nothing if a deposed leader has left entries below epoch, which belong to no snapshot.
 func (h catchUpHost) RaiseCompleteEpoch(shard base.ShardID, epoch base.Epoch) {
-	if r := h.findReplica(shard); r != nil && r.group.FindEpochBoundary(epoch) <= r.group.GetCommitIndex() {
+	if r := h.findReplica(shard); r != nil && r.detached == nil && r.group.FindEpochBoundary(epoch) <= r.group.GetCommitIndex() {
 		r.epochs.RaisePulledEpoch(epoch)
 	}
 }
@@ -105,6 +109,9 @@ func (h catchUpHost) BeginInstall(shard base.ShardID, lastEntry raft.EntryID, ac
 	if term, isHeld := r.group.GetEntryTerm(lastEntry.Index); !isHeld || term != lastEntry.Term {
 		r.recordArrival(0)
 	}
+	if r.detached != nil {
+		r.beginReplacement()
+	}
 	r.isInstalling, r.appendsDuringInstall = true, acceptsAppends
 	return true
 }
@@ -115,6 +122,10 @@ func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, retain ba
 		return
 	}
 	r.isInstalling = false
+	if s := r.getSuccessor(); s != nil && meta != nil {
+		s.createReplica(r, term, meta)
+		return
+	}
 	if meta != nil {
 		if r.damage != nil {
 			r.archiveCoveredEntries(meta.EntryID)

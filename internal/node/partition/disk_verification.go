@@ -109,6 +109,9 @@ func (p *Partition) AnswerSurvey(startedAt env.Instant, report *controlpb.DiskRe
 		return id.GetStore() == p.identity.Store || isRemaining(id) && p.announcesSurvey(p.findPeer(id.GetNode()))
 	}
 	for r := range p.iterateReplicas {
+		if r.leadership != nil {
+			report.NeededNodes = r.appendLastCopyNodes(report.NeededNodes, startedAt, isRemaining)
+		}
 		switch {
 		case r.leadership != nil && r.needsSurveyedSite(isRemaining):
 			r.exposeBlockedCommit()

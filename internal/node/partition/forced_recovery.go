@@ -127,6 +127,7 @@ func (p *Partition) forceReplicas(choices []*failover.Choice, cluster *topology.
 			continue
 		}
 		p.catchUp.Cancel(r.shard)
+		r.reattachToGroup()
 		failure = cmp.Or(failure, choice.ForceGroup(&r.group, cluster))
 		r.updateLeadership()
 		r.markDirty()
@@ -134,7 +135,8 @@ func (p *Partition) forceReplicas(choices []*failover.Choice, cluster *topology.
 	return failure
 }
 
-// ApplyPromotion forces the chosen replicas of this store, and removes those that are no voters of a choice.
+// ApplyPromotion forces the chosen replicas of this store, and deletes those that are no voters of a choice. The plan
+// releases them: the chosen log is in the same site, and at least as good.
 func (p *Partition) ApplyPromotion(choices []*failover.Choice, promoted *topology.Topology) error {
 	if err := p.forceReplicas(choices, promoted); err != nil {
 		return err
@@ -143,7 +145,9 @@ func (p *Partition) ApplyPromotion(choices []*failover.Choice, promoted *topolog
 		p.catchUp.Cancel(r.shard)
 		// With such a replica, the partner could form a majority of an old configuration.
 		if choice := choices[r.shard]; choice == nil || !choice.IsVoter(r.group.GetID()) {
-			p.removeReplica(r)
+			p.deleteReplica(r)
+		} else {
+			r.reattachToGroup()
 		}
 	}
 	return nil

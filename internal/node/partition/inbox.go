@@ -119,17 +119,3 @@ func (s *stripe) takeMalformedSender() (sender base.StoreID) {
 	clear(s.message.Entries)
 	return sender
 }
-
-func (p *Partition) receiveRemovalItem(kind itemKind, shard base.ShardID, reader *codec.Reader) {
-	id := base.ReplicaID(reader.ReadUint64())
-	switch kind {
-	case itemRemovalInquiry:
-		p.answerRemovalInquiry(shard, id)
-	case itemRemoved:
-		if r := p.findReplica(shard); r != nil && r.group.GetID() == id && !r.hasConflict {
-			p.removeReplica(r)
-		}
-	default:
-		reader.Fail()
-	}
-}

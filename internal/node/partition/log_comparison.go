@@ -300,7 +300,7 @@ func (p *Partition) isStoreGone(store base.StoreID) bool {
 func (r *replica) listUnreachableAwaited() (nodes []base.NodeID) {
 	// A learner has answers only from candidates, whose configuration may make it a voter.
 	mayBeVoter := r.group.CanCampaign() || len(r.comparison.answers) > 0
-	if r.hasReachableLeader() || r.isExemptFromComparison(r.group.GetTerm()) || !mayBeVoter {
+	if r.hasReachableLeader() || r.isExemptFromComparison(r.group.GetTerm()) || !mayBeVoter || r.detached != nil {
 		return nil
 	}
 	longest := candidate{r.group.GetID(), r.group.GetLastID(), r.group.MergeRecentConfigs()}

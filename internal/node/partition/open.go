@@ -84,6 +84,11 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	if err := p.recoverDamage(); err != nil {
 		return nil, err
 	}
+	interruptedImport, err := loadInterruptedImport(p)
+	if err != nil {
+		return nil, err
+	}
+	p.interruptedImport = interruptedImport
 	return p, nil
 }
 
@@ -95,6 +100,10 @@ func (p *Partition) Start(identity raftlog.Identity) {
 	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{
 		Self: p.options.Self, Logger: p.logger, Basis: p.options.Basis, Scheduler: p.scheduler,
 	})
+	if p.interruptedImport != nil {
+		p.interruptedImport.createReplica(p)
+		p.interruptedImport = nil
+	}
 }
 
 // Close releases the open images of a started partition. No task may be running.
@@ -127,11 +136,11 @@ func (p *Partition) recoverReplicas(logged map[base.ShardID]*raftlog.Replica) er
 		if replica.ID == 0 {
 			continue
 		}
+		replica.SetApplied(applied[shard])
 		if required := max(replica.FlushedIndex, replica.Previous.Index); applied[shard].Index < required {
 			return fmt.Errorf("%w: shard=%d has applied index=%d, but the write-ahead log requires %d",
 				ErrInconsistent, shard, applied[shard].Index, required)
 		}
-		replica.Applied = applied[shard]
 		isAheadOfLog := isAppliedAheadOfLog(replica)
 		r := p.addReplica(shard, replica.ID, replica.InitialState)
 		if isAheadOfLog {

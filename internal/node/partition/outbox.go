@@ -26,12 +26,14 @@ const (
 	itemMessage itemKind = iota + 1
 	// itemRemovalInquiry asks whether a replica ID has been removed from its group.
 	itemRemovalInquiry
-	// itemRemoved answers that it has.
+	// itemRemoved answers with detachment.VerdictReleased below version.V5.
 	itemRemoved
 	// itemEpoch is a message of package epoch.
 	itemEpoch
 	// itemMessageWithEntries is like itemMessage. A receiver that cannot keep up drops it without decoding it.
 	itemMessageWithEntries
+	// itemRemovalVerdict answers an inquiry with the replica ID, a detachment.Verdict and the leader's term. It needs version.V5.
+	itemRemovalVerdict
 )
 
 // beginItem starts an item in the outbox of a peer.
@@ -99,11 +101,6 @@ func (p *Partition) finishMessageItems(remote *peer, hasWrites bool) {
 }
 
 func isWriteEntry(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal }
-
-func (p *Partition) sendRemovalItem(to base.NodeID, kind itemKind, shard base.ShardID, id base.ReplicaID) {
-	remote := p.beginItem(to, kind, shard, urgencyLazy)
-	remote.outbox = codec.AppendUint64(remote.outbox, id)
-}
 
 // SendFrames sends the frames that are due, the urgent ones first, and returns when the next one is.
 func (p *Partition) SendFrames() env.Instant {

@@ -13,7 +13,7 @@ import (
 // isSteady reports whether the replica is intact, and neither its role nor its configuration is changing.
 func (r *replica) isSteady() bool {
 	switch {
-	case r.isRemoved || r.isInstalling || r.hasConflict || r.comparison != nil || r.damage != nil:
+	case r.isRemoved || r.isInstalling || r.hasConflict || r.detached != nil || r.comparison != nil || r.damage != nil:
 		return false
 	case r.group.HasPendingConfig() || r.group.GetConfig() != r.config:
 		return false

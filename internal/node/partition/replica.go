@@ -22,6 +22,8 @@ type replica struct {
 	undo *pendingUndo
 	// logOnly is nil unless the replica has been log-only.
 	logOnly *logOnlyState
+	// detached is nil unless the replica has left its group.
+	detached *detachedState
 	// config is the latest configuration when the replica was last flushed.
 	config *raft.Config
 	// siteCheckedConfig is the last result of correctSites.
@@ -69,7 +71,7 @@ func (r *replica) IsReachable(id base.ReplicaID) bool { return r.partition.isRea
 
 // SendMessage implements raft.Host.
 func (r *replica) SendMessage(message *raft.Message) {
-	if !r.partition.isServing || r.hasConflict || r.holdConfigEntry(message) {
+	if !r.partition.isServing || r.hasConflict || r.detached != nil || r.holdConfigEntry(message) {
 		return
 	}
 	r.nameMembers(message)

@@ -6,9 +6,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/invariants"
-	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/detachment"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -23,6 +23,9 @@ type replicaTable struct {
 	leaderCount  int
 	// removedSerials keeps a stale leader from creating a removed replica again, without its votes.
 	removedSerials map[base.ShardID]uint32
+	// interruptedImport is set from Open to Start if the last process has left one.
+	interruptedImport *importIntent
+	lastCopySurvey    lastCopySurvey
 	// copying lists the log-only replicas that are copying their data.
 	copying []*replica
 	// thirdVoterHosts is nil until a shard needs it in the current topology.
@@ -98,8 +101,13 @@ func (p *Partition) addReplica(shard base.ShardID, id base.ReplicaID, state raft
 func (p *Partition) routeMessage(shard base.ShardID, message *raft.Message) {
 	r := p.findReplica(shard)
 	if r != nil && r.group.GetID() == message.To {
-		r.step(message)
-		return
+		if r.detached != nil && !r.isInstalling && r.detached.isRestoredBy(message) {
+			r.reattachToGroup()
+		}
+		if r.detached == nil {
+			r.step(message)
+			return
+		}
 	}
 	p.answerForAbsentReplica(shard, message)
 	serial := message.To.GetSerial()
@@ -108,10 +116,12 @@ func (p *Partition) routeMessage(shard base.ShardID, message *raft.Message) {
 		return
 	}
 	switch {
-	case r != nil && r.hasConflict: // It may be the last copy of a committed entry.
 	case r != nil && r.group.GetID().GetSerial() < serial:
 		// A group adds a store again only after it has removed the store's earlier replica.
-		p.removeReplica(r)
+		r.applyVerdict(detachment.VerdictDetached, message.Term)
+		if r.detached != nil && !r.isRemoved {
+			r.stepSuccessor(message)
+		}
 	case p.findReplicaIncludingRemoved(shard) == nil:
 		r = p.addReplica(shard, message.To, raft.InitialState{HardState: raft.HardState{Term: message.Term}})
 		r.SaveHardState(r.group.GetHardState())
@@ -120,17 +130,28 @@ func (p *Partition) routeMessage(shard base.ShardID, message *raft.Message) {
 	}
 }
 
-// removeReplica deletes a replica that its group no longer contains.
-func (p *Partition) removeReplica(r *replica) {
-	invariants.Assert(p.findReplica(r.shard) == r, "the replica to remove is not in the table")
+// stopRaft ends the replica's leadership, its campaign and its catch-up.
+func (r *replica) stopRaft() {
 	r.group.StepDown()
 	r.endLeadership(command.CodeNotLeader)
-	p.catchUp.Cancel(r.shard)
+	r.partition.catchUp.Cancel(r.shard)
+}
+
+// saveRemoval logs the end of a replica that takes no part in Raft any more.
+func (r *replica) saveRemoval() {
+	p := r.partition
+	invariants.Assert(p.findReplica(r.shard) == r, "the replica to remove is not in the table")
 	r.isRemoved = true
 	r.invalidateNeighbors()
 	r.invalidateRounds()
 	p.removedSerials[r.shard] = r.group.GetID().GetSerial()
 	p.log.SaveRemoval(r.shard, p.removedSerials[r.shard])
+}
+
+// deleteReplica deletes a replica that its group no longer contains. One with data must be released; see package detachment.
+func (p *Partition) deleteReplica(r *replica) {
+	r.stopRaft()
+	r.saveRemoval()
 	p.log.CallAfterSync(func() {
 		queue := r.getApplyQueue()
 		queue.addUpdate(func(batch *kv.Batch) error { return batch.DeleteShard(r.shard) })
@@ -139,6 +160,29 @@ func (p *Partition) removeReplica(r *replica) {
 			p.replicaCount--
 		})
 	})
+}
+
+// beginReplacement suspends a detached replica before an image replaces its applied state.
+func (r *replica) beginReplacement() {
+	r.partition.flushDirtyReplica(r.shard)
+	r.group.Compact(r.group.GetAppliedMeta().Index) // A checkpoint would move these entries to the archive of the image.
+	r.isInstalling, r.appendsDuringInstall = true, false
+}
+
+// installReplica logs a new replica whose applied state is durable already, together with the entries that initialize appends
+// and the removal of the shard's detached replica. A crash keeps all these records or none.
+func (p *Partition) installReplica(shard base.ShardID, id base.ReplicaID, state raft.InitialState, initialize func(*raft.Group)) (r *replica) {
+	p.log.SaveAtomically(func() {
+		if predecessor := p.findReplica(shard); predecessor != nil {
+			predecessor.saveRemoval()
+		}
+		r = p.addReplica(shard, id, state)
+		r.SaveHardState(r.group.GetHardState())
+		initialize(&r.group)
+		p.log.SaveFlushedIndex(shard, state.Applied.Index)
+	})
+	r.markDirty()
+	return r
 }
 
 // FlushReplicas turns the changes of all Raft groups into log records, outbox items and apply operations.
@@ -212,6 +256,9 @@ func (p *Partition) visitWatchedReplicas() {
 // visit runs the replica's timers, and reports whether it needs a visit in the next tick.
 func (r *replica) visit() bool {
 	r.inquireAboutRemoval()
+	if r.detached != nil {
+		return false
+	}
 	if r.leadership != nil {
 		hasTimers := r.visitLeader()
 		if r.leadership != nil {
@@ -234,37 +281,3 @@ func (p *Partition) isAssigned(shard base.ShardID) bool {
 }
 
 func (r *replica) isAssigned() bool { return r.partition.isAssigned(r.shard) }
-
-// inquireAboutRemoval periodically asks the nodes of a layout that omits the replica. A voter that was removed while it was
-// absent campaigns in vain, and such a leader hears from no member again, so each role asks.
-func (r *replica) inquireAboutRemoval() {
-	if r.isAssigned() {
-		return
-	}
-	r.scheduleSlowRetry()
-	if r.partition.now < r.inquiryAt {
-		return
-	}
-	r.inquiryAt = r.partition.now.Add(timing.InquiryInterval)
-	for _, id := range r.getLayout() {
-		if id != 0 {
-			r.partition.sendRemovalItem(id, itemRemovalInquiry, r.shard, r.group.GetID())
-		}
-	}
-}
-
-// answerRemovalInquiry confirms a removal if a committed configuration proves it. Only a leader that has committed
-// in its term answers: a forced configuration can restore a member that the configuration before it lacks.
-func (p *Partition) answerRemovalInquiry(shard base.ShardID, id base.ReplicaID) {
-	r := p.findReplica(shard)
-	if r == nil || !r.group.HasCommittedInTerm() {
-		return
-	}
-	if config := r.group.GetCommittedConfig(); config.NextSerial > id.GetSerial() && config.FindMember(id) == nil {
-		p.sendRemovalItem(id.GetNode(), itemRemoved, shard, id)
-	} else if config.NextSerial <= id.GetSerial() && !r.group.HasPendingConfig() {
-		// The entry that added the replica was overwritten. Skipping its serial number makes the proof possible.
-		_ = r.group.ProposeConfig(&raft.Config{Members: slices.Clone(config.Members), NextSerial: id.GetSerial() + 1})
-		r.markDirty()
-	}
-}

@@ -64,7 +64,7 @@ func (p *Partition) HasAvailableShard() bool {
 func (p *Partition) HasVotingDuties() bool {
 	for r := range p.iterateReplicas {
 		isSecondary := p.topology != nil && p.topology.PrimarySite != p.options.Self.Site
-		if p.isServing && (r.leadership != nil || isSecondary && r.group.CanCampaign()) {
+		if p.isServing && (r.leadership != nil || isSecondary && r.detached == nil && r.group.CanCampaign()) {
 			return true
 		}
 	}

@@ -272,7 +272,7 @@ func (h epochHost) IterateLeaders(yield func(*epoch.Replica) bool) {
 // FindReplica implements epoch.Host.
 func (h epochHost) FindReplica(shard base.ShardID) *epoch.Replica {
 	r := h.findReplica(shard)
-	if r == nil || r.hasConflict || r.comparison != nil && !r.isExemptFromComparison(r.group.GetTerm()) {
+	if r == nil || r.hasConflict || r.detached != nil || r.comparison != nil && !r.isExemptFromComparison(r.group.GetTerm()) {
 		return nil
 	}
 	return &r.epochs

@@ -159,7 +159,7 @@ func (p *Partition) isDraining(id base.NodeID) bool {
 // IsNeededForMajority reports whether stopping now would stop a shard that can have a third voter.
 func (p *Partition) IsNeededForMajority() bool {
 	for r := range p.iterateReplicas {
-		if p.isServing && r.group.HasReachableQuorum() && !r.group.HasQuorumWithoutSelf() && len(r.listHosts()) > 0 {
+		if p.isServing && r.detached == nil && r.group.HasReachableQuorum() && !r.group.HasQuorumWithoutSelf() && len(r.listHosts()) > 0 {
 			return true
 		}
 	}

@@ -31,7 +31,7 @@ func (p *Partition) StartVerification(verification *Verification, shards []base.
 	sortedShards := slices.Compact(slices.Sorted(slices.Values(shards)))
 	verification.pendingShards = slices.DeleteFunc(sortedShards, func(shard base.ShardID) bool {
 		r := p.findReplica(shard)
-		return r == nil || r.group.IsLogOnly()
+		return r == nil || r.group.IsLogOnly() || r.detached != nil
 	})
 	p.verifications = append(p.verifications, verification)
 	return len(verification.pendingShards), nil

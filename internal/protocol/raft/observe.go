@@ -66,6 +66,9 @@ func (g *Group) GetConfig() *Config { return g.latestConfig }
 // GetCommittedConfig returns the configuration at the commit index.
 func (g *Group) GetCommittedConfig() *Config { return g.configs[0].config }
 
+// GetCommittedConfigIndex returns a committed index at or after the entry of GetCommittedConfig.
+func (g *Group) GetCommittedConfigIndex() base.LogIndex { return g.configs[0].index }
+
 // HasPendingConfig reports whether the latest configuration is uncommitted.
 func (g *Group) HasPendingConfig() bool { return len(g.configs) > 1 }
 

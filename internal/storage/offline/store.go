@@ -199,7 +199,7 @@ func (s *Store) LoadGroup(shard base.ShardID) (*raft.Group, error) {
 	if !exists {
 		return nil, nil
 	}
-	logged.Applied = state.Applied
+	logged.SetApplied(state.Applied)
 	if err := logged.Validate(); err != nil {
 		return nil, fmt.Errorf("shard=%d: %w", shard, err)
 	}

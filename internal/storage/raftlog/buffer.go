@@ -20,6 +20,8 @@ type Buffer[Waiter any] struct {
 	waiting []*batch[Waiter]
 	// spares are finished batches whose buffers the next ones reuse.
 	spares []*batch[Waiter]
+	// isAtomic is set during SaveAtomically.
+	isAtomic bool
 }
 
 // batch is the records of one write, with everything that waits for them.
@@ -31,7 +33,7 @@ type batch[Waiter any] struct {
 
 func (r *Buffer[Waiter]) getOpenBatch() *batch[Waiter] {
 	count := len(r.waiting)
-	if count > 0 && len(r.waiting[count-1].payload) < maxBatchSize {
+	if count > 0 && (len(r.waiting[count-1].payload) < maxBatchSize || r.isAtomic) {
 		return r.waiting[count-1]
 	}
 	if len(r.spares) == 0 {
@@ -42,6 +44,14 @@ func (r *Buffer[Waiter]) getOpenBatch() *batch[Waiter] {
 	b.payload = append(b.payload[:0], byte(r.version))
 	r.waiting, r.spares = append(r.waiting, b), slices.Delete(r.spares, last, last+1)
 	return b
+}
+
+// SaveAtomically puts all records that save adds into one batch, so a crash keeps all of them or none. They must be small.
+func (r *Buffer[Waiter]) SaveAtomically(save func()) {
+	r.getOpenBatch()
+	r.isAtomic = true
+	save()
+	r.isAtomic = false
 }
 
 // SaveHardState logs the hard state of the replica id. A new id discards the earlier records of shard.

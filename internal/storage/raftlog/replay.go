@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/detachment"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -26,6 +27,15 @@ type Replica struct {
 // OwnsAppliedState reports whether the shard's applied state belongs to l, which may be nil. Until a
 // replica has recorded its first flush, that state can be a removed replica's, whose deletion was not flushed.
 func (l *Replica) OwnsAppliedState() bool { return l != nil && l.ID != 0 && l.FlushedIndex > 0 }
+
+// SetApplied sets the state of the shard. A crash can leave a detached replica with the image of its successor, which
+// supersedes its log. After a forced recovery that image may end below the indexes that the log has recorded.
+func (l *Replica) SetApplied(applied raft.ImageMeta) {
+	l.Applied = applied
+	if applied.Index < max(l.FlushedIndex, l.Previous.Index) && detachment.IsReplacement(&applied, l.ID) {
+		l.Previous, l.Entries, l.FlushedIndex = applied.EntryID, nil, applied.Index
+	}
+}
 
 // Contents is the result of replaying a write-ahead log.
 type Contents struct {

@@ -1,0 +1,57 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/detachment"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// lastCopySurvey has the commit index of each led shard at the first answer to the survey that began at startedAt. The surveyed
+// nodes are down, so no later entry has committed with them, and a member that replicates a busy shard reaches that index.
+type lastCopySurvey struct {
+	startedAt     env.Instant
+	commitIndexes map[base.ShardID]base.LogIndex
+}
+
+// pinCommitIndex returns an upper bound of the entries that had committed when the survey of startedAt first reached leader.
+func (s *lastCopySurvey) pinCommitIndex(leader *replica, startedAt env.Instant) base.LogIndex {
+	if s.startedAt != startedAt {
+		*s = lastCopySurvey{startedAt, map[base.ShardID]base.LogIndex{}}
+	}
+	if s.commitIndexes[leader.shard] == 0 && leader.group.HasCommittedInTerm() {
+		s.commitIndexes[leader.shard] = leader.group.GetCommitIndex()
+	}
+	return cmp.Or(s.commitIndexes[leader.shard], leader.group.GetLastID().Index)
+}
+
+// appendLastCopyNodes extends nodes by those to be removed that may hold the last copy of a committed entry in their site (I11).
+// A node that waits with a new disk is exempt: only its admission can give the site a copy again.
+func (r *replica) appendLastCopyNodes(nodes []uint32, startedAt env.Instant, isRemaining func(base.ReplicaID) bool) []uint32 {
+	p := r.partition
+	for _, id := range p.disk.SurveyedNodes {
+		node := p.topology.FindNode(id)
+		if node == nil || slices.Contains(p.disk.ReplacementNodes, id) || slices.Contains(nodes, uint32(id)) || !r.mayHaveCopyOn(node) {
+			continue
+		}
+		if !detachment.HasCopyInSite(r.listCopies(isRemaining), node.Site, p.lastCopySurvey.pinCommitIndex(r, startedAt)) {
+			nodes = append(nodes, uint32(id))
+		}
+	}
+	return nodes
+}
+
+// mayHaveCopyOn reports whether the store of node has a member with data, or may have a detached replica that its site needs.
+// Package membership removes a member only after its site has another copy, so such a replica follows a forced recovery.
+func (r *replica) mayHaveCopyOn(node *topology.Node) bool {
+	config := r.group.GetConfig()
+	if count := len(config.Recoveries); count > 0 && config.Recoveries[count-1].Kind != raft.RecoveryPromotion {
+		return true
+	}
+	member := config.FindNode(node.ID)
+	return member != nil && member.ID.GetStore() == node.GetStore() && !r.group.IsMemberLogOnly(*member)
+}

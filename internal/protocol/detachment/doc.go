@@ -1,0 +1,14 @@
+// Package detachment decides when a copy of a shard may be deleted.
+//
+// Membership decides which replicas vote. Only content decides which ones are kept: a replica that has left its group is
+// detached. It takes no part in Raft, but keeps its state and its log, and a promotion, a forced recovery and an import
+// read it like the replica of a node that has not heard of its removal.
+//
+// Guarantees:
+//   - A detached replica is deleted only if its own site has a copy of the entry that removed it, and so of every entry
+//     that committed before (I11). That copy is another member (DecideRemoval) or the image that replaces the replica
+//     atomically (IsReplacement).
+//   - A forced configuration is such an entry. The copy may then lack what the operator has confirmed to be lost.
+//   - The removal of a node needs the same proof (HasCopyInSite).
+//   - The package does no I/O. spec/detachment.pml is its model.
+package detachment
