@@ -109,12 +109,7 @@ func explainRecoveryError(err error) error {
 		return fmt.Errorf("%w\nStart the missing nodes, or bring the primary site back. If neither is possible, pass "+
 			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr import' can later restore the unavailable shards from any surviving disk", err)
 	case errors.Is(err, failover.ErrRemovalIncomplete):
-		return fmt.Errorf("%w\nRun 'twinkv dr promote' on the machine that has the export directory", err)
-	case errors.Is(err, failover.ErrRemovalUnexported):
-		return fmt.Errorf("%w\nUnless the nodes of that promotion are lost or fenced, start them and complete it with 'twinkv dr promote'. "+
-			"Otherwise pass --confirm-data-loss CLUSTER_NAME, which removes those writes without an export", err)
-	case errors.Is(err, failover.ErrUndoMissing):
-		return fmt.Errorf("%w\nStop that node, name it as dead, and run 'twinkv dr import' on the directories of other replicas", err)
+		return fmt.Errorf("%w\nThe shards keep their removed writes. Once the cause is fixed, export them with 'twinkv dr reconcile removed'", err)
 	case errors.Is(err, failover.ErrLogDisconnected):
 		return fmt.Errorf("%w\nStart a dead node or run 'twinkv dr import' on its disk, if either is possible. Otherwise pass --confirm-data-loss CLUSTER_NAME", err)
 	case errors.Is(err, failover.ErrCopiesIncomplete):

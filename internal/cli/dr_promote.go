@@ -21,7 +21,7 @@ const maxAffectedRowCount = 10
 
 const (
 	removalRetryInterval = 250 * time.Millisecond
-	// removalTimeout bounds the wait for a large shard without a leader. Its second replica may have gigabytes to copy.
+	// removalTimeout bounds the wait for a shard without a leader. Its second replica may have gigabytes to copy.
 	removalTimeout = 10 * time.Minute
 )
 
@@ -95,12 +95,11 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	}
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
-	options := failover.PromoteOptions{ExportParts: exportfile.Parts{}}
+	var options failover.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
-	isConsistent := command.Flags().Bool("consistent", false,
-		"return to the newest consistent point and export the later writes, or else promote nothing; "+
-			"only a shard with over 8 MiB of such writes can fail after the others serve")
-	exportDirectory := command.Flags().String("export-directory", ".", "directory for the export of --consistent")
+	isConsistent := command.Flags().Bool("consistent", false, "return to the newest consistent point and export the later writes, or else promote nothing")
+	exportDirectory := command.Flags().String("export-directory", "",
+		"directory for the export of --consistent; the default is that of an earlier run, or else the working directory")
 	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
 	addDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards, or an earlier promotion is unfinished")
@@ -114,6 +113,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 		if *isConsistent {
 			options.CreateExport = exportfile.Directory(*exportDirectory).CreateRemovalExport
 		}
+		options.Exports = exportfile.Directory(*exportDirectory)
 		options.WaitForRetry = retry.MakeWaitFunc(command.Context(), removalRetryInterval, removalTimeout)
 		report, err := coordinator.PromoteSecondary(options)
 		if errors.Is(err, failover.ErrInconsistent) {
@@ -196,7 +196,7 @@ func addConsistencyRows(t *table, report *twinkvv1.PromotionReport) {
 		t.addRow(label, fmt.Sprintf("%s to %d keys (%d bytes) in %d shards", writes, removal.KeyCount, removal.ByteCount, removal.ShardCount))
 	}
 	if shards := removal.GetLargeShards(); len(shards) > 0 {
-		t.addRow("", fmt.Sprintf("and further writes of %d large shards, which were exported after the others served", len(shards)))
+		t.addRow("", fmt.Sprintf("and further writes of %d large shards, which are not counted", len(shards)))
 	}
 	if path := removal.GetExportPath(); path != "" {
 		t.addRow("Exported to:", path)

@@ -27,7 +27,7 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 			"The writes go to stdout and a summary to stderr. The cluster then lets the exported stores rejoin.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	command.AddCommand(newReconcileApplyCommand(globals))
+	command.AddCommand(newReconcileApplyCommand(globals), newReconcileRemovedCommand(globals))
 	flags := addCoordinatorFlags(command, globals)
 	command.RunE = func(command *cobra.Command, directories []string) error {
 		sources, err := globals.environment.FindSources(directories)

@@ -11,7 +11,6 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
@@ -53,9 +52,6 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 			return err
 		}
 		if current.ServingShardCount < current.ShardCount && *allowsUnavailable {
-			if err := checkRemovals(globals, command); err != nil {
-				return err
-			}
 			fmt.Fprintln(command.ErrOrStderr(), "The cluster cannot return to sync while a shard is unavailable.")
 			condition = nil
 		} else if !isSecondarySiteReachable(current) {
@@ -69,16 +65,6 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 		return finishOperation(globals, command, response, condition)
 	}
 	return command
-}
-
-// checkRemovals fails while a shard is unavailable only because the promotion has not finished.
-func checkRemovals(globals *globalFlags, command *cobra.Command) error {
-	flags := coordinatorFlags{globalFlags: globals, probeTimeout: failover.DefaultProbeTimeout}
-	coordinator, err := flags.newCoordinator(command)
-	if err != nil {
-		return err
-	}
-	return explainRecoveryError(coordinator.CheckRemovals())
 }
 
 // requestRejoin retries once, because a node of the old site may forward the request, and restart before its answer.

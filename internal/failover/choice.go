@@ -41,11 +41,6 @@ func makeChoice(ranked []ReplicaLog) Choice {
 	if len(ranked) > 1 && canPartnerLog(&ranked[1], &choice.Log) {
 		choice.Partner = ranked[1].ID
 	}
-	for _, log := range ranked { // A longer log has the undo's entry.
-		if log.MissingUndo.Target != 0 && log.GetLastID() == choice.Log.GetLastID() {
-			choice.Undo = log.MissingUndo
-		}
-	}
 	return choice
 }
 
@@ -55,7 +50,7 @@ func chooseSecondaryReplica(chosen *ReplicaLog, ranked []ReplicaLog, secondarySi
 	config := chosen.computeLatest().Config
 	for _, log := range ranked {
 		if member := config.FindMember(log.ID); member != nil && member.Site == secondarySite && !log.Committed.IsLogOnly &&
-			canFollowLog(&log, chosen) && log.MissingUndo.Target == 0 {
+			canFollowLog(&log, chosen) {
 			return log.ID
 		}
 	}
@@ -128,9 +123,9 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 	var commands [][]byte
 	var annotation []byte
 	if c.Undo.Target != 0 {
-		commands = append(commands, command.AppendUndo(nil, c.Undo))
-		if cluster.ClusterVersion >= version.V3 {
-			annotation = commands[0] // See kv.HistoryBounds.PendingUndo.
+		annotation = command.AppendUndo(nil, c.Undo)
+		if cluster.ClusterVersion < version.V5 { // An earlier release has chosen the plan, and may run on the partner.
+			commands = append(commands, annotation)
 		}
 	}
 	group.RaiseEpoch(c.MinEpoch)

@@ -21,9 +21,6 @@ func (c *Coordinator) planConsistency(
 	view *clusterView, survivors []nodeResponse, facts *siteFacts, logsByShard [][]ReplicaLog, choices []Choice,
 	survey *epochSurvey, syncID base.StateID, report *twinkvv1.PromotionReport, options PromoteOptions,
 ) error {
-	if err := view.releaseEarlierUndos(survey, choices, options.ConfirmDataLoss); err != nil {
-		return err
-	}
 	facts.nameUnlistedMembers(report, logsByShard, survey, view.getNodeName)
 	var removals []*shardRemoval
 	point, err := survey.choosePoint(facts, logsByShard, syncID)
@@ -56,7 +53,7 @@ func (c *Coordinator) planConsistency(
 		err = errUnknownFloor
 	}
 	if err == nil {
-		err = c.exportRemovals(view, survivors, removals, report.Removal, options)
+		removals, err = c.surveyRemovals(view, survivors, removals, report.Removal, options)
 	}
 	switch {
 	case errors.Is(err, ErrInconsistent) && options.DryRun:

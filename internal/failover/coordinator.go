@@ -57,15 +57,15 @@ type nodeResponse struct {
 	topology.Node
 	State *failoverpb.NodeState
 	// The other fields are set only if the step asked for them. Logs are encoded ReplicaLogs.
-	Logs      []byte
-	Proposal  *failoverpb.Proposal
-	Survey    *failoverpb.SurveyResult
-	Changes   []*failoverpb.ChangePage
-	Reapplied *failoverpb.ReapplyResult
-	UndoState failoverpb.UndoState
-	LogStarts []*failoverpb.LogStart
-	Layouts   *failoverpb.KnownLayouts
-	Unerased  *failoverpb.UnerasedReplicas
+	Logs          []byte
+	Proposal      *failoverpb.Proposal
+	Survey        *failoverpb.SurveyResult
+	Changes       []*failoverpb.ChangePage
+	Reapplied     *failoverpb.ReapplyResult
+	RemovedWrites *failoverpb.RemovedWrites
+	LogStarts     []*failoverpb.LogStart
+	Layouts       *failoverpb.KnownLayouts
+	Unerased      *failoverpb.UnerasedReplicas
 	// CommittedRecord is that of the controllers.
 	CommittedRecord *controlpb.PromotionRecord
 }
@@ -259,7 +259,7 @@ func (c *Coordinator) runStep(
 	for i, reply := range c.callInParts(nodes, request) {
 		answered := nodeResponse{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(),
 			reply.Response.GetProposal(), reply.Response.GetSurvey(), reply.Response.GetChanges(),
-			reply.Response.GetReapplied(), reply.Response.GetUndoState(), reply.Response.GetLogStarts(), reply.Response.GetLayouts(),
+			reply.Response.GetReapplied(), reply.Response.GetRemovedWrites(), reply.Response.GetLogStarts(), reply.Response.GetLayouts(),
 			reply.Response.GetUnerased(), reply.Response.GetCommittedRecord()}
 		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())

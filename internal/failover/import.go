@@ -36,8 +36,6 @@ type StoppedStore struct {
 	History      base.DiskHistory
 	LastSequence base.LogSequence
 	Witnesses    map[base.NodeID]base.Witness
-	// HeldShards are those whose log has a held undo without its release. SendShards completes that undo.
-	HeldShards []base.ShardID
 	// SendShards passes the state of each shard after its last entry to send. It continues after a shard
 	// whose state is corrupt. corruptShards lists those shards, if they are the only cause of err.
 	SendShards func(shards []base.ShardID, send ChunkSender) (corruptShards []uint32, err error)
@@ -71,8 +69,6 @@ type importPlan struct {
 	incompleteCount int
 	// extendableShards are those of them that a running third voter completes if the node of the best store starts.
 	extendableShards []base.ShardID
-	// heldShards cause ErrRemovalUnexported.
-	heldShards []base.ShardID
 }
 
 // ImportShards continues each shard that has no majority from a stopped store, unless a running node has the
@@ -90,15 +86,9 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	if err != nil {
 		return nil, err
 	}
-	if len(plan.heldShards) > 0 { // Importing the other shards would retire the only nodes that can export these.
-		return nil, fmt.Errorf("%w from shards %v; nothing is imported", ErrRemovalUnexported, plan.heldShards)
-	}
 	if len(plan.extendableShards) > 0 && len(plan.targets) > 0 {
 		return nil, fmt.Errorf("nothing is imported, because that would retire the disks that can receive the entries of %d shards, such as shard=%d: %w",
 			len(plan.extendableShards), plan.extendableShards[0], ErrCopiesIncomplete)
-	}
-	if err := c.checkUndoEntries(view, plan.logs); err != nil {
-		return nil, err
 	}
 	plan.report.DeadNodes, plan.report.DryRun = deadNodes, options.DryRun
 	if !options.DryRun && len(plan.targets) > 0 {
@@ -168,8 +158,6 @@ func (v *clusterView) planImport(
 		case len(live) > 0 && canElectLeader(live):
 		case !isStored:
 			forcibleCount++
-		case !isConfirmed && slices.Contains(options.Stores[storeIndex].HeldShards, best.Shard):
-			plan.heldShards = append(plan.heldShards, best.Shard)
 		case !isComplete && !isConfirmed:
 			plan.incompleteCount++
 			if v.isExtendableAfterStart(ranked) {
@@ -182,10 +170,7 @@ func (v *clusterView) planImport(
 			plan.logs, plan.targets[best.Shard] = append(plan.logs, best), chooseImportTarget(&best, candidates)
 			plan.shardsByStore[storeIndex] = append(plan.shardsByStore[storeIndex], best.Shard)
 			plan.copies[best.Shard] = listCopies(ranked, storeIndexes)
-			// SendShards completes an undo without a log entry, and such an image must replace every other replica.
-			if best.MissingUndo.Target == 0 && !slices.Contains(options.Stores[storeIndex].HeldShards, best.Shard) {
-				plan.copies[best.Shard].learner = chooseSecondaryReplica(&best, live, v.getSecondarySite())
-			}
+			plan.copies[best.Shard].learner = chooseSecondaryReplica(&best, live, v.getSecondarySite())
 			report.Shards = append(report.Shards, describeShard(shard, ranked))
 		}
 	}

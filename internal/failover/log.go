@@ -9,7 +9,6 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -25,17 +24,14 @@ type ReplicaLog struct {
 	FirstIndex base.LogIndex
 	// previousTerm is that of the entry before FirstIndex. It is zero until Coordinator.readLogStarts sets it.
 	previousTerm base.Term
-	// MissingUndo is an undo whose entry follows the end of the log, or zero. It may have changed part of the replica's
-	// state, if that is an image from between two of its steps.
-	MissingUndo command.Undo
 	// reappliedPositions is empty until ReadReappliedPositions sets it.
 	reappliedPositions []base.Version
 }
 
 const (
-	// missingUndoBit is set in the encoded shard of a ReplicaLog that ends with the target of a MissingUndo.
-	missingUndoBit = 1 << (32 + iota)
-	// heldUndoBit is also set if that undo is held.
+	// In a plan from below version.V5, the encoded shard can have undoTargetBit and heldUndoBit. An epoch then follows
+	// the log, which Choice.Undo repeats.
+	undoTargetBit = 1 << (32 + iota)
 	heldUndoBit
 	// positionsBit is set if the encoding ends with reappliedPositions, which need version.V4.
 	positionsBit
@@ -167,12 +163,6 @@ func rankLogsWithData(logs []ReplicaLog) {
 func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
 	for _, log := range logs {
 		flaggedShard := uint64(log.Shard)
-		if log.MissingUndo.Target != 0 {
-			flaggedShard |= missingUndoBit
-			if log.MissingUndo.IsHeld {
-				flaggedShard |= heldUndoBit
-			}
-		}
 		if len(log.reappliedPositions) > 0 {
 			flaggedShard |= positionsBit
 		}
@@ -180,9 +170,6 @@ func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
 		buffer = raft.AppendEntries(raft.AppendImageMeta(buffer, log.Committed), log.Tail)
 		if log.Committed.IsLogOnly {
 			buffer = codec.AppendUvarint(buffer, log.FirstIndex)
-		}
-		if log.MissingUndo.Target != 0 {
-			buffer = codec.AppendUvarint(buffer, log.MissingUndo.Target)
 		}
 		if len(log.reappliedPositions) > 0 {
 			buffer = codec.AppendUvarint(buffer, len(log.reappliedPositions))
@@ -200,7 +187,7 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 	reader := codec.MakeReader(data)
 	for reader.GetRemaining() > 0 {
 		flaggedShard := reader.ReadUvarint()
-		shard := flaggedShard &^ (missingUndoBit | heldUndoBit | positionsBit)
+		shard := flaggedShard &^ (undoTargetBit | heldUndoBit | positionsBit)
 		log := ReplicaLog{
 			Shard: base.ShardID(shard), ID: raft.ReadReplicaID(&reader),
 			Committed: raft.ReadImageMeta(&reader), Tail: raft.ReadEntries(&reader, nil),
@@ -208,9 +195,8 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 		if log.Committed.IsLogOnly {
 			log.FirstIndex = base.LogIndex(reader.ReadUvarint())
 		}
-		if flaggedShard&missingUndoBit != 0 {
-			target := base.ReadEpoch(&reader)
-			log.MissingUndo = command.Undo{Target: target, IsHeld: target != 0 && flaggedShard&heldUndoBit != 0}
+		if flaggedShard&undoTargetBit != 0 {
+			base.ReadEpoch(&reader)
 		}
 		if flaggedShard&positionsBit != 0 {
 			for range reader.ReadBounded(exportedGenerationCount) {

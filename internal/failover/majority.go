@@ -48,15 +48,6 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	if err != nil {
 		return nil, err
 	}
-	var logs []ReplicaLog
-	for _, choice := range choices {
-		if choice.Undo.Target == 0 {
-			logs = append(logs, choice.Log)
-		}
-	}
-	if err := c.checkUndoEntries(view, logs); err != nil {
-		return nil, err
-	}
 	if loss := view.describeDisconnectedLogs(choices, logsByShard); loss != "" {
 		if !isConfirmed && !options.DryRun {
 			return nil, fmt.Errorf("%w, so nothing is forced: %s", ErrLogDisconnected, loss)

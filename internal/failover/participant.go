@@ -46,8 +46,7 @@ type Host interface {
 	// SurveyEpochs and ReadChanges describe the replicas as if their whole logs were applied.
 	SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult))
 	ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error))
-	// AdvanceUndo proposes the release of a held undo if request allows it, and otherwise returns the undo's state.
-	AdvanceUndo(request *failoverpb.AdvanceUndo) failoverpb.UndoState
+	ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, done func(*failoverpb.RemovedWrites, error))
 	// StartGeneration forces the chosen replicas, removes the replicas that are not voters of their choice,
 	// and then durably enters the promotion's generation and serves. It can be repeated after a crash.
 	StartGeneration(promotion *agent.Promotion, choices []*Choice, done func(error))
@@ -262,9 +261,11 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 			response.Changes = pages
 			done(err)
 		})
-	case *failoverpb.Request_AdvanceUndo:
-		response.UndoState = p.host.AdvanceUndo(step.AdvanceUndo)
-		done(nil)
+	case *failoverpb.Request_ReadRemovedWrites:
+		p.host.ReadRemovedWrites(step.ReadRemovedWrites, func(result *failoverpb.RemovedWrites, err error) {
+			response.RemovedWrites = result
+			done(err)
+		})
 	case *failoverpb.Request_Reapply:
 		p.reapplyCommands(state, step.Reapply.GetCommands(), response, done)
 	case *failoverpb.Request_Force:

@@ -48,11 +48,10 @@ type PromoteOptions struct {
 	HoldWrites bool
 	// CreateExport, unless it is nil, requests a consistent promotion. name is unique to one attempt.
 	CreateExport func(name string, cluster *topology.Topology) (RemovalExport, error)
-	// ExportParts, unless it is nil, lets the other shards serve before a large shard is exported. It is also needed to
-	// complete such a plan of an earlier run.
-	ExportParts ExportParts
-	// WaitForRetry must be set with ExportParts. It pauses, and reports whether to wait longer for a large shard after
-	// failureCount consecutive attempts without progress.
+	// Exports, unless it is nil, lets the promotion create its export from the shards after they have started. It does
+	// so if a shard is large, or the export of an earlier run is missing.
+	Exports ExportLocation
+	// WaitForRetry must be set with Exports; see RemovedWritesOptions.
 	WaitForRetry func(failureCount int) bool
 	// RemovalPageSize is the size of removed writes from which a shard is large. The default is MaxRemovalPageSize.
 	RemovalPageSize int
@@ -64,6 +63,10 @@ func (o PromoteOptions) checkConsistency(plan *failoverpb.Plan) error {
 		return ErrInconsistentPlan
 	}
 	return nil
+}
+
+func (o PromoteOptions) lacksExport(plan *failoverpb.Plan) bool {
+	return o.Exports != nil && plan.GetReport().GetRemoval().GetExportPath() != "" && !o.Exports.HasExport(plan)
 }
 
 // PromoteSecondary makes the fenced secondary site the primary of a new generation. If an earlier run has
@@ -99,7 +102,7 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 	}
 	lacksFence := errors.Is(err, ErrNotFenced) || errors.Is(err, ErrNoMajority) && findLatestFence(view.listIntact(0, 1)) == nil
 	if lacksFence && !options.DryRun {
-		return c.resumeAfterRejoin(view, options, err)
+		return c.resumePromotion(view, options, err)
 	}
 	if err != nil {
 		return nil, err
@@ -122,7 +125,28 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 	if err := c.activateProposal(view, proposal, plan, options.AllowMissingNodes); err != nil {
 		return nil, err
 	}
-	if err := c.completeRemovals(plan, options); err != nil {
+	if err := c.completeExport(plan, options); err != nil {
+		return nil, err
+	}
+	return plan.Report, nil
+}
+
+// resumePromotion completes the last promotion if a running node has yet to start its plan, or if its export is missing and
+// the other site has not rejoined. Otherwise the operator may intend another promotion, so it returns refusal.
+func (c *Coordinator) resumePromotion(view *clusterView, options PromoteOptions, refusal error) (*twinkvv1.PromotionReport, error) {
+	plan, _ := c.readStoredPlan(view) // Without a plan there is nothing to complete.
+	if len(view.listPromoted()) > 0 && slices.ContainsFunc(plan.GetStores(), view.isUnstarted) {
+		proposal, err := c.readProposal(view)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.activateProposal(view, proposal, plan, options.AllowMissingNodes); err != nil {
+			return nil, err
+		}
+	} else if !options.lacksExport(plan) || view.mayHaveRejoined() {
+		return nil, refusal
+	}
+	if err := c.completeExport(plan, options); err != nil {
 		return nil, err
 	}
 	return plan.Report, nil

@@ -30,7 +30,11 @@ func (p *Participant) NoteTopology(current *topology.Topology) {
 // isAwaitingRejoin reports whether the newest generation has only the site that was promoted. The silence of the other
 // site does not show that, because a site that has rejoined can be down.
 func (v *clusterView) isAwaitingRejoin() bool {
-	return len(v.listPromoted()) > 0 && !v.hasRejoinedMember && !slices.ContainsFunc(v.listIntact(0, 1), func(node nodeResponse) bool {
+	return len(v.listPromoted()) > 0 && !v.mayHaveRejoined()
+}
+
+func (v *clusterView) mayHaveRejoined() bool {
+	return v.hasRejoinedMember || slices.ContainsFunc(v.listIntact(0, 1), func(node nodeResponse) bool {
 		return node.State.Rejoined || node.Site != v.PrimarySite
 	})
 }

@@ -9,34 +9,32 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
 // MaxRemovalPageSize bounds a page of removed writes, and so the time and the memory of one request.
 const MaxRemovalPageSize = 8 << 20
 
-var (
-	errExportFailed = errors.New("store the export")
-	// errUnreadable reports a page of removed writes that no retry at the same replica can read.
-	errUnreadable = errors.New("the chosen replica is damaged or lacks the history")
-)
+// errUnreadable reports a page of removed writes that no retry at the same replica can read.
+var errUnreadable = errors.New("the chosen replica is damaged or lacks the history")
 
-func wrapExportError(err error) error {
-	if err != nil {
-		return fmt.Errorf("%w: %w", errExportFailed, err)
-	}
-	return nil
+// ExportLocation is where one machine keeps the exports of consistent promotions.
+type ExportLocation interface {
+	// HasExport reports whether the export that the report of plan names exists.
+	HasExport(plan *failoverpb.Plan) bool
+	// RecreateExport starts that export again.
+	RecreateExport(plan *failoverpb.Plan) (RemovalExport, error)
 }
 
-// RemovalExport stores the writes that a consistent promotion removes.
+// RemovalExport receives a copy of the writes that a consistent promotion removes.
 type RemovalExport interface {
 	// WriteRemoval takes the next of the kv.RemovalPage.Pieces of shard.
 	WriteRemoval(shard base.ShardID, removed *command.Reapplication) error
 	// DiscardShard drops the pieces of shard, which are the last ones.
 	DiscardShard(shard base.ShardID) error
-	// Commit makes the pieces durable, and returns the path of the export. Unless isComplete is set, they are only its
-	// first part, and nothing is at that path until ExportParts.JoinParts.
+	// GetPath returns the path of the complete export.
+	GetPath() string
+	// Commit makes the pieces durable, and returns their path. Unless isComplete is set, that is another one than GetPath's.
 	Commit(isComplete bool) (string, error)
 	// Close discards an export that is not committed.
 	Close()
@@ -61,38 +59,44 @@ type removalReader struct {
 	view        *clusterView
 	nodes       []nodeResponse
 	options     PromoteOptions
-	// isHeld is failoverpb.ReadChanges.Held.
-	isHeld  bool
-	export  RemovalExport
-	summary *twinkvv1.Removal
+	export      RemovalExport
+	summary     *twinkvv1.Removal
 }
 
-// exportRemovals reads the removed writes and counts them in summary. Except in a dry run, it makes them durable, or
-// lists their shard in summary.LargeShards.
-func (c *Coordinator) exportRemovals(
+// surveyRemovals reads the writes that the promotion will remove, counts them in summary, and returns the removals that
+// have any. Except in a dry run it also exports them, which saves reading them twice, unless a shard is large.
+func (c *Coordinator) surveyRemovals(
 	view *clusterView, survivors []nodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal, options PromoteOptions,
-) (err error) {
+) (_ []*shardRemoval, err error) {
 	reader := removalReader{coordinator: c, view: view, nodes: survivors, options: options, summary: summary}
 	if options.DryRun || len(removals) == 0 {
-		return reader.readRemovals(removals)
-	}
-	// The plan of an earlier ballot can still be chosen, so each ballot has an export of its own.
-	name := fmt.Sprintf("%016x-%d-%d", uint64(view.ClusterID), view.Generation, survivors[0].State.PromisedBallot)
-	if reader.export, err = options.CreateExport(name, view.Topology); err == nil {
-		defer reader.export.Close()
 		err = reader.readRemovals(removals)
+	} else if err = reader.exportRemovals(removals); err != nil {
+		err = fmt.Errorf("export the writes after the snapshot; none is removed: %w", err)
 	}
-	if err == nil {
-		summary.ExportPath, err = reader.export.Commit(len(summary.LargeShards) == 0)
-	}
+	// A locked shard refuses a command without a trace in its history.
+	removals = slices.DeleteFunc(removals, func(removal *shardRemoval) bool { return removal.versions.GetFirst() == 0 })
+	summary.ShardCount = uint32(len(removals))
+	return removals, err
+}
+
+func (r *removalReader) exportRemovals(removals []*shardRemoval) error {
+	// The plan of an earlier ballot can still be chosen, so each ballot has an export of its own.
+	name := fmt.Sprintf("%016x-%d-%d", uint64(r.view.ClusterID), r.view.Generation, r.nodes[0].State.PromisedBallot)
+	export, err := r.options.CreateExport(name, r.view.Topology)
 	if err != nil {
-		return fmt.Errorf("export the writes after the snapshot; none is removed: %w", err)
+		return err
 	}
-	return nil
+	defer export.Close()
+	r.export, r.summary.ExportPath = export, export.GetPath()
+	if err := r.readRemovals(removals); err != nil || len(r.summary.LargeShards) > 0 {
+		return err
+	}
+	_, err = export.Commit(true)
+	return err
 }
 
 func (r *removalReader) readRemovals(removals []*shardRemoval) error {
-	r.summary.ShardCount = uint32(len(removals))
 	removalsByShard := map[uint32]*shardRemoval{}
 	for _, removal := range removals {
 		removalsByShard[removal.cursor.Shard] = removal
@@ -116,7 +120,7 @@ func (r *removalReader) readRemovals(removals []*shardRemoval) error {
 // readPages returns the page at the cursor of one or more of removals.
 func (r *removalReader) readPages(nodes []nodeResponse, removals []*shardRemoval) (pages []*failoverpb.ChangePage, err error) {
 	step := &failoverpb.ReadChanges{
-		PageSize: uint32(cmp.Or(r.options.RemovalPageSize, MaxRemovalPageSize)), CountOnly: r.export == nil, Held: r.isHeld,
+		PageSize: uint32(cmp.Or(r.options.RemovalPageSize, MaxRemovalPageSize)), CountOnly: r.export == nil,
 	}
 	for _, removal := range removals {
 		last := removal.choice.Log.GetLastID()
@@ -125,10 +129,6 @@ func (r *removalReader) readPages(nodes []nodeResponse, removals []*shardRemoval
 	}
 	nodes, err = r.coordinator.runRead(r.view, nodes, &failoverpb.Request{Step: &failoverpb.Request_ReadChanges{ReadChanges: step}})
 	for _, node := range nodes {
-		if len(node.Changes) > 0 && node.Changes[0].KeyCount == nil && !node.Changes[0].Unreadable {
-			return nil, fmt.Errorf("%w: node %s runs an older binary than this command; restart it with this one",
-				ErrInconsistent, node.Name)
-		}
 		pages = append(pages, node.Changes...)
 	}
 	if err == nil && len(pages) == 0 {
@@ -143,8 +143,8 @@ func (r *removalReader) addFirstPage(removal *shardRemoval, page *failoverpb.Cha
 	keyCount, byteCount := r.summary.KeyCount, r.summary.ByteCount
 	if !page.HasMore {
 		err = r.addPage(removal, page)
-	} else if r.export != nil && r.options.ExportParts != nil && r.view.ClusterVersion >= version.V3 && !page.Damaged {
-		page.Pieces, r.summary.LargeShards = nil, append(r.summary.LargeShards, page.Shard)
+	} else if !r.options.DryRun && r.options.Exports != nil && !page.Damaged { // Its export would delay every other shard.
+		r.export, r.summary.LargeShards = nil, append(r.summary.LargeShards, page.Shard)
 		err = r.addPage(removal, page)
 	} else {
 		err = r.readAllPages(removal)
@@ -183,23 +183,24 @@ func (r *removalReader) addPage(removal *shardRemoval, page *failoverpb.ChangePa
 		return fmt.Errorf("%w back to epoch=%d", errUnreadable, removal.cursor.Epoch)
 	}
 	if page.FirstVersion == 0 {
-		return fmt.Errorf("the history has no command from epoch=%d on", removal.cursor.Epoch)
+		return nil
 	}
-	if !r.isHeld { // Otherwise the check has preceded the plan.
-		if err := removal.point.checkRemovable(base.Epoch(page.FirstEpoch)); err != nil {
-			return err
-		}
+	if err := removal.point.checkRemovable(base.Epoch(page.FirstEpoch)); err != nil {
+		return err
 	}
 	removal.firstReapplied = cmp.Or(removal.firstReapplied, page.FirstReappliedVersion)
 	r.summary.KeyCount += page.GetKeyCount()
 	r.summary.ByteCount += page.ByteCount
+	if r.export == nil {
+		return nil
+	}
 	for _, data := range page.Pieces {
 		piece, err := command.DecodeRemovalPiece(data)
 		if err != nil {
 			return err
 		}
 		if err := r.export.WriteRemoval(base.ShardID(page.Shard), piece); err != nil {
-			return wrapExportError(err)
+			return err
 		}
 	}
 	return nil
@@ -216,8 +217,7 @@ func recordRemovals(report *twinkvv1.PromotionReport, removals []*shardRemoval, 
 	}
 	for _, removal := range removals {
 		shard := removal.cursor.Shard
-		_, isLarge := slices.BinarySearch(report.Removal.LargeShards, shard)
-		removal.choice.Undo = command.Undo{Target: base.Epoch(removal.cursor.Epoch), IsHeld: isLarge}
+		removal.choice.Undo = command.Undo{Target: base.Epoch(removal.cursor.Epoch), IsHeld: true}
 		shards[shard] = cmp.Or(shards[shard], describeShard(int(shard), []ReplicaLog{removal.choice.Log}))
 		shards[shard].PossiblyMissingStateIds = uniteSets(shards[shard].PossiblyMissingStateIds, stateIDs)
 		removeVersions(shards[shard], removal.versions)

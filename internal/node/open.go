@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -82,10 +83,11 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 	n.partition, err = partition.Open(partition.Dependencies{
 		Environment: n.environment, Log: n.log, Store: n.store, Alarms: &n.alarms, Logger: n.logger,
 		Stop: n.stopForStorageError, FlushStore: n.maintenance.FlushPromptly, Scheduler: &n.scheduler,
+		IsRemovalReleased: func(generation base.Generation) bool { return false },
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
 		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize, Basis: n.options.Basis,
-		UndoStepSize: cmp.Or(n.options.UndoStepSize, kv.DefaultUndoStepSize),
+		RemovalStepSize: cmp.Or(n.options.RemovalStepSize, kv.DefaultRemovalStepSize),
 	}, contents.Replicas)
 	if err != nil {
 		return err

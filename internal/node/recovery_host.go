@@ -129,8 +129,8 @@ func (h *recoveryHost) ReadChanges(request *failoverpb.ReadChanges, done func([]
 	h.partition.ReadChanges(request, done)
 }
 
-func (h *recoveryHost) AdvanceUndo(request *failoverpb.AdvanceUndo) failoverpb.UndoState {
-	return h.partition.AdvanceUndo(request)
+func (h *recoveryHost) ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, done func(*failoverpb.RemovedWrites, error)) {
+	h.partition.ReadRemovedWrites(request, done)
 }
 
 func (h *recoveryHost) ReapplyCommands(commands []*failoverpb.ShardCommand, done func(*failoverpb.ReapplyResult)) {

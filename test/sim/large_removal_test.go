@@ -1,23 +1,21 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
-	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // largeRemoval is a fenced cluster whose currentShard has several pages of writes after the snapshot.
@@ -75,55 +73,34 @@ func (l *largeRemoval) checkResult() {
 	require.Equal(l.t, l.latest, l.scanItems())
 }
 
-// fullDisk fails the export of every large shard.
+// fullDisk fails every export after the promotion.
 type fullDisk struct{ removalRecorder }
 
 var errNoSpace = errors.New("no space for the export")
 
-func (fullDisk) CreatePart(*failoverpb.Plan, base.ShardID) (failover.RemovalExport, error) {
+func (fullDisk) RecreateExport(*failoverpb.Plan) (failover.RemovalExport, error) {
 	return nil, errNoSpace
 }
 
+// promoteWithoutExport returns before the removal has ended.
 func (l *largeRemoval) promoteWithoutExport() {
 	options := l.options
-	options.ExportParts = fullDisk{}
+	options.Exports, options.WaitForRetry = fullDisk{}, func(int) bool { return false }
 	_, err := l.NewCoordinator(nil).PromoteSecondary(options)
 	require.ErrorIs(l.t, err, errNoSpace)
 }
 
-func TestLargeShardKeepsWritesUntilExported(t *testing.T) {
+func TestSalvageAbandonsRemoval(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {
 		l := prepareLargeRemoval(u)
-		l.promoteWithoutExport()
-		u.RunOperations(5*time.Second, u.NewPut(u.cutShard, 1))
-		u.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{HistoryRetentionMs: 10_000}})
-		u.RunFor(90 * time.Second)
-		for _, operation := range []*Operation{u.NewGet(u.currentShard, 0), u.NewPut(u.currentShard, 0)} {
-			require.Equal(t, command.CodeNotServing, u.runAttempt(operation))
-		}
-		require.ErrorIs(t, u.NewCoordinator(nil).CheckRemovals(), failover.ErrRemovalIncomplete)
-		l.options.CreateExport = nil // The plan decides, not the options of a later run.
-		l.checkResult()
-		require.NoError(t, u.NewCoordinator(nil).CheckRemovals())
-	})
-}
-
-func TestLargeShardIsExportedFromIntactReplica(t *testing.T) {
-	runUnevenScenario(t, func(u *unevenCluster) {
-		l := prepareLargeRemoval(u)
-		l.promoteWithoutExport()
-		u.FindLeader(u.currentShard).DamageValue(u.currentShard, 0)
-		l.checkResult()
-	})
-}
-
-func TestSalvageEndsHeldUndo(t *testing.T) {
-	runUnevenScenario(t, func(u *unevenCluster) {
-		l := prepareLargeRemoval(u)
-		l.promoteWithoutExport()
-		u.RunFor(time.Second)
-		for _, member := range u.FindLeader(u.currentShard).GetGroup(u.currentShard).GetConfig().Members {
-			u.GetProcess(member.ID.GetNode()).DamageValue(u.currentShard, 0)
+		_, phase := l.flushAfterSteps(1)
+		require.Equal(t, command.RemovalStoring, phase)
+		l.restartSite(func(p *Process) { // The next leader opens a view after the damage.
+			require.NoError(t, p.Storage.State.GetEngine().Flush())
+			p.Kill()
+		})
+		for _, p := range l.listReplicas() {
+			p.DamageValue(u.currentShard, 0)
 		}
 		_, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
 		require.ErrorIs(t, err, failover.ErrRemovalIncomplete)
@@ -134,7 +111,8 @@ func TestSalvageEndsHeldUndo(t *testing.T) {
 		require.NoError(t, losses[0].Refusal)
 		require.True(t, losses[0].Plan.Loss.SkipsUndo())
 		leader.SalvageShard(losses[0])()
-		require.Equal(t, l.latest[1:], l.scanItems())
+		isLost := func(item command.Item) bool { return losses[0].Plan.Loss.ContainsKey(item.Key) }
+		require.Equal(t, slices.DeleteFunc(l.latest, isLost), l.scanItems())
 		l.options.CreateExport = nil
 		report, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
 		require.NoError(t, err)
@@ -162,31 +140,6 @@ func TestKnownDamageOfLargeShardRefusesPromotion(t *testing.T) {
 		_, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
 		require.ErrorIs(t, err, failover.ErrIncompleteShard)
 		require.EqualValues(t, 1, u.generation)
-	})
-}
-
-func TestLargeRemovalResumesAfterRejoin(t *testing.T) {
-	runUnevenScenario(t, func(u *unevenCluster) {
-		l := prepareLargeRemoval(u)
-		l.promoteWithoutExport()
-		l.healLink()
-		u.Rejoin(east)
-		u.RunFor(30 * time.Second)
-		_, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
-		require.NoError(t, err)
-		require.Equal(t, l.retained, l.scanItems())
-		u.WaitUntilSettled()
-		u.CheckReplicas()
-	})
-}
-
-// Version 2 has no held undo, so all pages precede the plan.
-func TestLargeRemovalAtVersion2(t *testing.T) {
-	t.Parallel()
-	runSerialUnevenScenario(t, Options{Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}, func(u *unevenCluster) {
-		l := prepareLargeRemoval(u)
-		l.expectedLargeShards, l.options.HoldWrites = nil, true
-		l.checkResult()
 	})
 }
 
@@ -249,43 +202,73 @@ func (u *unevenCluster) restartSite(stop func(*Process)) {
 	}
 }
 
-// flushPartialUndo promotes, and flushes the state of the leader once the undo has changed its items changeCount times.
-func (l *largeRemoval) flushPartialUndo(changeCount int) (isPartial bool) {
+// flushAfterSteps promotes, and flushes the state of the leader once that has applied stepCount more entries.
+func (l *largeRemoval) flushAfterSteps(stepCount int) (leader *Process, phase command.RemovalPhase) {
 	l.promoteWithoutExport()
-	leader, options := l.FindLeader(l.currentShard), l.options
-	options.WaitForRetry = func(int) bool { return false }
-	_, err := l.NewCoordinator(nil).PromoteSecondary(options)
-	require.ErrorIs(l.t, err, failover.ErrRemovalIncomplete)
-	stored := fmt.Sprint(l.latest)
-	for range changeCount {
-		previous := stored
-		l.WaitUntil("a step of the undo", time.Minute, func() bool {
-			store, err := kv.Open(leader.Storage.State.CopyIntactState(), kv.Options{})
-			require.NoError(l.t, err)
-			page, err := store.Query(l.currentShard, &command.Query{Kind: command.QueryScan})
-			require.NoError(l.t, err)
-			stored = fmt.Sprint(page.Items)
-			return stored != previous
-		})
-	}
+	var firstIndex base.LogIndex
+	l.WaitUntil("the steps of the removal", time.Minute, func() bool {
+		if leader = l.FindLeader(l.currentShard); leader == nil {
+			return false
+		}
+		state, appliedIndex := leader.GetNode().GetStore().GetRemovalState(l.currentShard)
+		if phase = state.Phase; state.IsRunning() {
+			firstIndex = cmp.Or(firstIndex, appliedIndex)
+		}
+		return firstIndex != 0 && (appliedIndex >= firstIndex+base.LogIndex(stepCount) || !state.IsRunning())
+	})
 	require.NoError(l.t, leader.Storage.State.GetEngine().Flush())
-	return stored != fmt.Sprint(l.retained)
+	return leader, phase
 }
 
-// Each run cuts the power when the stored items of the leader have changed once more, with that partial state on disk.
-func TestUndoResumesAfterEachStep(t *testing.T) {
+// stopReplicas stops the nodes of the large shard other than survivor.
+func (l *largeRemoval) stopReplicas(survivor *Process) {
+	l.AllowsRebuilds, l.HasChangedNodes = true, true
+	for _, p := range l.listReplicas() {
+		if p != survivor {
+			p.holdDown()
+		}
+	}
+	l.RunFor(5 * time.Second)
+}
+
+func (l *largeRemoval) recoverShards() {
+	_, err := l.NewCoordinator(nil).RecoverShards(l.MakeImportOptions().RecoverOptions)
+	require.NoError(l.t, err)
+}
+
+func TestRemovalResumesInEachPhase(t *testing.T) {
 	t.Parallel()
-	changeCount := 1
-	for isPartial := true; isPartial; changeCount++ {
-		runSerialUnevenScenario(t, Options{}, func(u *unevenCluster) {
-			l := prepareLargeRemoval(u)
-			isPartial = l.flushPartialUndo(changeCount)
-			l.restartSite(func(p *Process) { p.CutPower() })
-			require.Equal(t, l.retained, l.scanItems())
-			l.checkResult()
+	for name, interrupt := range map[string]func(l *largeRemoval, leader *Process){
+		"power loss": func(l *largeRemoval, _ *Process) { l.restartSite(func(p *Process) { p.CutPower() }) },
+		"import": func(l *largeRemoval, _ *Process) {
+			l.stopReplicas(nil)
+			options := l.MakeImportOptions()
+			options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.Generation == 1 })
+			options.ConfirmDataLoss = ClusterName // The replicas that were being added have no copy yet.
+			_, err := l.NewCoordinator(nil).ImportShards(options)
+			require.NoError(l.t, err)
+			l.recoverShards()
+		},
+		"forced recovery": func(l *largeRemoval, leader *Process) {
+			l.stopReplicas(leader)
+			l.recoverShards()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCounts := map[command.RemovalPhase]int{}
+			for stepCount := 0; runCounts[command.RemovalDone] == 0; stepCount += 2 {
+				runSerialUnevenScenario(t, Options{NodeCount: 4}, func(u *unevenCluster) {
+					l := prepareLargeRemoval(u)
+					leader, phase := l.flushAfterSteps(stepCount)
+					runCounts[phase]++
+					interrupt(l, leader)
+					l.checkStoredWrites()
+				})
+			}
+			require.Greater(t, min(runCounts[command.RemovalStoring], runCounts[command.RemovalUndoing]), 2)
 		})
 	}
-	require.Greater(t, changeCount, 3)
 }
 
 // Within one epoch, the second transaction deletes a key of the first, so they are one unit.
@@ -325,49 +308,5 @@ func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 			retry := u.runOperation(&Operation{Shard: shard, Command: write.Command, request: write.request})
 			require.Equal(t, write == independent, retry.Response.Result.Replayed)
 		}
-	})
-}
-
-func TestHeldUndoCompletesWithoutPromotedDisk(t *testing.T) {
-	runUnevenScenario(t, func(u *unevenCluster) {
-		l := prepareLargeRemoval(u)
-		l.promoteWithoutExport()
-		u.AllowsRebuilds = true
-		for _, p := range u.GetSiteNodes(west) {
-			u.RunFor(30 * time.Second)
-			require.ErrorIs(t, u.NewCoordinator(nil).CheckRemovals(), failover.ErrRemovalIncomplete)
-			p.WipeDisk()
-			p.Start()
-		}
-		u.RunFor(30 * time.Second)
-		require.Equal(t, l.expectedLargeShards, u.ReadPlan().Report.Removal.LargeShards)
-		require.ErrorIs(t, u.NewCoordinator(nil).CheckRemovals(), failover.ErrRemovalIncomplete)
-		l.checkResult()
-		require.NoError(t, u.NewCoordinator(nil).CheckRemovals())
-	})
-}
-
-// failingJoin stores the parts of an export, and fails to join them.
-type failingJoin struct{ removalRecorder }
-
-func (failingJoin) JoinParts(*failoverpb.Plan) error { return errNoSpace }
-
-func TestKnownIssueJoinOfExportNeedsPromotedDisk(t *testing.T) {
-	runUnevenScenario(t, func(u *unevenCluster) {
-		l := prepareLargeRemoval(u)
-		options := l.options
-		options.ExportParts = failingJoin{u.removals}
-		_, err := u.NewCoordinator(nil).PromoteSecondary(options)
-		require.ErrorIs(t, err, errNoSpace)
-		u.AllowsRebuilds = true
-		for _, p := range u.GetSiteNodes(west) {
-			u.RunFor(30 * time.Second)
-			p.WipeDisk()
-			p.Start()
-		}
-		u.RunFor(30 * time.Second)
-		require.Equal(t, l.retained, u.scanItems())
-		_, err = u.NewCoordinator(nil).PromoteSecondary(l.options)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }

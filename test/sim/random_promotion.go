@@ -111,7 +111,7 @@ func (c *Cluster) checkRerunReport(first, rerun *twinkvv1.PromotionReport, requi
 	}
 }
 
-// hasUnreadableRemoval reports whether every replica of some large shard in site has a damaged record, or has lost the
+// hasUnreadableRemoval reports whether every replica of some shard with a running removal in site has a damaged record, or has lost the
 // history that its undo needs after an injected fault.
 func (c *Cluster) hasUnreadableRemoval(site base.SiteID) bool {
 	plan, err := c.NewCoordinator(nil).ReadPlan()
@@ -129,8 +129,9 @@ func (c *Cluster) hasUnreadableRemoval(site base.SiteID) bool {
 				return false
 			}
 			state, _ := p.GetNode().GetStore().GetShardState(choice.Log.Shard)
-			isHeld := slices.ContainsFunc(group.GetEntries(group.GetAppliedMeta().Index+1, group.GetLastID().Index, math.MaxInt), kv.NeedsHistory)
-			return !isHeld || state.HistoryStart <= choice.Undo.Target && state.Fault == kv.FaultNone && !p.hasUnreadableRecords(choice.Log.Shard, "cdru")
+			removals, _ := p.GetNode().GetStore().GetRemovalState(choice.Log.Shard)
+			isRunning := removals.IsRunning() || slices.ContainsFunc(group.GetUnappliedEntries(math.MaxInt64), kv.NeedsHistory)
+			return !isRunning || state.HistoryStart <= choice.Undo.Target && state.Fault == kv.FaultNone && !p.hasUnreadableRecords(choice.Log.Shard, "cdru")
 		})
 	})
 }

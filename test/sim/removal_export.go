@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,52 +12,51 @@ import (
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
-const (
-	// undoStepSize makes nearly every undo take several steps.
-	undoStepSize    = 512
-	firstPartSuffix = "/first"
-)
+// removalStepSize makes nearly every removal take several steps.
+const removalStepSize = 512
 
-// removalRecorder holds the committed exports of consistent promotions, and their parts, by path.
+// removalRecorder holds the committed exports of consistent promotions by path.
 type removalRecorder map[string][]reconcile.Transaction
 
-// makePartOptions returns options that defer the export of each shard whose removed writes exceed pageSize.
+// makePartOptions returns options that defer the export if a shard's removed writes exceed pageSize.
 func (c *Cluster) makePartOptions(recorder removalRecorder, pageSize int) failover.PromoteOptions {
 	c.removalExports = recorder
-	return failover.PromoteOptions{ExportParts: recorder, RemovalPageSize: pageSize, WaitForRetry: func(failureCount int) bool {
-		c.RunFor(100 * time.Millisecond)
-		return failureCount < 20
-	}}
+	return failover.PromoteOptions{Exports: recorder, RemovalPageSize: pageSize, WaitForRetry: c.waitForRemoval}
+}
+
+func (c *Cluster) waitForRemoval(failureCount int) bool {
+	c.RunFor(100 * time.Millisecond)
+	return failureCount < 20
 }
 
 func (r removalRecorder) createExport(name string, _ *topology.Topology) (failover.RemovalExport, error) {
 	return &recordedExport{recorder: r, path: name}, nil
 }
 
-// CreatePart implements failover.ExportParts.
-func (r removalRecorder) CreatePart(plan *failoverpb.Plan, shard base.ShardID) (failover.RemovalExport, error) {
-	return r.createExport(fmt.Sprint(plan.Report.Removal.ExportPath, "/", shard), nil)
-}
-
-// HasPart implements failover.ExportParts.
-func (r removalRecorder) HasPart(plan *failoverpb.Plan, shard base.ShardID) (bool, error) {
-	_, exists := r[fmt.Sprint(plan.Report.Removal.ExportPath, "/", shard)]
-	return exists, nil
-}
-
-// JoinParts implements failover.ExportParts.
-func (r removalRecorder) JoinParts(plan *failoverpb.Plan) error {
-	path := plan.Report.Removal.ExportPath
-	joined := r[path+firstPartSuffix]
-	for _, shard := range plan.Report.Removal.LargeShards {
-		part, exists := r[fmt.Sprint(path, "/", shard)]
-		if !exists {
-			return fmt.Errorf("I11: shard=%d serves without an export of its removed writes", shard)
-		}
-		joined = slices.Concat(joined, part)
+// exportRemovedWrites is `dr reconcile removed`.
+func (c *Cluster) exportRemovedWrites(generation base.Generation) ([]reconcile.Transaction, *failover.RemovedWritesSummary, error) {
+	recorder := removalRecorder{}
+	summary, err := c.NewCoordinator(nil).ExportRemovedWrites(failover.RemovedWritesOptions{
+		Generation: generation, WaitForRetry: c.waitForRemoval,
+		CreateExport: func(base.ClusterID, base.Generation) (failover.RemovalExport, error) {
+			return recorder.createExport("copy", nil)
+		},
+	})
+	if summary == nil {
+		return nil, nil, err
 	}
-	r[path] = joined
-	return nil
+	return recorder[summary.ExportPath], summary, err
+}
+
+// HasExport implements failover.ExportLocation.
+func (r removalRecorder) HasExport(plan *failoverpb.Plan) bool {
+	_, exists := r[plan.Report.Removal.ExportPath]
+	return exists
+}
+
+// RecreateExport implements failover.ExportLocation.
+func (r removalRecorder) RecreateExport(plan *failoverpb.Plan) (failover.RemovalExport, error) {
+	return r.createExport(plan.Report.Removal.ExportPath, nil)
 }
 
 // recordedExport implements failover.RemovalExport.
@@ -84,12 +82,13 @@ func (e *recordedExport) DiscardShard(shard base.ShardID) error {
 	return nil
 }
 
+func (e *recordedExport) GetPath() string { return e.path }
+
 func (e *recordedExport) Commit(isComplete bool) (string, error) {
-	if isComplete {
-		e.recorder[e.path] = e.transactions
-	} else {
-		e.recorder[e.path+firstPartSuffix] = e.transactions
+	if !isComplete {
+		e.path += ".incomplete"
 	}
+	e.recorder[e.path] = e.transactions
 	return e.path, nil
 }
 

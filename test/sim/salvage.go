@@ -37,7 +37,7 @@ func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 	state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
 	last := group.GetLastID().Index
 	intact, err := p.applyLogToIntactCopy(loss.Shard, loss.Plan.Loss.SkipsUndo())
-	if errors.Is(err, kv.ErrHistoryExpired) { // The leader has lost the history for an undo that the target has executed.
+	if kv.IsPlanningFailure(err) && state.Fault != kv.FaultDiscarded { // The leader has lost the history for an undo that the target has executed.
 		intact, err = c.GetProcess(loss.Plan.Replica.GetNode()).applyLogToIntactCopy(loss.Shard, loss.Plan.Loss.SkipsUndo())
 	}
 	// A range that was discarded just before its source was destroyed leaves nothing to compare the values with.
@@ -80,11 +80,22 @@ func (p *Process) applyLogToIntactCopy(shard base.ShardID, skipsUndo bool) (*kv.
 	state, _ := intact.GetShardState(shard)
 	batch, group := intact.NewBatch(), p.GetGroup(shard)
 	entries := slices.Clone(group.GetEntries(state.Applied.Index+1, group.GetLastID().Index, math.MaxInt))
-	if index := slices.IndexFunc(entries, kv.NeedsHistory); index >= 0 && skipsUndo {
-		entries[index].Kind, entries[index].Data = raft.EntryNoop, nil
+	for index := range entries {
+		if skipsUndo && entries[index].Kind == raft.EntryNormal && kv.NeedsHistory(entries[index]) {
+			entries[index].Data = endOfRemoval
+		}
 	}
-	return intact, errors.Join(batch.Apply(shard, entries, nil), batch.Commit())
+	if last := group.GetLastID(); skipsUndo {
+		entries = append(entries, raft.Entry{Index: last.Index + 1, Term: last.Term, Data: endOfRemoval})
+	}
+	if err := errors.Join(batch.Apply(shard, entries, nil), batch.Commit()); err != nil {
+		return intact, err
+	}
+	return intact, intact.CompleteRunningRemoval(shard)
 }
+
+// endOfRemoval is a last step that changes no key.
+var endOfRemoval = command.AppendRemovalStep(nil, &command.RemovalStep{Phase: command.RemovalDone})
 
 // compareSalvagedKeys returns an error for the first key that is unreadable, or differs from intact outside the loss.
 func (p *Process) compareSalvagedKeys(loss *salvage.ShardLoss, intact *kv.Store, isComparable bool) error {

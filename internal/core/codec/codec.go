@@ -139,6 +139,23 @@ func (r *Reader) ReadCount() int {
 // ReadBytes reads what AppendBytes wrote.
 func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
 
+// AppendByteSlices appends the number of values, and then each as AppendBytes does.
+func AppendByteSlices(buffer []byte, values [][]byte) []byte {
+	buffer = AppendUvarint(buffer, len(values))
+	for _, value := range values {
+		buffer = AppendBytes(buffer, value)
+	}
+	return buffer
+}
+
+// ReadByteSlices is the inverse of AppendByteSlices. The values alias the data.
+func (r *Reader) ReadByteSlices() (values [][]byte) {
+	for range r.ReadCount() {
+		values = append(values, r.ReadBytes())
+	}
+	return values
+}
+
 // FindOffset returns the index in whole at which part starts, if part is a nonempty slice of it, as a Reader's results are.
 func FindOffset(whole, part []byte) (offset int, isPart bool) {
 	difference := uintptr(unsafe.Pointer(unsafe.SliceData(part))) - uintptr(unsafe.Pointer(unsafe.SliceData(whole)))

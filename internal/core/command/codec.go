@@ -118,6 +118,12 @@ func DecodeCommand(data []byte, command *Command) error {
 	case jobFormat:
 		command.Job = readJobCommand(&reader)
 		return reader.Finish()
+	case removalStepFormat:
+		command.RemovalStep = readRemovalStep(&reader)
+		return reader.Finish()
+	case removalReleaseFormat:
+		command.ReleasedGeneration = readPositiveGeneration(&reader)
+		return reader.Finish()
 	case undoFormat:
 		command.UndoTo = readUndo(&reader).Target
 		return reader.Finish()
@@ -164,7 +170,7 @@ func ReachesKeyCount(data []byte, count int) bool {
 		return reader.ReadCount() >= count
 	}
 	if !IsClientCommand(data) {
-		return GetJobOperation(data).MayChangeKeys()
+		return GetJobOperation(data).MayChangeKeys() || isLongRemoval(data)
 	}
 	reader.ReadBytes()
 	conditionCount := reader.ReadCount()

@@ -32,8 +32,12 @@ type Command struct {
 	// AppendRestoreStep encodes such a Command.
 	RestoreEpoch base.Epoch
 	// UndoTo, unless zero, removes the effects of all entries from that epoch on, and the other fields are empty.
-	// AppendUndo encodes such a Command.
+	// Only a log from below version.V5 has such a Command.
 	UndoTo base.Epoch
+	// RemovalStep, unless it is nil, continues the removal of a consistent promotion, and the other fields are empty.
+	RemovalStep *RemovalStep
+	// ReleasedGeneration, unless zero, deletes the stored writes that the promotion to it has removed. The other fields are empty.
+	ReleasedGeneration base.Generation
 	// Reapplication, unless it is nil, puts exported writes back, and the other fields are empty.
 	Reapplication *Reapplication
 	// Job, unless it is nil, is a part of a change that spans several entries. All other fields but Stamp are empty.

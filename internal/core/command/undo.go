@@ -13,11 +13,11 @@ const (
 	heldUndoSuffix = 1
 )
 
-// Undo removes the effects of all entries from the epoch Target on.
+// Undo removes the effects of all entries from the epoch Target on. It is the annotation of the forced configuration that
+// starts a removal. Below version.V5 it was also the next entry.
 type Undo struct {
 	Target base.Epoch
-	// IsHeld means that those effects are not exported yet. No replica applies the entry until a later Undo without
-	// IsHeld has committed, which is called its release. It needs cluster version 3.
+	// IsHeld means that those effects must be stored first. From version.V5 on it is always set.
 	IsHeld bool
 }
 

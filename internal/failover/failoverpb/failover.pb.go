@@ -43,7 +43,7 @@ type Request struct {
 	//	*Request_Observe
 	//	*Request_Survey
 	//	*Request_ReadChanges
-	//	*Request_AdvanceUndo
+	//	*Request_ReadRemovedWrites
 	//	*Request_Reapply
 	//	*Request_Part
 	//	*Request_ForwardRecord
@@ -206,10 +206,10 @@ func (x *Request) GetReadChanges() *ReadChanges {
 	return nil
 }
 
-func (x *Request) GetAdvanceUndo() *AdvanceUndo {
+func (x *Request) GetReadRemovedWrites() *ReadRemovedWrites {
 	if x != nil {
-		if x, ok := x.Step.(*Request_AdvanceUndo); ok {
-			return x.AdvanceUndo
+		if x, ok := x.Step.(*Request_ReadRemovedWrites); ok {
+			return x.ReadRemovedWrites
 		}
 	}
 	return nil
@@ -315,9 +315,9 @@ type Request_ReadChanges struct {
 	ReadChanges *ReadChanges `protobuf:"bytes,24,opt,name=read_changes,json=readChanges,proto3,oneof"`
 }
 
-type Request_AdvanceUndo struct {
-	// Returns the state of a held undo in a shard that the node leads, and may release it.
-	AdvanceUndo *AdvanceUndo `protobuf:"bytes,40,opt,name=advance_undo,json=advanceUndo,proto3,oneof"`
+type Request_ReadRemovedWrites struct {
+	// Returns the removed writes that shards store, and changes nothing.
+	ReadRemovedWrites *ReadRemovedWrites `protobuf:"bytes,41,opt,name=read_removed_writes,json=readRemovedWrites,proto3,oneof"`
 }
 
 type Request_Reapply struct {
@@ -357,7 +357,7 @@ func (*Request_Survey) isRequest_Step() {}
 
 func (*Request_ReadChanges) isRequest_Step() {}
 
-func (*Request_AdvanceUndo) isRequest_Step() {}
+func (*Request_ReadRemovedWrites) isRequest_Step() {}
 
 func (*Request_Reapply) isRequest_Step() {}
 
@@ -787,9 +787,9 @@ type Response struct {
 	RolledBack bool          `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	Survey     *SurveyResult `protobuf:"bytes,5,opt,name=survey,proto3" json:"survey,omitempty"`
 	// At least one page if the request has a cursor for the node's store.
-	Changes   []*ChangePage  `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
-	UndoState UndoState      `protobuf:"varint,40,opt,name=undo_state,json=undoState,proto3,enum=twinkv.recovery.UndoState" json:"undo_state,omitempty"`
-	Reapplied *ReapplyResult `protobuf:"bytes,7,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
+	Changes       []*ChangePage  `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	RemovedWrites *RemovedWrites `protobuf:"bytes,41,opt,name=removed_writes,json=removedWrites,proto3" json:"removed_writes,omitempty"`
+	Reapplied     *ReapplyResult `protobuf:"bytes,7,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
 	// Set in the answer to each RequestPart. A binary that lacks that step answers without it.
 	PartReceived bool        `protobuf:"varint,70,opt,name=part_received,json=partReceived,proto3" json:"part_received,omitempty"`
 	LogStarts    []*LogStart `protobuf:"bytes,71,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty"`
@@ -876,11 +876,11 @@ func (x *Response) GetChanges() []*ChangePage {
 	return nil
 }
 
-func (x *Response) GetUndoState() UndoState {
+func (x *Response) GetRemovedWrites() *RemovedWrites {
 	if x != nil {
-		return x.UndoState
+		return x.RemovedWrites
 	}
-	return UndoState_UNDO_STATE_UNSPECIFIED
+	return nil
 }
 
 func (x *Response) GetReapplied() *ReapplyResult {
@@ -1544,8 +1544,6 @@ type ReplicaEpochs struct {
 	Recovered uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Each command below the first epoch of Survey.async_state_id arrived before that state started.
 	HasLeaseProof bool `protobuf:"varint,30,opt,name=has_lease_proof,json=hasLeaseProof,proto3" json:"has_lease_proof,omitempty"`
-	// The target of a held undo whose release is not in the log, or zero.
-	HeldUndoTarget uint64 `protobuf:"varint,31,opt,name=held_undo_target,json=heldUndoTarget,proto3" json:"held_undo_target,omitempty"`
 	// Whether the replica is known to have unreadable data.
 	Damaged       bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1629,13 +1627,6 @@ func (x *ReplicaEpochs) GetHasLeaseProof() bool {
 		return x.HasLeaseProof
 	}
 	return false
-}
-
-func (x *ReplicaEpochs) GetHeldUndoTarget() uint64 {
-	if x != nil {
-		return x.HeldUndoTarget
-	}
-	return 0
 }
 
 func (x *ReplicaEpochs) GetDamaged() bool {
@@ -2510,7 +2501,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\xf6\a\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\x8f\b\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2527,14 +2518,14 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06import\x18\x15 \x01(\v2\x1c.twinkv.recovery.ImportChunkH\x00R\x06import\x12?\n" +
 	"\aobserve\x18\x16 \x01(\v2#.twinkv.recovery.PrimaryObservationH\x00R\aobserve\x121\n" +
 	"\x06survey\x18\x17 \x01(\v2\x17.twinkv.recovery.SurveyH\x00R\x06survey\x12A\n" +
-	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x12A\n" +
-	"\fadvance_undo\x18( \x01(\v2\x1c.twinkv.recovery.AdvanceUndoH\x00R\vadvanceUndo\x124\n" +
+	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x12T\n" +
+	"\x13read_removed_writes\x18) \x01(\v2\".twinkv.recovery.ReadRemovedWritesH\x00R\x11readRemovedWrites\x124\n" +
 	"\areapply\x18\x19 \x01(\v2\x18.twinkv.recovery.ReapplyH\x00R\areapply\x122\n" +
 	"\x04part\x18F \x01(\v2\x1c.twinkv.recovery.RequestPartH\x00R\x04part\x12H\n" +
 	"\x0eforward_record\x18Z \x01(\v2\x1f.twinkv.control.PromotionRecordH\x00R\rforwardRecord\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12!\n" +
 	"\vcertificate\x18\xaa\x01 \x01(\tR\vcertificateB\x06\n" +
-	"\x04step\"i\n" +
+	"\x04stepJ\x04\b(\x10)\"i\n" +
 	"\vRequestPart\x12\x1a\n" +
 	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -2567,7 +2558,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bLogStart\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd9\x05\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xeb\x05\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
@@ -2575,9 +2566,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
 	"rolledBack\x125\n" +
 	"\x06survey\x18\x05 \x01(\v2\x1d.twinkv.recovery.SurveyResultR\x06survey\x125\n" +
-	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\x129\n" +
-	"\n" +
-	"undo_state\x18( \x01(\x0e2\x1a.twinkv.recovery.UndoStateR\tundoState\x12<\n" +
+	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\x12E\n" +
+	"\x0eremoved_writes\x18) \x01(\v2\x1e.twinkv.recovery.RemovedWritesR\rremovedWrites\x12<\n" +
 	"\treapplied\x18\a \x01(\v2\x1e.twinkv.recovery.ReapplyResultR\treapplied\x12#\n" +
 	"\rpart_received\x18F \x01(\bR\fpartReceived\x128\n" +
 	"\n" +
@@ -2585,7 +2575,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\alayouts\x18H \x01(\v2\x1d.twinkv.recovery.KnownLayoutsR\alayouts\x12%\n" +
 	"\x0eremoved_shards\x18I \x03(\rR\rremovedShards\x12=\n" +
 	"\bunerased\x18J \x01(\v2!.twinkv.recovery.UnerasedReplicasR\bunerased\x12J\n" +
-	"\x10committed_record\x18Z \x01(\v2\x1f.twinkv.control.PromotionRecordR\x0fcommittedRecord\"\x98\x01\n" +
+	"\x10committed_record\x18Z \x01(\v2\x1f.twinkv.control.PromotionRecordR\x0fcommittedRecordJ\x04\b(\x10)\"\x98\x01\n" +
 	"\x10UnerasedReplicas\x12H\n" +
 	"\aserials\x18\x01 \x03(\v2..twinkv.recovery.UnerasedReplicas.SerialsEntryR\aserials\x1a:\n" +
 	"\fSerialsEntry\x12\x10\n" +
@@ -2632,7 +2622,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0eempty_replicas\x18\x10 \x03(\v2\x1d.twinkv.recovery.EmptyReplicaR\remptyReplicasJ\x04\b\x04\x10\x05\"4\n" +
 	"\fEmptyReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\xab\x02\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\x87\x02\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
@@ -2640,9 +2630,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06pinned\x18\x04 \x01(\x04R\x06pinned\x12#\n" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
-	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12(\n" +
-	"\x10held_undo_target\x18\x1f \x01(\x04R\x0eheldUndoTarget\x12\x18\n" +
-	"\adamaged\x18F \x01(\bR\adamaged\"\xdc\n" +
+	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12\x18\n" +
+	"\adamaged\x18F \x01(\bR\adamagedJ\x04\b\x1f\x10 \"\xdc\n" +
 	"\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
@@ -2782,11 +2771,11 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*v1.Fence)(nil),                   // 28: twinkv.v1.Fence
 	(*controlpb.PromotionRecord)(nil),  // 29: twinkv.control.PromotionRecord
 	(*ReadChanges)(nil),                // 30: twinkv.recovery.ReadChanges
-	(*AdvanceUndo)(nil),                // 31: twinkv.recovery.AdvanceUndo
+	(*ReadRemovedWrites)(nil),          // 31: twinkv.recovery.ReadRemovedWrites
 	(*controlpb.Witness)(nil),          // 32: twinkv.control.Witness
 	(*timestamppb.Timestamp)(nil),      // 33: google.protobuf.Timestamp
 	(*ChangePage)(nil),                 // 34: twinkv.recovery.ChangePage
-	(UndoState)(0),                     // 35: twinkv.recovery.UndoState
+	(*RemovedWrites)(nil),              // 35: twinkv.recovery.RemovedWrites
 	(*v1.NodeSpec)(nil),                // 36: twinkv.v1.NodeSpec
 	(*controlpb.MembershipRecord)(nil), // 37: twinkv.control.MembershipRecord
 	(*controlpb.NodeSet)(nil),          // 38: twinkv.control.NodeSet
@@ -2805,7 +2794,7 @@ var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	3,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
 	15, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
 	30, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	31, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
+	31, // 11: twinkv.recovery.Request.read_removed_writes:type_name -> twinkv.recovery.ReadRemovedWrites
 	10, // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
 	29, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
@@ -2816,7 +2805,7 @@ var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	21, // 19: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
 	16, // 20: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
 	34, // 21: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	35, // 22: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
+	35, // 22: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
 	12, // 23: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	6,  // 24: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
 	9,  // 25: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
@@ -2873,7 +2862,7 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Observe)(nil),
 		(*Request_Survey)(nil),
 		(*Request_ReadChanges)(nil),
-		(*Request_AdvanceUndo)(nil),
+		(*Request_ReadRemovedWrites)(nil),
 		(*Request_Reapply)(nil),
 		(*Request_Part)(nil),
 		(*Request_ForwardRecord)(nil),

@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Recovery is one storage node's part in forced recovery. It works without a controller and is never forwarded.
+// Recovery is one storage node's part in forced recovery. Only forward_record needs a controller.
 type RecoveryClient interface {
 	Execute(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
 }
@@ -53,7 +53,7 @@ func (c *recoveryClient) Execute(ctx context.Context, in *Request, opts ...grpc.
 // All implementations must embed UnimplementedRecoveryServer
 // for forward compatibility.
 //
-// Recovery is one storage node's part in forced recovery. It works without a controller and is never forwarded.
+// Recovery is one storage node's part in forced recovery. Only forward_record needs a controller.
 type RecoveryServer interface {
 	Execute(context.Context, *Request) (*Response, error)
 	mustEmbedUnimplementedRecoveryServer()

@@ -21,59 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type UndoState int32
-
-const (
-	// The node does not lead the shard, or waits for entries to commit.
-	UndoState_UNDO_STATE_UNSPECIFIED UndoState = 0
-	UndoState_UNDO_STATE_HELD        UndoState = 1
-	UndoState_UNDO_STATE_RUNNING     UndoState = 2
-	UndoState_UNDO_STATE_DONE        UndoState = 3
-)
-
-// Enum value maps for UndoState.
-var (
-	UndoState_name = map[int32]string{
-		0: "UNDO_STATE_UNSPECIFIED",
-		1: "UNDO_STATE_HELD",
-		2: "UNDO_STATE_RUNNING",
-		3: "UNDO_STATE_DONE",
-	}
-	UndoState_value = map[string]int32{
-		"UNDO_STATE_UNSPECIFIED": 0,
-		"UNDO_STATE_HELD":        1,
-		"UNDO_STATE_RUNNING":     2,
-		"UNDO_STATE_DONE":        3,
-	}
-)
-
-func (x UndoState) Enum() *UndoState {
-	p := new(UndoState)
-	*p = x
-	return p
-}
-
-func (x UndoState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (UndoState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_failover_failoverpb_removal_proto_enumTypes[0].Descriptor()
-}
-
-func (UndoState) Type() protoreflect.EnumType {
-	return &file_internal_failover_failoverpb_removal_proto_enumTypes[0]
-}
-
-func (x UndoState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use UndoState.Descriptor instead.
-func (UndoState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_removal_proto_rawDescGZIP(), []int{0}
-}
-
 type ReadChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only a request with one cursor can be continued.
@@ -81,9 +28,7 @@ type ReadChanges struct {
 	// The size at which a page ends.
 	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Omits ChangePage.pieces.
-	CountOnly bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
-	// Reads from the leader of a shard whose undo is held, instead of from a fenced replica.
-	Held          bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	CountOnly     bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,13 +80,6 @@ func (x *ReadChanges) GetPageSize() uint32 {
 func (x *ReadChanges) GetCountOnly() bool {
 	if x != nil {
 		return x.CountOnly
-	}
-	return false
-}
-
-func (x *ReadChanges) GetHeld() bool {
-	if x != nil {
-		return x.Held
 	}
 	return false
 }
@@ -417,29 +355,30 @@ func (x *Undo) GetFirstVersion() uint64 {
 	return 0
 }
 
-type AdvanceUndo struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// States that the export of the shard is durable.
-	Release       bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
+// ReadRemovedWrites reads the stored writes that the promotion to generation has removed.
+type ReadRemovedWrites struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Without a cursor, the node lists its shards.
+	Cursors       []*PartCursor `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AdvanceUndo) Reset() {
-	*x = AdvanceUndo{}
+func (x *ReadRemovedWrites) Reset() {
+	*x = ReadRemovedWrites{}
 	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AdvanceUndo) String() string {
+func (x *ReadRemovedWrites) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AdvanceUndo) ProtoMessage() {}
+func (*ReadRemovedWrites) ProtoMessage() {}
 
-func (x *AdvanceUndo) ProtoReflect() protoreflect.Message {
+func (x *ReadRemovedWrites) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -451,21 +390,230 @@ func (x *AdvanceUndo) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AdvanceUndo.ProtoReflect.Descriptor instead.
-func (*AdvanceUndo) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadRemovedWrites.ProtoReflect.Descriptor instead.
+func (*ReadRemovedWrites) Descriptor() ([]byte, []int) {
 	return file_internal_failover_failoverpb_removal_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *AdvanceUndo) GetShard() uint32 {
+func (x *ReadRemovedWrites) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReadRemovedWrites) GetCursors() []*PartCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+type PartCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	PartIndex     uint32                 `protobuf:"varint,3,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartCursor) Reset() {
+	*x = PartCursor{}
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartCursor) ProtoMessage() {}
+
+func (x *PartCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartCursor.ProtoReflect.Descriptor instead.
+func (*PartCursor) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_removal_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PartCursor) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *PartCursor) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *AdvanceUndo) GetRelease() bool {
+func (x *PartCursor) GetPartIndex() uint32 {
 	if x != nil {
-		return x.Release
+		return x.PartIndex
+	}
+	return 0
+}
+
+type RemovedWrites struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These list the replicas that have completed the promotion.
+	StoredShards     []uint32 `protobuf:"varint,1,rep,packed,name=stored_shards,json=storedShards,proto3" json:"stored_shards,omitempty"`
+	ReleasedShards   []uint32 `protobuf:"varint,2,rep,packed,name=released_shards,json=releasedShards,proto3" json:"released_shards,omitempty"`
+	UnaffectedShards []uint32 `protobuf:"varint,3,rep,packed,name=unaffected_shards,json=unaffectedShards,proto3" json:"unaffected_shards,omitempty"`
+	// The sum of the applied indexes of the replicas with a running removal.
+	Progress uint64 `protobuf:"varint,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The parts at the first cursors of this store.
+	Parts         []*RemovedPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovedWrites) Reset() {
+	*x = RemovedWrites{}
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovedWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovedWrites) ProtoMessage() {}
+
+func (x *RemovedWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovedWrites.ProtoReflect.Descriptor instead.
+func (*RemovedWrites) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_removal_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RemovedWrites) GetStoredShards() []uint32 {
+	if x != nil {
+		return x.StoredShards
+	}
+	return nil
+}
+
+func (x *RemovedWrites) GetReleasedShards() []uint32 {
+	if x != nil {
+		return x.ReleasedShards
+	}
+	return nil
+}
+
+func (x *RemovedWrites) GetUnaffectedShards() []uint32 {
+	if x != nil {
+		return x.UnaffectedShards
+	}
+	return nil
+}
+
+func (x *RemovedWrites) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *RemovedWrites) GetParts() []*RemovedPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type RemovedPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Encoded kv.RemovalPage.Pieces.
+	Pieces  [][]byte `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	HasMore bool     `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The replica cannot read the rest of the part, and the last of pieces lacks values.
+	Unreadable    bool `protobuf:"varint,4,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovedPart) Reset() {
+	*x = RemovedPart{}
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovedPart) ProtoMessage() {}
+
+func (x *RemovedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovedPart.ProtoReflect.Descriptor instead.
+func (*RemovedPart) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_removal_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RemovedPart) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RemovedPart) GetPieces() [][]byte {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *RemovedPart) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *RemovedPart) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
 	}
 	return false
 }
@@ -474,13 +622,12 @@ var File_internal_failover_failoverpb_removal_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"\n" +
-	"*internal/failover/failoverpb/removal.proto\x12\x0ftwinkv.recovery\"\x96\x01\n" +
+	"*internal/failover/failoverpb/removal.proto\x12\x0ftwinkv.recovery\"\x88\x01\n" +
 	"\vReadChanges\x127\n" +
 	"\acursors\x18\x01 \x03(\v2\x1d.twinkv.recovery.ChangeCursorR\acursors\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\bR\x04held\"\x98\x01\n" +
+	"count_only\x18\x03 \x01(\bR\tcountOnlyJ\x04\b\x04\x10\x05\"\x98\x01\n" +
 	"\fChangeCursor\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -511,15 +658,31 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\bR\x04held\x12#\n" +
-	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"=\n" +
-	"\vAdvanceUndo\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease*i\n" +
-	"\tUndoState\x12\x1a\n" +
-	"\x16UNDO_STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
-	"\x0fUNDO_STATE_HELD\x10\x01\x12\x16\n" +
-	"\x12UNDO_STATE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fUNDO_STATE_DONE\x10\x03B7Z5github.com/puvela/twinkv/internal/failover/failoverpbb\x06proto3"
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"j\n" +
+	"\x11ReadRemovedWrites\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x125\n" +
+	"\acursors\x18\x02 \x03(\v2\x1b.twinkv.recovery.PartCursorR\acursors\"W\n" +
+	"\n" +
+	"PartCursor\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\x03 \x01(\rR\tpartIndex\"\xda\x01\n" +
+	"\rRemovedWrites\x12#\n" +
+	"\rstored_shards\x18\x01 \x03(\rR\fstoredShards\x12'\n" +
+	"\x0freleased_shards\x18\x02 \x03(\rR\x0ereleasedShards\x12+\n" +
+	"\x11unaffected_shards\x18\x03 \x03(\rR\x10unaffectedShards\x12\x1a\n" +
+	"\bprogress\x18\x04 \x01(\x04R\bprogress\x122\n" +
+	"\x05parts\x18\x05 \x03(\v2\x1c.twinkv.recovery.RemovedPartR\x05parts\"v\n" +
+	"\vRemovedPart\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06pieces\x18\x02 \x03(\fR\x06pieces\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x04 \x01(\bR\n" +
+	"unreadableB7Z5github.com/puvela/twinkv/internal/failover/failoverpbb\x06proto3"
 
 var (
 	file_internal_failover_failoverpb_removal_proto_rawDescOnce sync.Once
@@ -533,23 +696,26 @@ func file_internal_failover_failoverpb_removal_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_removal_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_removal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_failover_failoverpb_removal_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_failover_failoverpb_removal_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_failover_failoverpb_removal_proto_goTypes = []any{
-	(UndoState)(0),       // 0: twinkv.recovery.UndoState
-	(*ReadChanges)(nil),  // 1: twinkv.recovery.ReadChanges
-	(*ChangeCursor)(nil), // 2: twinkv.recovery.ChangeCursor
-	(*ChangePage)(nil),   // 3: twinkv.recovery.ChangePage
-	(*Undo)(nil),         // 4: twinkv.recovery.Undo
-	(*AdvanceUndo)(nil),  // 5: twinkv.recovery.AdvanceUndo
+	(*ReadChanges)(nil),       // 0: twinkv.recovery.ReadChanges
+	(*ChangeCursor)(nil),      // 1: twinkv.recovery.ChangeCursor
+	(*ChangePage)(nil),        // 2: twinkv.recovery.ChangePage
+	(*Undo)(nil),              // 3: twinkv.recovery.Undo
+	(*ReadRemovedWrites)(nil), // 4: twinkv.recovery.ReadRemovedWrites
+	(*PartCursor)(nil),        // 5: twinkv.recovery.PartCursor
+	(*RemovedWrites)(nil),     // 6: twinkv.recovery.RemovedWrites
+	(*RemovedPart)(nil),       // 7: twinkv.recovery.RemovedPart
 }
 var file_internal_failover_failoverpb_removal_proto_depIdxs = []int32{
-	2, // 0: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
+	5, // 1: twinkv.recovery.ReadRemovedWrites.cursors:type_name -> twinkv.recovery.PartCursor
+	7, // 2: twinkv.recovery.RemovedWrites.parts:type_name -> twinkv.recovery.RemovedPart
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_removal_proto_init() }
@@ -563,14 +729,13 @@ func file_internal_failover_failoverpb_removal_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_removal_proto_rawDesc), len(file_internal_failover_failoverpb_removal_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   5,
+			NumEnums:      0,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_failover_failoverpb_removal_proto_goTypes,
 		DependencyIndexes: file_internal_failover_failoverpb_removal_proto_depIdxs,
-		EnumInfos:         file_internal_failover_failoverpb_removal_proto_enumTypes,
 		MessageInfos:      file_internal_failover_failoverpb_removal_proto_msgTypes,
 	}.Build()
 	File_internal_failover_failoverpb_removal_proto = out.File

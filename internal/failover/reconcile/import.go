@@ -34,7 +34,6 @@ func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 		stopped.IsDamaged, stopped.IsRolledBack = store.LogDamage != nil, source.IsRolledBack
 		stopped.History, stopped.LastSequence, stopped.Witnesses = store.Identity.History, store.GetLastSequence(), store.Witnesses
 		stopped.Logs, err = listLogs(store)
-		stopped.HeldShards = listHeldShards(store, stopped.Logs)
 		return errors.Join(store.StateDamage, err)
 	})
 	if err != nil {
@@ -86,8 +85,6 @@ func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) 
 		failure = errors.Join(failure, err)
 		if group != nil && !group.IsLogOnly() {
 			log, _ := failover.DescribeLog(shard, group)
-			state, _ := store.State.GetShardState(shard)
-			log.MissingUndo = state.FindMissingUndo(offline.ListUnappliedEntries(group))
 			log.ReadReappliedPositions(func(generation base.Generation) (base.Version, error) {
 				return store.State.ReadReappliedPosition(shard, generation, offline.ListUnappliedEntries(group))
 			})
@@ -95,16 +92,6 @@ func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) 
 		}
 	}
 	return logs, failure
-}
-
-func listHeldShards(store *offline.Store, logs []failover.ReplicaLog) (shards []base.ShardID) {
-	for _, log := range logs {
-		group, _ := store.LoadGroup(log.Shard) // listLogs has reported the error.
-		if log.MissingUndo.IsHeld || group != nil && failover.FindHeldUndo(offline.ListUnappliedEntries(group)) != 0 {
-			shards = append(shards, log.Shard)
-		}
-	}
-	return shards
 }
 
 // sendShards implements failover.StoppedStore.SendShards. chosen is the earlier result of reading source.
@@ -150,9 +137,6 @@ func sendShard(store reopenedStore, shard base.ShardID, send failover.ChunkSende
 	}
 	log, _ := failover.DescribeLog(shard, group)
 	if err := offline.ApplyWholeLog(store.State, shard, group); err != nil {
-		return err
-	}
-	if err := store.State.CompletePendingUndo(shard); err != nil {
 		return err
 	}
 	image, err := store.State.OpenImage(shard)

@@ -89,8 +89,8 @@ type committedEntries struct {
 	hasWaiters      bool
 	hasLargeCommand bool
 	hasJobEntry     bool
-	// undo, unless it is nil, follows the shard's earlier entries, and there are no others.
-	undo *pendingUndo
+	// awaitsRemoval is set if a removal locks the leader.
+	awaitsRemoval bool
 }
 
 // appliedEntries have results that writes wait for.
@@ -119,11 +119,27 @@ func (q *applyQueue) add(operation applyOperation, isLazy bool) {
 func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
 	committed := committedEntries{replica: r, shard: r.shard, entries: entries, hasLargeCommand: hasLargeCommand(entries)}
 	committed.hasWaiters = r.leadership != nil && len(r.leadership.writes) > 0
+	committed.awaitsRemoval = r.leadership != nil && r.leadership.removal.IsLocked()
 	for i := range entries {
 		committed.size += len(entries[i].Data)
 		committed.hasJobEntry = committed.hasJobEntry || isJobEntry(entries[i])
 	}
 	return committed
+}
+
+// applyCommittedEntries queues the entries up to through, which must be committed.
+func (r *replica) applyCommittedEntries(through base.LogIndex) {
+	entries := r.group.GetUnappliedEntries(through)
+	count := slices.IndexFunc(entries, kv.IsHeldUndo)
+	if count < 0 || r.group.IsLogOnly() {
+		count = len(entries)
+	}
+	if count > 0 {
+		r.applyEntries(r.describeEntries(r.group.TakeCommitted(count)))
+	}
+	if count < len(entries) && r.applyHeldUndo(entries[count:]) {
+		r.applyCommittedEntries(through)
+	}
 }
 
 // applyEntries passes committed entries to the shard's apply queue.
@@ -137,10 +153,6 @@ func (r *replica) applyEntries(committed committedEntries) {
 
 func (p *Partition) queueCommittedEntries(committed *committedEntries) {
 	p.commits.shards = append(p.commits.shards, committed.shard)
-	if committed.undo != nil {
-		p.undos.addUndo(committed.undo)
-		return
-	}
 	if committed.hasLargeCommand {
 		p.isolateShard(committed.shard)
 	}
@@ -148,6 +160,9 @@ func (p *Partition) queueCommittedEntries(committed *committedEntries) {
 		committed.replica.applyWithVerifications(committed.entries)
 	} else {
 		p.getApplyQueue(committed.shard).addEntries(*committed)
+	}
+	if committed.awaitsRemoval {
+		committed.replica.observeRemovalEntries()
 	}
 	if committed.hasJobEntry {
 		committed.replica.observeJobEntries(committed.entries)
@@ -198,7 +213,7 @@ func (p *Partition) isBackpressured() bool {
 // SubmitApplyTasks starts the apply tasks and the lookups that are due, and returns when the next one is.
 func (p *Partition) SubmitApplyTasks() env.Instant {
 	p.endIdleIsolation()
-	p.queueUndoSteps()
+	p.removals.SubmitPlanning()
 	deadline, dueThrough := p.submitReadTasks(), p.now
 	if !p.log.IsWriting() { // An inline task could delay the start of that write.
 		dueThrough = p.now.Add(lazySlack)

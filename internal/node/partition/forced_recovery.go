@@ -43,7 +43,6 @@ func (p *Partition) ListLogs() []failover.ReplicaLog {
 			}
 			state, _ := p.store.GetShardState(r.shard)
 			unapplied := r.listUnappliedEntries(&state)
-			log.MissingUndo = state.FindMissingUndo(unapplied)
 			if !p.isServing || r.leadership == nil && !r.hasReachableLeader() { // No other log is forced, and this reads the disk.
 				log.ReadReappliedPositions(func(generation base.Generation) (base.Version, error) {
 					return p.store.ReadReappliedPosition(r.shard, generation, unapplied)

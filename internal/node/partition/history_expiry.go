@@ -62,7 +62,7 @@ func (e *historyExpirer) expireNextShards(shardCount int, epoch base.Epoch) {
 		if r != nil && r.damage != nil && p.space.GetUsage().Level < space.LevelLow {
 			continue // A salvage needs the history to take unchanged keys from a lagging replica.
 		}
-		if state, _ := p.store.GetShardState(shard); r != nil && state.NeedsExpiry(epoch) && !r.mayNeedUndo(&state) {
+		if state, _ := p.store.GetShardState(shard); r != nil && state.NeedsExpiry(epoch) && !r.mayNeedRemoval(&state) {
 			p.getApplyQueue(shard).addUpdate(func(batch *kv.Batch) error {
 				batch.ExpireHistory(shard, epoch)
 				return nil

@@ -43,7 +43,7 @@ func (w *inheritedWrites) addEntry(entry *raft.Entry) {
 		return
 	}
 	var decoded command.Command
-	if err := command.DecodeCommand(entry.Data, &decoded); err != nil || len(decoded.Writes) == 0 && !decoded.IsExpiration {
+	if err := command.DecodeCommand(entry.Data, &decoded); err != nil || len(decoded.Writes) == 0 && !decoded.IsExpiration && decoded.ReleasedGeneration == 0 {
 		w.mayChangeAnyKey = true
 		return
 	}

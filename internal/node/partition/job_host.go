@@ -19,11 +19,18 @@ func (h jobHost) GetJobs() (*staging.Table, base.LogIndex) {
 	return h.replica.partition.store.GetJobs(h.replica.shard)
 }
 
-// ProposeCommand ignores overload and full disks, because only steps unlock the shard. It waits while the write buffer is
-// full, as every other write would then wait for a flush.
 func (h jobHost) ProposeCommand(data []byte) base.LogIndex {
-	r, p := h.replica, h.replica.partition
-	if p.checkLeader(r) != command.CodeOK || r.checkAppend() != command.CodeOK || p.isBackpressured() || p.store.IsBufferFull() {
+	if r := h.replica; r.partition.checkLeader(r) != command.CodeOK || r.checkAppend() != command.CodeOK {
+		return 0
+	}
+	return h.replica.proposeStep(data)
+}
+
+// proposeStep ignores overload and full disks, because only steps unlock the shard. It returns zero while the write buffer is
+// full, as every other write would then wait for a flush.
+func (r *replica) proposeStep(data []byte) base.LogIndex {
+	p := r.partition
+	if p.checkLeader(r) != command.CodeOK || p.isBackpressured() || p.store.IsBufferFull() {
 		return 0
 	}
 	p.readProposalClocks()

@@ -97,6 +97,7 @@ func (e *keyExpirer) advanceExpiry() {
 // Under the automatic policy, that command starts async.
 func (r *replica) canProposeExpiration() bool {
 	return r.partition.checkLeader(r) == command.CodeOK && r.checkAppend() == command.CodeOK && !r.partition.isBackpressured() &&
+		!r.leadership.removal.IsLocked() &&
 		(r.partition.settings.AsyncPolicy != topology.AsyncManual || !r.group.IsTwoSiteRuleActive() || r.reachesRemoteMember())
 }
 

@@ -5,6 +5,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/jobdriver"
+	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -19,6 +20,7 @@ type leadership struct {
 	commitSampler commitSampler
 	backlogSample backlogSample
 	jobs          jobdriver.Shard
+	removal       *removaldriver.Shard
 	// lastStepIndex is that of the last commit or step of a job that has entered the apply queue.
 	lastStepIndex base.LogIndex
 

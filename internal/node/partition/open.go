@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/node/maintenance"
+	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -28,7 +29,7 @@ type Options struct {
 	Self            topology.Node
 	ApplyQueueCount int
 	CheckpointSize  int
-	UndoStepSize    int
+	RemovalStepSize int
 	MaxArchiveSize  int64
 	Basis           *offline.Basis
 }
@@ -47,6 +48,8 @@ type Dependencies struct {
 	FlushStore func(done func())
 	// Scheduler paces the background work, and receives the latency of each write.
 	Scheduler *maintenance.Scheduler
+	// IsRemovalReleased is removaldriver.Host.IsReleased.
+	IsRemovalReleased func(base.Generation) bool
 }
 
 // Open recovers the logged replicas, and deletes the applied state of all other shards. It blocks on I/O.
@@ -63,6 +66,7 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		Self: options.Self.ID, Host: repairHost{p}, Environment: p.environment, Store: p.store, Alarms: p.alarms,
 		Logger: p.logger, Stop: p.stop,
 	})
+	p.removals = removaldriver.NewDriver(removalHost{p, dependencies.IsRemovalReleased}, p.store, options.RemovalStepSize)
 	p.snapshots.scans.pacer = p.scheduler.NewPacer(scanRates)
 	p.serial.records = &p.log.Buffer
 	for i := range options.ApplyQueueCount {

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/node/maintenance"
+	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/overload"
@@ -58,7 +59,8 @@ type Partition struct {
 
 	applyQueues applyQueues
 	isolation   applyIsolation
-	undos       undoScheduler
+	removals    *removaldriver.Driver
+	heldUndos   heldUndos
 	reads       readQueue
 	// recentReads were accepted since the last tick.
 	recentReads   []*pendingRead
@@ -100,7 +102,8 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.advanceCopies()
 	p.requestMissedCommits()
 	p.saveCommitIndexes()
-	p.updateHeldUndoAlarm()
+	p.heldUndos.resumeRemovals(p.alarms)
+	p.removals.RunTick()
 	p.expireRemovalSessions()
 	p.archive.trimIdleArchives()
 	p.escalateOverdueReads()

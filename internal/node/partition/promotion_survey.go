@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -66,10 +66,10 @@ func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs
 		HasLeaseProof: r.partition.lease.hasLeaseProof(r.shard, asyncID), Damaged: r.damage != nil || state.Fault != kv.FaultNone,
 	}
 	unapplied := r.listUnappliedEntries(&state)
-	epochs.HeldUndoTarget = uint64(failover.FindHeldUndo(unapplied))
 	epochs.Recovered = uint64(findRecoveredEpoch(&state, unapplied))
 	for _, entry := range unapplied {
-		if entry.Kind == raft.EntryNormal {
+		// The step of a job writes with the epoch of its commit.
+		if entry.Kind == raft.EntryNormal && !command.IsRemovalCommand(entry.Data) && command.GetJobOperation(entry.Data) != command.JobStep {
 			epochs.LastCommand = uint64(entry.Epoch)
 		}
 		epochs.Pinned = max(epochs.Pinned, uint64(kv.ComputePinnedEpoch(&entry, base.Epoch(epochs.LastCommand))))

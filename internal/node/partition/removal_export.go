@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -22,14 +21,13 @@ const (
 	removalSessionTimeout  = time.Minute
 )
 
-// removalSession reads the removed writes of one replica, a page for each request.
+// removalSession reads the writes that a promotion would remove from one fenced replica, a page for each request.
 type removalSession struct {
 	shard       base.ShardID
 	epoch       base.Epoch
 	lastVersion base.Version
 	pageIndex   uint32
-	// undo is the held undo, or nil before the promotion. In that case, unapplied are the entries after the applied state.
-	undo      *pendingUndo
+	// unapplied are the entries after the applied state.
 	unapplied []raft.Entry
 	// reader is nil before the first page.
 	reader *kv.RemovalReader
@@ -46,7 +44,7 @@ func (p *Partition) ReadChanges(request *failoverpb.ReadChanges, done func([]*fa
 		var sessions []*removalSession
 		for _, cursor := range request.Cursors {
 			if r := p.findReplica(base.ShardID(cursor.Shard)); r != nil && base.StoreID(cursor.Store) == p.identity.Store {
-				session, err := r.takeRemovalSession(cursor, request.Held)
+				session, err := r.takeRemovalSession(cursor)
 				if err != nil {
 					done(nil, err)
 					return
@@ -62,12 +60,7 @@ func (p *Partition) ReadChanges(request *failoverpb.ReadChanges, done func([]*fa
 				if r := p.findReplica(session.shard); r != nil {
 					page.Damaged = r.damage != nil
 				}
-				// Another run of the command may have released the undo, whose steps change what the session reads.
-				if undo := session.undo; undo != nil && (!undo.isCurrent() || !undo.replica.isUndoHeld()) {
-					err = fmt.Errorf("the undo of shard=%d is no longer held", session.shard)
-				} else if undo != nil && page.Unreadable {
-					undo.replica.markDamaged() // An intact replica then takes over.
-				} else if page.HasMore && len(request.Cursors) == 1 {
+				if page.HasMore && len(request.Cursors) == 1 {
 					p.keepRemovalSession(session)
 				}
 			}
@@ -76,24 +69,16 @@ func (p *Partition) ReadChanges(request *failoverpb.ReadChanges, done func([]*fa
 	})
 }
 
-func (r *replica) takeRemovalSession(cursor *failoverpb.ChangeCursor, isHeld bool) (*removalSession, error) {
+func (r *replica) takeRemovalSession(cursor *failoverpb.ChangeCursor) (*removalSession, error) {
 	p := r.partition
 	session := &removalSession{shard: r.shard, epoch: base.Epoch(cursor.Epoch), lastVersion: base.Version(cursor.LastVersion)}
-	state, _ := p.store.GetShardState(r.shard)
-	switch {
-	case !isHeld:
-		session.unapplied = r.listUnappliedEntries(&state)
-	// A follower may have a partly undone state and lack the release. A leader has every entry that its state reflects.
-	case r.leadership == nil || !r.isUndoHeld() || state.Applied.Index+1 != r.undo.index:
-		return nil, fmt.Errorf("this node does not lead shard=%d at a held undo", r.shard)
-	default:
-		session.undo = r.undo
-	}
 	if cursor.PageIndex == 0 {
+		state, _ := p.store.GetShardState(r.shard)
+		session.unapplied = r.listUnappliedEntries(&state)
 		return session, nil
 	}
 	for index, kept := range p.removalSessions {
-		if kept.shard == r.shard && kept.epoch == session.epoch && kept.pageIndex == cursor.PageIndex && kept.undo == session.undo {
+		if kept.shard == r.shard && kept.epoch == session.epoch && kept.pageIndex == cursor.PageIndex {
 			p.removalSessions = slices.Delete(p.removalSessions, index, index+1)
 			return kept, nil
 		}
@@ -162,9 +147,9 @@ func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadCha
 				encoded.FirstReappliedVersion = version
 			}
 		}
-		if !request.CountOnly {
-			encoded.Pieces = append(encoded.Pieces, command.EncodeRemovalPiece(page.Pieces[index]))
-		}
+	}
+	if !request.CountOnly {
+		encoded.Pieces = page.EncodePieces()
 	}
 	return encoded, page.Size, err
 }

@@ -18,8 +18,6 @@ type replica struct {
 	comparison *logComparison
 	// damage is nil unless the applied state has unreadable records.
 	damage *repair.Damage
-	// undo is nil or no longer current, unless the next committed entry is an undo.
-	undo *pendingUndo
 	// logOnly is nil unless the replica has been log-only.
 	logOnly *logOnlyState
 	// detached is nil unless the replica has left its group.
@@ -237,6 +235,7 @@ func (r *replica) updateLeadership() {
 		r.markTermUnconfirmed()
 		r.partition.leaderCount++
 		r.resumeJobs()
+		r.resumeRemoval()
 		r.invalidateRounds()
 		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())
 		r.invalidateNeighbors()

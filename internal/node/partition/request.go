@@ -121,8 +121,6 @@ func (p *Partition) checkLeader(r *replica) command.Code {
 		return command.CodeNotLeader // It hands over as soon as an intact voter is current.
 	case !r.group.HasReachableQuorum():
 		return command.CodeNoMajority
-	case r.isUndoBlocking():
-		return command.CodeNotServing
 	default:
 		return command.CodeOK
 	}
@@ -145,6 +143,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	switch code := p.checkLeader(r); {
 	case code != command.CodeOK:
 		return code
+	case r.leadership.removal.IsLocked():
+		return command.CodeNotServing
 	case r.areWritesHeld() && command.IsClientCommand(request.Command):
 		return command.CodeWritesHeld
 	case r.leadership.jobs.IsLocked() && command.GetJobOperation(request.Command) == 0:

@@ -265,7 +265,7 @@ func useView(store *kv.Store, shard base.ShardID, epoch base.Epoch, requiredInde
 		return errors.Join(kv.ErrShardNotFound, view.Close())
 	case epoch <= state.RecoveredEpoch || epoch < state.HistoryStart:
 		return errors.Join(kv.ErrHistoryExpired, view.Close())
-	case view.GetJobs().IsLockedAt(epoch):
+	case view.IsLockedAt(epoch):
 		return errors.Join(kv.ErrShardLocked, view.Close())
 	default:
 		return use(view)

@@ -68,7 +68,7 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	} else if commit >= l.waitingIndex {
 		l.waitingIndex, l.waitingSince = majority, now
 	}
-	isServing := hasQuorum && r.group.HasCommittedInTerm() && !r.group.IsLogOnly() && !r.isUndoBlocking()
+	isServing := hasQuorum && r.group.HasCommittedInTerm() && !r.group.IsLogOnly() && !r.leadership.removal.IsLocked()
 	r.setStatus(statusServing, isServing)
 	r.setStatus(statusUnderReplicated, isServing && r.isUnderReplicated())
 	r.setStatus(statusUnprotected, isServing && !r.isProtected())

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -89,12 +88,12 @@ func (d *Damage) searchAuxiliaryDamage() {
 }
 
 // isEntryInapplicable reports whether the replica has stopped at an entry that it cannot apply even if all its records
-// are readable: a salvage plan, or an undo whose history is gone.
+// are readable: a salvage plan, or a removal whose history is gone.
 func (d *Damage) isEntryInapplicable() bool {
 	state, _ := d.manager.store.GetShardState(d.shard)
+	removals, _ := d.manager.store.GetRemovalState(d.shard)
 	return d.hasApplyFailed && slices.ContainsFunc(d.group.GetUnappliedEntries(d.group.GetCommitIndex()), func(entry raft.Entry) bool {
-		undo, _ := command.FindUndo(entry.Data)
-		return entry.Kind == raft.EntrySalvage || kv.NeedsHistory(entry) && undo.Target < state.HistoryStart
+		return entry.Kind == raft.EntrySalvage || kv.NeedsHistory(entry) && removals.IsRunning() && removals.Target < state.HistoryStart
 	})
 }
 
@@ -105,11 +104,11 @@ func (d *Damage) canFinishLocally(found kv.AuxiliaryDamage) bool {
 	return !d.isEntryInapplicable() && (dropsNothing || d.canDropAuxiliaryRecords())
 }
 
-// canDropAuxiliaryRecords is false while a consistent promotion's undo needs the history, or the replica preserves
+// canDropAuxiliaryRecords is false while a consistent promotion's removal needs the history, or the replica preserves
 // entries that its leader lacks.
 func (d *Damage) canDropAuxiliaryRecords() bool {
-	state, _ := d.manager.store.GetShardState(d.shard)
-	return state.PendingUndo.Target == 0 && !d.replica.GetStatus().HasConflict &&
+	removals, _ := d.manager.store.GetRemovalState(d.shard)
+	return !removals.IsRunning() && !d.replica.GetStatus().HasConflict &&
 		!slices.ContainsFunc(d.group.GetUnappliedEntries(d.group.GetLastID().Index), kv.NeedsHistory)
 }
 

@@ -2,18 +2,26 @@ package exportfile
 
 import (
 	"cmp"
+	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
 )
 
-const exportMode = 0o600
+const (
+	exportMode    = 0o600
+	removalPrefix = "twinkv-removed-"
+	removalSuffix = ".jsonl"
+	// incompleteSuffix keeps an export that lacks some writes from being taken for the whole one.
+	incompleteSuffix = ".incomplete"
+)
 
 // WriteRemoval implements that method of failover.RemovalExport.
 func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
@@ -37,31 +45,51 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 		lines = append(lines, line{Version: removed.Version})
 	}
 	for index := range lines {
-		lines[index].ListsConditions, lines[index].Epoch = !w.isLegacyRemoval || len(removed.Writes) == 0, removed.Epoch
+		lines[index].ListsConditions, lines[index].Epoch = true, removed.Epoch
 	}
 	return w.addLines(shard, removed.Version, lines...)
 }
 
-// Directory is where a consistent promotion stores its export.
+// Directory is where a command stores an export of removed writes. It implements failover.ExportLocation.
 type Directory string
 
 // CreateRemovalExport is a failover.PromoteOptions.CreateExport.
 func (d Directory) CreateRemovalExport(name string, cluster *topology.Topology) (failover.RemovalExport, error) {
-	path, err := filepath.Abs(filepath.Join(string(d), "twinkv-removed-"+name+".jsonl"))
+	return d.createRemovalFile(removalPrefix+name+removalSuffix, Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation})
+}
+
+// CreateRemovalCopy is a failover.RemovedWritesOptions.CreateExport.
+func (d Directory) CreateRemovalCopy(cluster base.ClusterID, generation base.Generation) (failover.RemovalExport, error) {
+	origin := Origin{formatClusterID(uint64(cluster)), generation - 1}
+	return d.createRemovalFile(fmt.Sprint(removalPrefix, origin.ClusterID, "-", origin.Generation, removalSuffix), origin)
+}
+
+// HasExport looks only at the path in the report.
+func (Directory) HasExport(plan *failoverpb.Plan) bool {
+	_, err := os.Stat(plan.Report.Removal.GetExportPath())
+	return err == nil
+}
+
+// RecreateExport uses the file name in the report. The empty Directory is that of the report if this machine has it, and
+// otherwise the working directory.
+func (d Directory) RecreateExport(plan *failoverpb.Plan) (failover.RemovalExport, error) {
+	directory, name := filepath.Split(plan.Report.Removal.GetExportPath())
+	if _, err := os.Stat(directory); err == nil && d == "" {
+		d = Directory(directory)
+	}
+	return d.createRemovalFile(name, MakeOrigin(plan))
+}
+
+func (d Directory) createRemovalFile(name string, origin Origin) (failover.RemovalExport, error) {
+	path, err := filepath.Abs(filepath.Join(string(d), name))
 	if err != nil {
 		return nil, err
 	}
-	return createRemovalFile(path, Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation}, cluster.ClusterVersion)
-}
-
-func createRemovalFile(path string, origin Origin, clusterVersion version.Version) (failover.RemovalExport, error) {
 	file, err := atomicfile.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	writer := NewWriter(file, origin)
-	writer.isLegacyRemoval = clusterVersion < version.V4
-	return &removalFile{writer: writer, file: file, path: path, offsets: map[base.ShardID]int64{}}, nil
+	return &removalFile{writer: NewWriter(file, origin), file: file, path: path, offsets: map[base.ShardID]int64{}}, nil
 }
 
 // removalFile implements failover.RemovalExport.
@@ -92,6 +120,8 @@ func (f *removalFile) DiscardShard(shard base.ShardID) error {
 	return cmp.Or(err, f.file.Truncate(offset))
 }
 
+func (f *removalFile) GetPath() string { return f.path }
+
 func (f *removalFile) Commit(isComplete bool) (string, error) {
 	if err := f.writer.Flush(); err != nil {
 		return "", err
@@ -99,7 +129,7 @@ func (f *removalFile) Commit(isComplete bool) (string, error) {
 	if isComplete {
 		return f.path, f.file.Commit(exportMode)
 	}
-	return f.path, f.file.CommitAs(f.path+partSuffix+firstPartName, exportMode)
+	return f.path + incompleteSuffix, f.file.CommitAs(f.path+incompleteSuffix, exportMode)
 }
 
 func (f *removalFile) Close() { f.file.Discard() }

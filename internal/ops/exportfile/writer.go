@@ -122,8 +122,6 @@ func (l *line) setRequest(requestID []byte, fingerprint uint64, counters command
 type Writer struct {
 	output *bufio.Writer
 	origin Origin
-	// isLegacyRemoval is set if WriteRemoval gets transactions from below version.V4, which lack their conditions.
-	isLegacyRemoval bool
 	// pending are the lines of transaction in shard, whose number is not known yet.
 	pending     []line
 	pendingSize int

@@ -38,14 +38,21 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 			return fmt.Errorf("shard=%d: entry index=%d does not follow applied index=%d", shard, entry.Index, handle.Applied.Index)
 		}
 		if entry.Kind == raft.EntrySalvage && !handle.Applied.IsLogOnly {
+			if err := b.completeRemovalBeforeSalvage(handle); err != nil {
+				return err
+			}
 			handle.Fault = FaultApply
 			return handle.checkFault()
+		}
+		if IsHeldUndo(*entry) {
+			resolved, _ := ResolveHeldUndo(entries[index:])
+			entry = &resolved
 		}
 		b.epoch = max(handle.Applied.Epoch, entry.Epoch)
 		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryNumber() != handle.Applied.Term.GetRecoveryNumber() {
 			handle.RecoveredEpoch = b.epoch // Only raft.Group.ForceConfig starts a term with a configuration.
-			if undo, isUndo := command.FindUndo(entry.DecodeAnnotation()); isUndo && !handle.Applied.IsLogOnly {
-				handle.PendingUndo = undo
+			if undo, isUndo := FindRemovalStart(entry); isUndo && !handle.Applied.IsLogOnly {
+				handle.removals.StartRemoval(undo)
 			}
 		}
 		handle.PinnedEpoch = max(handle.PinnedEpoch, ComputePinnedEpoch(entry, handle.lastChangeEpoch))
@@ -78,6 +85,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	}
 	version := base.ComputeVersion(entry.Term, entry.Index)
 	b.entry = *entry
+	if result, isHandled, err := b.applyRemovalCommand(handle, version); isHandled {
+		return result, err
+	}
 	isLocked := handle.jobs.IsLockedAt(base.MaxEpoch)
 	if !isLocked { // The history of a locked shard stays in the epoch of the job's commit.
 		b.recordEpochStart(handle, version)
@@ -105,7 +115,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return b.importRequests(handle, version)
 	}
 	if b.command.UndoTo != 0 {
-		return command.Result{Status: command.StatusApplied, Version: version}, b.undoEntries(handle, b.command.UndoTo)
+		return command.Result{Status: command.StatusApplied, Version: version}, b.applyUndoEntry(handle, b.command.UndoTo)
 	}
 	if b.command.IsPromotionMarker {
 		b.applyPromotionMarker(handle, entry.Term)

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -80,10 +78,4 @@ func (s *Store) DiscardAuxiliaryDamage(shard base.ShardID, damage AuxiliaryDamag
 	}
 	handle.Fault = FaultNone
 	return batch.Commit()
-}
-
-// NeedsHistory reports whether applying entry reads the history.
-func NeedsHistory(entry raft.Entry) bool {
-	_, isUndo := command.FindUndo(entry.Data)
-	return isUndo && entry.Kind == raft.EntryNormal
 }

@@ -35,6 +35,7 @@ func ListEngineKinds() []engine.Kind {
 			GetLifetime: getUndoLifetime,
 		},
 		{Prefix: byte(kindInternal), Separation: engine.SeparateTemporary, HasFilter: true, MergeWidth: dataMergeWidth},
+		{Prefix: byte(kindRemoved), Separation: engine.SeparateLasting, MergeWidth: otherMergeWidth},
 	}
 }
 
@@ -69,7 +70,7 @@ func SetStoredRecord(writes engine.Writer, key, value []byte) {
 	switch keyKind(key[0]) {
 	case kindArchive, kindInternal:
 		body = value
-	case kindData, kindUndo:
+	case kindData, kindUndo, kindRemoved:
 		decoded, _ := decodeValue(key, value) // A malformed value has no body.
 		body = decoded.body
 	}

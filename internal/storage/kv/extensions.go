@@ -3,6 +3,7 @@ package kv
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/storage/removal"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -10,25 +11,36 @@ import (
 // hold them, so damage cannot remove them separately. Copies share the fields, which must therefore be immutable.
 type extensions struct {
 	jobs *staging.Table
+	// salvageIndex is that of the last SalvagePlan that was executed, or zero.
+	salvageIndex base.LogIndex
+	removals     removal.State
 }
 
 // Each field that is set is encoded after its tag, so the zero value has no bytes. The encoding precedes that of
 // HistoryBounds, which cannot start with one of these tags.
 const (
 	jobsTag = 3*uint64(base.MaxEpoch) + iota
+	salvageIndexTag
 )
 
 func (e *extensions) appendExtensions(buffer []byte) []byte {
 	if e.jobs != nil {
 		buffer = e.jobs.AppendTo(codec.AppendUvarint(buffer, jobsTag))
 	}
-	return buffer
+	if e.salvageIndex != 0 {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, salvageIndexTag), e.salvageIndex)
+	}
+	return e.removals.AppendTo(buffer)
 }
 
 func readExtensions(reader *codec.Reader) (e extensions) {
 	if skipTag(reader, jobsTag) {
 		e.jobs = staging.ReadTable(reader)
 	}
+	if skipTag(reader, salvageIndexTag) {
+		e.salvageIndex = base.LogIndex(reader.ReadUvarint())
+	}
+	e.removals = removal.ReadState(reader)
 	return e
 }
 

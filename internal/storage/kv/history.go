@@ -45,18 +45,10 @@ type HistoryBounds struct {
 	// The snapshots from preUndoStart, unless that is zero, to undoneTo keep their history below HistoryStart, which is then
 	// the epoch after that undo. Only a comparison with a later snapshot reads them. It needs version.V4.
 	preUndoStart base.Epoch
-	// PendingUndo is the undo that follows the applied entry, or zero. It is set from cluster version 3 on, by the annotation
-	// of a forced configuration and by each step that changes records.
-	PendingUndo command.Undo
 }
 
-// These tags are no valid epochs. Encoded HistoryBounds start with a tagged target of PendingUndo, and a tagged preUndoStart,
-// each unless it is zero.
-const (
-	releasedUndoTag = 2*uint64(base.MaxEpoch) + iota
-	heldUndoTag
-	preUndoStartTag
-)
+// preUndoStartTag is no valid epoch. Encoded HistoryBounds start with it and preUndoStart, unless that is zero.
+const preUndoStartTag = 2*uint64(base.MaxEpoch) + 2
 
 // getOldestEpoch returns the epoch of the oldest snapshot whose history is stored.
 func (h *HistoryBounds) getOldestEpoch() base.Epoch { return cmp.Or(h.preUndoStart, h.HistoryStart) }
@@ -79,13 +71,6 @@ func (h *HistoryBounds) listFields() [6]*base.Epoch {
 }
 
 func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
-	if bounds.PendingUndo.Target != 0 {
-		tag := releasedUndoTag
-		if bounds.PendingUndo.IsHeld {
-			tag = heldUndoTag
-		}
-		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, tag), bounds.PendingUndo.Target)
-	}
 	if bounds.preUndoStart != 0 {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, preUndoStartTag), bounds.preUndoStart)
 	}
@@ -96,12 +81,7 @@ func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
 }
 
 func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
-	lookahead := *reader
-	if tag := lookahead.ReadUvarint(); tag == releasedUndoTag || tag == heldUndoTag {
-		*reader = lookahead
-		bounds.PendingUndo = command.Undo{Target: base.ReadEpoch(reader), IsHeld: tag == heldUndoTag}
-	}
-	if lookahead = *reader; lookahead.ReadUvarint() == preUndoStartTag {
+	if lookahead := *reader; lookahead.ReadUvarint() == preUndoStartTag {
 		*reader = lookahead
 		bounds.preUndoStart = base.ReadEpoch(reader)
 	}

@@ -182,7 +182,7 @@ func finishChunk(chunk, next []byte) []byte {
 
 // Checksum summarizes a Image. Replicas of a shard at the same applied index have equal checksums.
 type Checksum struct {
-	// Hash covers the applied entry ID, keys, values, versions, deduplication state and jobs.
+	// Hash covers the applied entry ID, keys, values, versions, deduplication state, jobs and removed writes.
 	Hash uint64
 	// KeyCount and DataSize count the user's keys, and the bytes of those keys and their values.
 	KeyCount, DataSize int64
@@ -195,7 +195,7 @@ func (s *Image) ComputeChecksum() (Checksum, error) {
 	var checksum Checksum
 	digest, buffer := xxhash.New(), s.appendReplicatedHeader(nil)
 	_, _ = digest.Write(buffer)
-	err := s.scanRecords([]keyKind{kindData, kindRequest, kindInternal}, nil, func(kind keyKind, key, value []byte) bool {
+	err := s.scanRecords([]keyKind{kindData, kindRequest, kindInternal, kindRemoved}, nil, func(kind keyKind, key, value []byte) bool {
 		buffer = appendRecord(buffer[:0], kind, key, value)
 		_, _ = digest.Write(buffer)
 		switch kind {
@@ -269,6 +269,9 @@ func (r *chunkRecord) isValid(period uint32) bool {
 		_, _, keyErr := decodeUndoKey(r.key)
 		_, valueErr := decodeValue(nil, r.value)
 		return keyErr == nil && valueErr == nil
+	case kindRemoved:
+		_, err := decodeValue(nil, r.value)
+		return err == nil && len(r.key) == removedKeySize
 	case kindInternal:
 		return len(r.key) > 0
 	default:

@@ -35,9 +35,11 @@ func (s *Image) ReadJobPart(id command.JobID, index int) ([]byte, error) {
 	return part, s.damage.observeError(s.record.Shard, err)
 }
 
-// checkUnlocked fails if the state at epoch includes a job that is still running.
+// IsLockedAt reports whether the state at epoch includes a job or a removal that is still running.
+func (s *Image) IsLockedAt(epoch base.Epoch) bool { return s.record.checkUnlocked(epoch) != nil }
+
 func (r *shardRecord) checkUnlocked(epoch base.Epoch) error {
-	if r.jobs.IsLockedAt(epoch) {
+	if r.jobs.IsLockedAt(epoch) || r.removals.IsRunning() && r.removals.Target < epoch {
 		return fmt.Errorf("%w: shard=%d", ErrShardLocked, r.Shard)
 	}
 	return nil
@@ -85,6 +87,11 @@ func (s *Store) CompleteRunningJob(shard base.ShardID) error {
 		err = errors.Join(err, batch.Commit())
 	}
 	return err
+}
+
+func (b *Batch) deleteJob(handle *shardHandle, job *staging.Job) {
+	(&jobShard{batch: b, handle: handle}).DeleteRecords(job)
+	handle.jobs = handle.jobs.RemoveJob(job.ID)
 }
 
 // jobShard implements staging.Shard.

@@ -40,6 +40,9 @@ const (
 	// kindInternal is followed by the shard, the keyspace and a namespace, which defines the rest of the key and the value.
 	// These records are replicated like kindData, and exist from version.V5 on.
 	kindInternal keyKind = 'x'
+	// kindRemoved is followed by the shard, the keyspace, a generation, the index of a part and the index of a record in it.
+	// The value is a storedValue that a consistent promotion has removed. These records exist from version.V5 on.
+	kindRemoved keyKind = 'z'
 )
 
 // namespace divides the kindInternal records.
@@ -73,7 +76,7 @@ const (
 )
 
 // keyspaceKinds are the kinds that an image transfers, in key order.
-var keyspaceKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo, kindInternal}
+var keyspaceKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo, kindInternal, kindRemoved}
 
 // localKeyspaceKinds add the kind that each replica derives by itself.
 var localKeyspaceKinds = append(keyspaceKinds[:], kindExpiry)

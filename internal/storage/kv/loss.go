@@ -18,15 +18,22 @@ import (
 // keyspace, so a Loss means the same on every replica.
 type Loss []engine.KeyRange
 
-// lossKinds are the kinds of records that results depend on.
-var lossKinds = [...]keyKind{kindData, kindRequest}
+// lossKinds are the kinds of the replicated records. No two are adjacent, so no range of a Loss spans two.
+var lossKinds = [...]keyKind{kindData, kindRequest, kindInternal, kindRemoved}
 
-// undoLoss stands in a Loss for a pending undo, which is skipped because a salvage drops the history that it needs.
+// undoLoss stands in a Loss for a running removal, which is abandoned because a salvage drops the history that it needs.
 var undoLoss = engine.KeyRange{Start: makeLossKey(kindUndo, nil), End: makeLossKey(kindUndo+1, nil)}
 
+// kindUnwritten occurs only in a Loss. It is followed by a user's key that keeps its value from before an abandoned job.
+const kindUnwritten keyKind = 'j'
+
 var (
-	allUserKeys   = Loss{makePrefixRange(makeLossKey(kindData, nil))}
-	allTombstones = Loss{makePrefixRange(makeRequestLossKey(reapplicationPeriod, []byte{0}))}
+	allRequests = Loss{makePrefixRange(makeLossKey(kindRequest, nil))}
+	// allHiddenRecords are the replicated records that no client reads.
+	allHiddenRecords = Loss{makePrefixRange(makeLossKey(kindInternal, nil)), makePrefixRange(makeLossKey(kindRemoved, nil))}
+	allRecords       = MergeLosses(allUserKeys, allRequests, allHiddenRecords)
+	allUserKeys      = Loss{makePrefixRange(makeLossKey(kindData, nil))}
+	allTombstones    = Loss{makePrefixRange(makeRequestLossKey(reapplicationPeriod, []byte{0}))}
 )
 
 // SkipsUndo reports whether the shard keeps the writes that a consistent promotion was to remove.
@@ -100,26 +107,37 @@ func (l Loss) HasKeys() bool { return len(l.intersectLoss(allUserKeys)) > 0 }
 func (l Loss) DescribeRanges() []string {
 	lines := make([]string, len(l))
 	for index, lost := range l {
-		noun, headerSize := "key", 1
-		if keyKind(lost.Start[0]) == kindRequest {
-			noun, headerSize = "request ID", 1+periodSize
-		}
-		header, first := lost.Start[:min(headerSize, len(lost.Start))], lost.Start[min(headerSize, len(lost.Start)):]
-		end, hasSameHeader := bytes.CutPrefix(lost.End, header)
-		switch {
-		case keyKind(lost.Start[0]) == kindUndo:
+		switch keyKind(lost.Start[0]) {
+		case kindUndo:
 			lines[index] = "the consistent promotion's removal: any key written after the snapshot may keep that write or be absent"
-		case isSingleKey(lost):
-			lines[index] = fmt.Sprintf("%s %q", noun, first)
-		case hasSameHeader && len(header) == headerSize:
-			lines[index] = fmt.Sprintf("every %s from %q and below %q", noun, first, end)
-		case keyKind(lost.Start[0]) == kindData:
-			lines[index] = fmt.Sprintf("every key from %q on", first)
+		case kindUnwritten:
+			lines[index] = "the write of an unfinished restore, revert or apply to " + describeRange(lost, "key", 1)
+		case kindRemoved:
+			lines[index] = "a stored write that a consistent promotion has removed"
+		case kindInternal:
+			lines[index] = "an internal record"
+		case kindRequest:
+			lines[index] = describeRange(lost, "request ID", 1+periodSize)
 		default:
-			lines[index] = "any request ID"
+			lines[index] = describeRange(lost, "key", 1)
 		}
 	}
 	return lines
+}
+
+// describeRange takes a range whose bounds have headerSize bytes before each key or request ID.
+func describeRange(lost engine.KeyRange, noun string, headerSize int) string {
+	header, first := lost.Start[:min(headerSize, len(lost.Start))], lost.Start[min(headerSize, len(lost.Start)):]
+	switch end, hasSameHeader := bytes.CutPrefix(lost.End, header); {
+	case isSingleKey(lost):
+		return fmt.Sprintf("%s %q", noun, first)
+	case hasSameHeader && len(header) == headerSize:
+		return fmt.Sprintf("every %s from %q and below %q", noun, first, end)
+	case keyKind(lost.Start[0]) == kindRequest:
+		return "any request ID"
+	default:
+		return fmt.Sprintf("every key from %q on", first)
+	}
 }
 
 func (l Loss) appendTo(buffer []byte) []byte {

@@ -26,6 +26,24 @@ type partialState struct {
 	lacksTombstones, needsTombstones bool
 	// ignoresHold lets a client's command execute although it is unknown whether the shard refuses it with command.StatusWritesHeld.
 	ignoresHold bool
+	// isJobCommand makes a prefetch omit every key, so that an unknown one does not count as absent. An expiration may treat
+	// it so, because that leaves it unknown.
+	isJobCommand bool
+}
+
+// MarkPossibleKeys implements engine.Engine.
+func (s *partialState) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
+	s.Engine.MarkPossibleKeys(keys, isPossible)
+	for index := range keys {
+		isPossible[index] = isPossible[index] || s.isJobCommand
+	}
+}
+
+// CollectRecords implements engine.Engine.
+func (s *partialState) CollectRecords(keys [][]byte, records *engine.ChangeList) {
+	if !s.isJobCommand {
+		s.Engine.CollectRecords(keys, records)
+	}
 }
 
 // Get implements engine.Reader.

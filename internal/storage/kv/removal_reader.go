@@ -31,7 +31,8 @@ type RemovalReader struct {
 	FirstEpoch   base.Epoch
 
 	lastVersion base.Version
-	hasVersion4 bool
+	// readsValues is unset if each put has a RemovalPage.replacedEpochs element instead of its value.
+	readsValues bool
 	image       *Image
 	requests    requestWindow
 	// items are the rest of the current epoch. next is the first change after that epoch, unless its epoch is zero.
@@ -44,11 +45,22 @@ type RemovalReader struct {
 
 // RemovalPage is a consecutive part of a removal.
 type RemovalPage struct {
-	// Pieces have only Version, Writes, Requests and, from version.V4 on, Epoch.
+	// Pieces have only Version, Writes, Requests and Epoch.
 	// Consecutive ones with the same Version are one unit, also across pages.
 	Pieces  []command.Reapplication
 	Size    int
 	HasMore bool
+	// replacedEpochs is command.RemovalPart.ReplacedEpochs.
+	replacedEpochs []base.Epoch
+}
+
+// EncodePieces returns the result of command.EncodeRemovalPiece for each piece.
+func (p *RemovalPage) EncodePieces() [][]byte {
+	encoded := make([][]byte, len(p.Pieces))
+	for index := range p.Pieces {
+		encoded[index] = command.EncodeRemovalPiece(p.Pieces[index])
+	}
+	return encoded
 }
 
 // OpenRemoval applies unapplied to s, which must be a result of OpenOverlay, and starts to read the undo to epoch.
@@ -60,16 +72,23 @@ func (s *Store) OpenRemoval(
 	if err := errors.Join(batch.Apply(shard, unapplied, nil), batch.Commit()); err != nil {
 		return nil, err
 	}
+	if err := s.CompleteRunningJob(shard); err != nil {
+		return nil, err
+	}
 	image, err := s.OpenView(shard)
 	if err != nil {
 		return nil, err
 	}
+	return newRemovalReader(image, epoch, lastVersion, true)
+}
+
+func newRemovalReader(image *Image, epoch base.Epoch, lastVersion base.Version, readsValues bool) (_ *RemovalReader, err error) {
 	record := &image.record
 	if err := record.checkReadable(epoch); err != nil {
 		return nil, err
 	}
 	r := &RemovalReader{
-		lastVersion: lastVersion, hasVersion4: s.hasVersion4.Load(), image: image,
+		lastVersion: lastVersion, readsValues: readsValues, image: image,
 		requests: requestWindow{image: image, maxCount: maxWindowRequestCount},
 		changes:  makeChangeScanner(image.view, record, epoch),
 	}
@@ -106,9 +125,7 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	if last < 0 || page.Pieces[last].Version != item.unit ||
 		max(len(page.Pieces[last].Writes), len(page.Pieces[last].Requests)) == command.MaxOperationCount {
 		page.Pieces, last = append(page.Pieces, command.Reapplication{Version: item.unit}), last+1
-		if r.hasVersion4 {
-			page.Pieces[last].Epoch = item.epoch
-		}
+		page.Pieces[last].Epoch = item.epoch
 	}
 	piece := &page.Pieces[last]
 	if item.request != nil {
@@ -116,7 +133,7 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 		return nil
 	}
 	if item.isCondition {
-		initial, err := pastReader{r.image.view, &r.image.record, item.epoch}.getValue(item.key)
+		initial, err := pastReader{r.image.view, &r.image.record, item.epoch}.locateValue(item.key)
 		piece.Writes = append(piece.Writes, command.ExportedWrite{
 			Write: command.Write{Key: item.key}, Version: item.unit, IsCondition: true,
 			IsAbsent: (item.isExpired || initial.version == 0) && !item.isReplaced,
@@ -124,14 +141,27 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 		page.Size += removalItemSize + len(item.key)
 		return err
 	}
-	value, err := pastReader{r.image.view, &r.image.record, item.epoch + 1}.getValue(item.key)
+	value, err := r.findValue(item)
 	expiry := r.image.record.clock.expiry.describeExpiry(value.expiry)
 	piece.Writes = append(piece.Writes, command.ExportedWrite{
 		Write:   command.Write{Key: item.key, Value: value.body, Delete: value.version == 0, Expiry: expiry},
 		Version: cmp.Or(value.version, item.version),
 	})
-	page.Size += removalItemSize + len(item.key) + len(value.body)
+	if value.version != 0 {
+		page.replacedEpochs = append(page.replacedEpochs, value.replacedEpoch)
+	}
+	page.Size += removalItemSize + len(item.key) + value.size
 	return err
+}
+
+// findValue returns the value that the epoch of item has left in its key.
+func (r *RemovalReader) findValue(item *removalItem) (valueLocation, error) {
+	reader := pastReader{r.image.view, &r.image.record, item.epoch + 1}
+	if !r.readsValues {
+		return reader.locateValue(item.key)
+	}
+	value, err := reader.getValue(item.key)
+	return valueLocation{storedValue: value, size: len(value.body)}, err
 }
 
 // advanceEpoch makes followingItems current, and reads ahead to learn whether they are the last.

@@ -147,49 +147,6 @@ func listReplicatedRecords(t *testing.T, store *Store) (records []string) {
 	return records
 }
 
-// Between its steps, the undo meets power losses, and the shard is replaced by an image of its partial state.
-func TestInterruptedUndoRestoresEarlierState(t *testing.T) {
-	for seed := range uint64(60) {
-		random := rand.New(rand.NewPCG(seed, 1))
-		harness := engineHarnesses["disk"]()
-		log := drawRemovalLog(random)
-		store := buildStore(t, harness.crashEngine(t, random), Options{}, 0, log.entries)
-		require.NoError(t, store.Flush())
-		original := listReplicatedRecords(t, store)
-		for range 4 {
-			if seed%4 != 0 {
-				store.RaiseVersion(version.V3)
-			}
-			for range random.IntN(80) {
-				_, err := store.NewBatch().RunUndoStep(0, log.target, 1+random.IntN(8192))
-				require.NoError(t, err)
-			}
-			if random.IntN(2) == 0 {
-				reinstallShard(t, store)
-				continue
-			}
-			if random.IntN(2) == 0 {
-				require.NoError(t, store.Flush())
-			}
-			var err error
-			store, err = Open(harness.crashEngine(t, random), Options{})
-			require.NoError(t, err)
-		}
-		if target := store.getCommitted(0).PendingUndo.Target; seed%4 == 0 {
-			require.Zero(t, target, "cluster version 2 cannot decode the target")
-		} else if !slices.Equal(original, listReplicatedRecords(t, store)) {
-			require.Equal(t, log.target, target, "seed=%d", seed)
-		}
-		batch, undo := store.NewBatch(), log.entries[len(log.entries)-1]
-		undo.Index, undo.Data = undo.Index+1, command.AppendUndo(nil, command.Undo{Target: log.target})
-		require.NoError(t, batch.Apply(0, []raft.Entry{undo}, nil))
-		require.NoError(t, batch.Commit())
-		require.Zero(t, store.getCommitted(0).PendingUndo.Target)
-		expected := buildStore(t, newTestEngine(), Options{}, 0, log.entries[:log.removedIndex])
-		require.Equal(t, listReplicatedRecords(t, expected), listReplicatedRecords(t, store), "seed=%d", seed)
-	}
-}
-
 func reinstallShard(t *testing.T, store *Store) {
 	image, err := store.OpenImage(0)
 	require.NoError(t, err)
@@ -212,21 +169,4 @@ func TestRemovalCopiesNoStoredValueIntoMemory(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, stored.Exists())
 	require.Less(t, len(stored), 100)
-}
-
-func TestUndoWithoutReplacedValueChangesNothing(t *testing.T) {
-	log := []raft.Entry{
-		makeEpochPut(1, 1, "old"), makeEpochPut(2, 1, "intact"), makeEpochPut(3, 2, "intact"), makeEpochPut(4, 2, "new"), makeEpochPut(5, 2, "old"),
-	}
-	store := buildStore(t, newTestEngine(), Options{}, 0, log)
-	batch, expected := store.NewBatch(), listReplicatedRecords(t, store)
-	batch.writes.Delete(appendUndoKey(nil, 0, 0, []byte("old"), 2))
-	for isDone := false; !isDone; {
-		isDone, _ = batch.RunUndoStep(0, 2, 1)
-	}
-	require.ErrorIs(t, batch.Apply(0, []raft.Entry{makeUndo(log[4], 2)}, nil), ErrCorrupt)
-	require.NoError(t, batch.Commit())
-	reopened, err := Open(store.engine, Options{})
-	require.NoError(t, err)
-	require.Equal(t, expected, listReplicatedRecords(t, reopened))
 }

@@ -126,9 +126,7 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 		batch.restoreRecord(handle, handle.makeEngineKey(record.Key), record.Value)
 	}
 	batch.adoptSalvagedRecord(handle, &patch.result)
-	if s.hasVersion4.Load() {
-		handle.clock.lost = patch.computeLostRequests(s.windowSeconds)
-	}
+	handle.clock.lost = patch.computeLostRequests(s.windowSeconds)
 	// Which values are unreadable can change with a restart, so the result must be durable before it is copied.
 	return errors.Join(batch.Commit(), s.Flush())
 }
@@ -147,12 +145,17 @@ func (b *Batch) adoptSalvagedRecord(handle *shardHandle, result *shardRecord) {
 	b.markChanged(handle)
 	handle.Fault, handle.discarded = FaultNone, nil
 	handle.Applied, handle.clock, handle.HistoryBounds = result.Applied, result.clock, result.HistoryBounds
-	handle.PendingUndo = command.Undo{} // A salvage skips a pending undo, and reports that as its Loss.
+	handle.extensions = result.extensions
 	handle.resetFilters(&b.store.filterBudget)
 	b.discardHistory(handle)
 	b.discardArchive(handle)
 	b.trimNoEffectRecords(handle, handle.Applied.Index)
-	handle.effectsKnownAfter = handle.Applied.Index
+	handle.effectsKnownAfter, handle.salvageIndex = handle.Applied.Index, handle.Applied.Index
+}
+
+// GetSalvageIndex returns the index of the last salvage of shard, or zero. It is safe on any goroutine.
+func (s *Store) GetSalvageIndex(shard base.ShardID) base.LogIndex {
+	return s.getCommitted(shard).salvageIndex
 }
 
 // makeLossRewind returns the command.Rewind that stops the remembered request IDs from acknowledging a write to one of

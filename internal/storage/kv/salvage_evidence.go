@@ -103,12 +103,12 @@ func (m *merger) hasReversal(first, last base.LogIndex) bool {
 	return slices.ContainsFunc(m.reversalIndexes, func(index base.LogIndex) bool { return first < index && index <= last })
 }
 
-// listReversalIndexes returns the indexes of the undos, reapplications and salvages among entries.
+// listReversalIndexes returns the indexes of the removals, jobs, reapplications and salvages among entries.
 func listReversalIndexes(entries []raft.Entry) (indexes []base.LogIndex) {
 	var decoded command.Command
 	for _, entry := range entries {
 		isCommand := entry.Kind == raft.EntryNormal && command.DecodeCommand(entry.Data, &decoded) == nil
-		if entry.Kind == raft.EntrySalvage || isCommand && (decoded.UndoTo != 0 || decoded.Reapplication != nil) {
+		if entry.Kind == raft.EntrySalvage || isCommand && (decoded.UndoTo != 0 || decoded.RemovalStep != nil || decoded.Job != nil || decoded.Reapplication != nil) {
 			indexes = append(indexes, entry.Index)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
@@ -64,10 +63,6 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 	for index := range unapplied {
 		last.Advance(&unapplied[index])
 	}
-	if undo := state.FindMissingUndo(unapplied); undo.Target != 0 {
-		log.entries = append(slices.Clip(log.entries),
-			raft.Entry{Index: last.Index + 1, Term: last.Term, Epoch: last.Epoch, Data: command.AppendUndo(nil, undo)})
-	}
 	for range len(stopped) + len(running) { // One extension can make another possible.
 		for _, replica := range stopped {
 			log.prependEntries(logSuffix{replica.Previous, replica.Entries})
@@ -88,11 +83,9 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 		return nil, errors.Join(err, merged.Close())
 	}
 	record := merged.patch.result
-	record.Shard, record.Applied, record.PendingUndo = shard, last, command.Undo{}
+	record.Shard, record.Applied = shard, last
 	record.dropSnapshotsThrough(last.Epoch)
-	if stopped[0].Store.hasVersion4.Load() {
-		record.clock.lost = merged.patch.computeLostRequests(merged.target.windowSeconds)
-	}
+	record.clock.lost = merged.patch.computeLostRequests(merged.target.windowSeconds)
 	merged.header, merged.Loss = Image{record: record, windowSeconds: merged.target.windowSeconds}, merged.patch.Loss
 	return merged, nil
 }
@@ -120,7 +113,7 @@ func (m *MergedImage) mergeSources(sources []*SalvageSource, log *logSuffix) (er
 	return err
 }
 
-// openSource applies the entries that a merge cannot replay for the replica: those through an undo, which needs the
+// openSource applies the entries that a merge cannot replay for the replica: those of a removal, which needs the
 // history, and those that precede log. It then reads the whole replica.
 func (r StoppedReplica) openSource(shard base.ShardID, log *logSuffix) (*Survey, *Image, error) {
 	state, _ := r.Store.GetShardState(shard)
@@ -193,7 +186,6 @@ func (m *MergedImage) SendChunks(maxBytes int, send func(chunk []byte, isFirst, 
 		}
 		return nil
 	}
-	allRecords := MergeLosses(allUserKeys, Loss{makePrefixRange(makeLossKey(kindRequest, nil))})
 	if err := m.target.visitRecords(allRecords.subtractLoss(m.patch.replaced), addRecords); err != nil {
 		return fmt.Errorf("shard=%d: %w", m.header.record.Shard, err)
 	}

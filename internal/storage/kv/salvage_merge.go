@@ -62,6 +62,8 @@ type merger struct {
 	mayExpire map[string]bool
 	// undecidedRequests fail the retries of the commands with an unknown outcome.
 	undecidedRequests []command.RequestRecord
+	// omissions has undoLoss and the kindUnwritten ranges of the Loss.
+	omissions Loss
 }
 
 // EstimateLoss returns the Loss that MergeReplicas would find after a plan that is proposed now. sources include target.
@@ -169,7 +171,10 @@ func (m *merger) mergeSources(sources []*SalvageSource, pending []raft.Entry) er
 	}
 	// The target has the results of the entries so far.
 	m.state.written, m.undecidedRequests = nil, nil
-	return m.replayEntries(pending)
+	if err := m.replayEntries(pending); err != nil {
+		return err
+	}
+	return m.endUnfinishedWork()
 }
 
 func (m *merger) openState() error {
@@ -188,20 +193,29 @@ func (m *merger) openState() error {
 // listPossibleRecords returns the ranges in which the shard can have records, according to its clock.
 func (m *merger) listPossibleRecords() Loss {
 	period := m.handle.clock.period
-	return MergeLosses(allUserKeys, Loss{
+	return MergeLosses(allUserKeys, allHiddenRecords, Loss{
 		makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)),
 		{Start: makeRequestLossKey(period+1-periodCount, nil), End: makeRequestLossKey(period+1, nil)},
 	})
 }
 
 func (m *merger) adoptRecord(source *SalvageSource) {
-	m.handle.shardRecord = shardRecord{exists: true, clock: source.record.clock}
+	m.handle.shardRecord = shardRecord{exists: true, clock: source.record.clock, extensions: source.record.extensions}
 	m.handle.Applied, m.handle.HistoryBounds = source.record.Applied, source.record.HistoryBounds
 	m.handle.HistoryStart, m.handle.preUndoStart = base.MaxEpoch, 0 // A write then needs no earlier value.
 }
 
 // loadUnknownRecords takes from source what the target cannot read and what entries read, except for excluded.
 func (m *merger) loadUnknownRecords(source *SalvageSource, excluded Loss, entries []raft.Entry) error {
+	if len(m.listExecutedJobs(entries)) > 0 { // Only their parts tell which keys they read.
+		if err := m.loadInputs(source, excluded, entries); err != nil {
+			return err
+		}
+	}
+	return m.loadInputs(source, excluded, entries)
+}
+
+func (m *merger) loadInputs(source *SalvageSource, excluded Loss, entries []raft.Entry) error {
 	inputs, err := m.listInputs(entries)
 	if err != nil {
 		return err
@@ -243,7 +257,7 @@ func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) 
 	return m.loadUnknownRecords(source, MergeLosses(source.unusable, m.state.unknown.subtractLoss(unchanged)), entries)
 }
 
-// isAboutToLoseHistory reports whether the source will drop its history before a merge can read it. An undo does that,
+// isAboutToLoseHistory reports whether the source will drop its history before a merge can read it. A removal does that,
 // and so does a write that replaces an unreadable record.
 func (s *SalvageSource) isAboutToLoseHistory() bool {
 	var decoded command.Command
@@ -308,10 +322,7 @@ func (m *merger) computeLoss() Loss {
 		}
 		loss = joined
 	}
-	if m.state.isDiverged {
-		loss = append(loss, undoLoss)
-	}
-	return loss
+	return MergeLosses(loss, m.omissions)
 }
 
 // dropUnknownRecords deletes them. It then adds the records that make a retry fail if its command has

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
 // listAccesses returns the keys that a command may write, and the request IDs that it may record.
@@ -76,14 +77,18 @@ func (m *merger) listInputs(entries []raft.Entry) (Loss, error) {
 		}
 		writtenKeys, requestIDs := listAccesses(&decoded)
 		inputs = append(inputs, listConditionKeys(&decoded)...)
+		if decoded.Job != nil {
+			inputs = append(inputs, listStagedKeys(decoded.Job)...)
+		}
 		if decoded.Reapplication != nil || decoded.IsExpiration || decoded.CountAdditions() > 0 {
 			inputs = append(inputs, writtenKeys...)
 		}
 		if len(requestIDs) > 0 { // One window of request IDs is cheaper to read than six ranges for each entry.
-			inputs = append(inputs, makePrefixRange(makeLossKey(kindRequest, nil)))
+			inputs = append(inputs, allRequests...)
 		}
 	}
-	return MergeLosses(inputs), nil
+	jobInputs, err := m.listJobInputs(entries)
+	return MergeLosses(inputs, jobInputs), err
 }
 
 // disableFilters makes each lookup of a request ID read the partialState.
@@ -122,14 +127,14 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 		}
 		// Another replica may have executed the plan, and evaluated the later commands without its Loss.
 		m.state.lacksTombstones = true
-		m.state.markWritten(plan.Loss.subtractLoss(Loss{undoLoss}), false)
+		m.state.markWritten(plan.Loss.intersectLoss(allRecords), false)
 		if !isPending {
 			m.state.markWritten(m.listRequestSlots(nil), false) // The result of makeLossRewind.
 		}
-		if !isPending && plan.Loss.SkipsUndo() {
+		if !isPending && !allRecords.Covers(plan.Loss) { // It may have abandoned a removal or a job.
 			m.state.markWritten(m.listPossibleRecords(), false)
 		}
-		return false, nil
+		return false, m.replayAbandonment(plan.Loss, isPending)
 	}
 	var decoded command.Command
 	if entry.Kind == raft.EntryNormal {
@@ -138,21 +143,28 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 		}
 	}
 	if decoded.UndoTo != 0 && decoded.UndoTo != m.handle.undoneTo {
-		// After a skipped undo, any record may differ from that of a replica which has applied it.
-		if m.state.isDiverged = isPending; !isPending {
-			m.state.markWritten(m.listPossibleRecords(), false)
-		}
-		// An undo that has failed between two steps has removed some writes, and none of their request IDs.
-		rewind := &command.Rewind{First: decoded.UndoTo, End: max(entry.Epoch, decoded.UndoTo) + 1, IsFinished: true, IsInexact: true}
-		m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{Rewind: rewind})
+		m.skipUndoEntry(entry, decoded.UndoTo, isPending)
+		return false, nil
+	}
+	if decoded.RemovalStep != nil && m.handle.removals.IsRunning() {
+		m.skipRemovalStep(entry, decoded.RemovalStep, isPending)
 		return false, nil
 	}
 	m.disableFilters()
 	m.state.needsTombstones = decoded.Reapplication != nil
+	m.state.isJobCommand = decoded.Job != nil
+	var job staging.Job
+	if decoded.Job != nil {
+		job, _ = m.handle.jobs.FindJob(decoded.Job.ID)
+		m.state.needsTombstones = job.Kind == command.JobReapplication
+	}
 	// A held write has an unknown outcome, so it may execute here, unless the target or a later result depends on its absence.
 	m.state.ignoresHold = isPending && entry.Index > m.lastReleaseIndex
 	if err := m.batch.Apply(0, []raft.Entry{*entry}, nil); !errors.Is(err, ErrCorrupt) {
 		return true, err
+	}
+	if decoded.Job != nil {
+		return false, m.abandonJob(job, isPending)
 	}
 	return false, m.resolveRefusedCommand(entry, &decoded)
 }

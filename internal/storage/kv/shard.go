@@ -88,8 +88,6 @@ type shardHandle struct {
 	// uncommittedOffsets are those of the archive records in batch.
 	uncommittedOffsets []int64
 	installer          *Installer
-	// undo is nil except between the steps of an undo.
-	undo *undoProgress
 
 	// committed is written by the shard's goroutine, with mutex held.
 	committed shardRecord

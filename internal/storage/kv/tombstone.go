@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -59,6 +60,12 @@ func (s tombstoneSet) appendHeaderKey(buffer []byte, handle *shardHandle) []byte
 
 func (s tombstoneSet) appendKey(buffer []byte, handle *shardHandle, subject []byte) []byte {
 	return binary.BigEndian.AppendUint64(s.appendHeaderKey(buffer, handle), xxhash.Sum64(subject))
+}
+
+// isTombstoneFrom reports whether a kindRequest key belongs to a tombstoneSet of generation or of a later one.
+func isTombstoneFrom(key []byte, generation base.Generation) bool {
+	header, isTombstone := bytes.CutPrefix(key[keyspacePrefixSize:], allTombstones[0].Start[1:])
+	return isTombstone && len(header) >= 4 && binary.BigEndian.Uint32(header)&(1<<24-1) >= uint32(generation-1)
 }
 
 // applyPromotionMarker starts the sets of the generation of term. It keeps those of the previous generation, whose

@@ -6,14 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -103,7 +101,11 @@ func TestDamagedHistoryEndsSnapshotsBeforeUndo(t *testing.T) {
 	require.ErrorIs(t, err, ErrHistoryExpired)
 }
 
-func TestKnownIssueVersion3RemovalPreventsRevert(t *testing.T) {
-	_, err := computeRevertedItems(t, buildVersionedStore(t, version.V3, makeUndoneLog()), 2)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+func TestRemovalKeepsEarlierSnapshotsRevertible(t *testing.T) {
+	entries := makeUndoneLog()[:4]
+	store := buildVersionedStore(t, version.Latest, entries)
+	startRemoval(t, entries, 2).completeRemoval(store)
+	items, err := computeRevertedItems(t, store, 1)
+	require.NoError(t, err)
+	require.Empty(t, items)
 }

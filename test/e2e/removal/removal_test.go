@@ -212,7 +212,6 @@ func TestLargeShardIsRemovedAndPutBack(t *testing.T) {
 		"dr", "promote", "--consistent", "--export-directory", f.exportDirectory, "--config", f.Cluster.GetClientConfigPath()).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "the site is promoted")
-	f.RequireRefusal(1, "Run 'twinkv dr promote'", "dr", "rejoin", "--allow-unavailable-shards", "--no-wait")
 	f.runPromotion()
 	require.Contains(t, f.RunCommand("dr", "report"), "1 large shards")
 	f.requireValues(f.keyCount, 'o')

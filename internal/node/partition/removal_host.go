@@ -1,0 +1,68 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// removalHost implements removaldriver.Host.
+type removalHost struct {
+	partition  *Partition
+	isReleased func(base.Generation) bool
+}
+
+func (h removalHost) SubmitTask(work func() error, finish func()) {
+	h.partition.submitStorageTask(env.QueueHistory, work, finish)
+}
+
+func (h removalHost) IsReleased(generation base.Generation) bool { return h.isReleased(generation) }
+
+// removalLeadership implements removaldriver.Leadership.
+type removalLeadership struct {
+	replica    *replica
+	leadership *leadership
+}
+
+func (l removalLeadership) HasEnded() bool { return l.replica.leadership != l.leadership }
+
+func (l removalLeadership) MarkDamaged() { l.replica.markDamaged() }
+
+// ProposeCommand is that method of jobHost, except that a sole voter may append: these entries acknowledge no write.
+func (l removalLeadership) ProposeCommand(data []byte) base.LogIndex {
+	r, p := l.replica, l.replica.partition
+	if p.topology == nil || p.topology.ClusterVersion < version.V5 {
+		return 0
+	}
+	return r.proposeStep(data)
+}
+
+// resumeRemoval starts a leadership.
+func (r *replica) resumeRemoval() {
+	p, leadership := r.partition, removalLeadership{r, r.leadership}
+	state, _ := p.store.GetShardState(r.shard)
+	unapplied := r.listUnappliedEntries(&state)
+	r.leadership.removal = p.removals.WatchShard(r.shard, leadership, r.group.GetLastID().Index, slices.ContainsFunc(unapplied, kv.NeedsHistory))
+	p.heldUndos.watchLeadership(leadership, unapplied)
+}
+
+// observeRemovalEntries follows the entries that a locked leader has passed to the apply queue.
+func (r *replica) observeRemovalEntries() {
+	if l := r.leadership; l != nil {
+		r.getApplyQueue().addBarrier(nil, func() {
+			r.partition.removals.AdvanceShard(l.removal)
+			r.markDirty()
+			r.watch()
+		})
+	}
+}
+
+// mayNeedRemoval reports whether the replica must keep its history for a removal that has not ended, or has not reached it.
+func (r *replica) mayNeedRemoval(state *kv.ShardState) bool {
+	removals, _ := r.partition.store.GetRemovalState(r.shard)
+	return removals.IsRunning() || failover.PrecedesGeneration(state.Applied.Term, r.partition.identity.Generation)
+}

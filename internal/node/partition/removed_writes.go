@@ -1,0 +1,72 @@
+package partition
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/removal"
+)
+
+// ReadRemovedWrites implements that method of failover.Host. Stored writes never change, so any replica may answer.
+func (p *Partition) ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, done func(*failoverpb.RemovedWrites, error)) {
+	result, generation := &failoverpb.RemovedWrites{}, base.Generation(request.GetGeneration())
+	if len(request.GetCursors()) == 0 {
+		for r := range p.iterateReplicas {
+			addRemovalStatus(result, p.store, r.shard, generation)
+		}
+		done(result, nil)
+		return
+	}
+	cursors := slices.DeleteFunc(slices.Clone(request.Cursors), func(cursor *failoverpb.PartCursor) bool {
+		return base.StoreID(cursor.Store) != p.identity.Store
+	})
+	var err error
+	env.SubmitFunc(p.environment, env.QueueHistory, func() { result.Parts, err = readRemovedParts(p.store, generation, cursors) }, func() {
+		done(result, err)
+	})
+}
+
+// addRemovalStatus omits a replica that has not completed the promotion to generation.
+func addRemovalStatus(result *failoverpb.RemovedWrites, store *kv.Store, shard base.ShardID, generation base.Generation) {
+	state, _ := store.GetShardState(shard)
+	removals, _ := store.GetRemovalState(shard) // This is at least as recent as state.
+	_, isStored := removals.FindSet(generation)
+	switch {
+	case state.Applied.IsLogOnly || state.Fault != kv.FaultNone || failover.PrecedesGeneration(state.Applied.Term, generation):
+	case removals.IsRunning():
+		result.Progress += uint64(state.Applied.Index)
+	case isStored:
+		result.StoredShards = append(result.StoredShards, uint32(shard))
+	case slices.ContainsFunc(removal.ListPlannedSets(state.Applied.Config), func(set removal.Set) bool { return set.Generation == generation }):
+		result.ReleasedShards = append(result.ReleasedShards, uint32(shard))
+	default:
+		result.UnaffectedShards = append(result.UnaffectedShards, uint32(shard))
+	}
+}
+
+// readRemovedParts returns a part for each of the first cursors, until their total size reaches that of one full page.
+func readRemovedParts(store *kv.Store, generation base.Generation, cursors []*failoverpb.PartCursor) (parts []*failoverpb.RemovedPart, _ error) {
+	for totalSize := 0; len(parts) < len(cursors) && totalSize < failover.MaxRemovalPageSize; {
+		cursor := cursors[len(parts)]
+		var page kv.RemovalPage
+		view, err := store.OpenView(base.ShardID(cursor.Shard))
+		if err == nil {
+			page, err = view.ReadRemovedPart(generation, int(cursor.PartIndex))
+			err = cmp.Or(err, view.Close())
+		}
+		isUnreadable := errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrRemovedWriteLost)
+		if err != nil && !isUnreadable {
+			return nil, fmt.Errorf("read the removed writes of shard=%d: %w", cursor.Shard, err)
+		}
+		parts = append(parts, &failoverpb.RemovedPart{Shard: cursor.Shard, Pieces: page.EncodePieces(), HasMore: page.HasMore, Unreadable: isUnreadable})
+		totalSize += page.Size
+	}
+	return parts, nil
+}

@@ -1,0 +1,12 @@
+// Package removaldriver appends the entries that the removals of package removal need from their shard's leader.
+//
+// Unlike the steps of package jobdriver, these depend on the leader's history, so a task plans them outside the event loop.
+//
+// Guarantees:
+//   - A running removal gets steps until it ends, whichever leader has begun it.
+//   - A node plans about one step's worth of work at a time, and keeps at most maxPlannerCount planners between tasks.
+//     A removal of one step never waits for the end of a longer one.
+//   - A leader that cannot plan a step reports its replica as damaged, so that another one takes over.
+//   - Stored writes are released only once Host.IsReleased says so.
+//   - A shard without a running removal costs nothing until then.
+package removaldriver

@@ -1,0 +1,117 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// This file has the kindRemoved records. Each is a storedValue. The body of the first record of a part lists its pieces,
+// and each further record is the value of one put in them.
+
+// removedKeySize is the size of the generation, the index of the part and the index of the record within it.
+const removedKeySize = 12
+
+// ErrRemovedWriteLost reports a stored removed write that a salvage has dropped.
+var ErrRemovedWriteLost = errors.New("a salvage has dropped a removed write")
+
+func (r *shardRecord) makeRemovedSetPrefix(generation base.Generation) []byte {
+	return binary.BigEndian.AppendUint32(appendKeyspacePrefix(nil, kindRemoved, r.Shard, r.keyspace), uint32(generation))
+}
+
+func (r *shardRecord) makeRemovedPartPrefix(generation base.Generation, partIndex int) []byte {
+	return binary.BigEndian.AppendUint32(r.makeRemovedSetPrefix(generation), uint32(partIndex))
+}
+
+// removedPut is a write with a value in the piece with pieceIndex.
+type removedPut struct {
+	*command.ExportedWrite
+	pieceIndex int
+}
+
+// decodeRemovalPieces returns puts that point into pieces.
+func decodeRemovalPieces(encoded [][]byte) (pieces []command.Reapplication, puts []removedPut, _ error) {
+	for pieceIndex, data := range encoded {
+		piece, err := command.DecodeRemovalPiece(data)
+		if err != nil {
+			return nil, nil, err
+		}
+		pieces = append(pieces, *piece)
+		for index := range piece.Writes {
+			if write := &piece.Writes[index]; !write.IsCondition && !write.Delete {
+				puts = append(puts, removedPut{write, pieceIndex})
+			}
+		}
+	}
+	return pieces, puts, nil
+}
+
+func (b *Batch) storeRemovalPart(handle *shardHandle, part *command.RemovalPart, values []engine.Record) {
+	if part.Index == 0 {
+		b.releaseRemovedWrites(handle, part.Generation)
+	}
+	prefix := handle.makeRemovedPartPrefix(part.Generation, part.Index)
+	b.key = binary.BigEndian.AppendUint32(append(b.key[:0], prefix...), 0)
+	b.writes.Set(b.key, appendValueHeader(nil, &storedValue{}), codec.AppendByteSlices(nil, part.Pieces))
+	for index, value := range values {
+		b.key = binary.BigEndian.AppendUint32(b.key[:len(prefix)], uint32(index+1))
+		b.writes.SetRecord(b.key, value)
+	}
+}
+
+// releaseRemovedWrites deletes the stored writes that the promotion to generation has removed.
+func (b *Batch) releaseRemovedWrites(handle *shardHandle, generation base.Generation) {
+	if _, found := handle.removals.FindSet(generation); found {
+		deletePrefix(b.writes, handle.makeRemovedSetPrefix(generation))
+		handle.removals.ReleaseSet(generation)
+	}
+}
+
+// ReadRemovedPart returns a part of the writes that the promotion to generation has removed, as a RemovalReader would
+// have before that. After an error, the last of the returned pieces may be the first that lacks a value.
+func (s *Image) ReadRemovedPart(generation base.Generation, partIndex int) (page RemovalPage, err error) {
+	set, found := s.record.removals.FindSet(generation)
+	if !found || s.record.removals.IsRunning() || partIndex >= max(set.PartCount, 1) {
+		return page, fmt.Errorf("shard=%d has no complete removal of generation=%d with partIndex=%d", s.record.Shard, generation, partIndex)
+	}
+	if set.PartCount == 0 {
+		return RemovalPage{Pieces: []command.Reapplication{{Version: set.LastVersion}}}, nil
+	}
+	prefix := s.record.makeRemovedPartPrefix(generation, partIndex)
+	list, err := s.readRemovedRecord(prefix, 0)
+	if err != nil {
+		return page, err
+	}
+	reader := codec.MakeReader(list)
+	pieces, puts, err := decodeRemovalPieces(reader.ReadByteSlices())
+	if err != nil || reader.Finish() != nil {
+		return page, s.damage.observeError(s.record.Shard, makeRecordError(prefix))
+	}
+	page = RemovalPage{Pieces: pieces, Size: len(list) + removalItemSize*len(puts), HasMore: partIndex+1 < set.PartCount}
+	for index, put := range puts {
+		if put.Value, err = s.readRemovedRecord(prefix, index+1); err != nil {
+			page.Pieces = pieces[:put.pieceIndex+1]
+			return page, err
+		}
+		page.Size += len(put.Value)
+	}
+	return page, nil
+}
+
+func (s *Image) readRemovedRecord(partPrefix []byte, index int) (body []byte, _ error) {
+	key := binary.BigEndian.AppendUint32(partPrefix, uint32(index))
+	stored, found, err := s.view.Get(key, nil)
+	if err == nil && !found {
+		return nil, fmt.Errorf("%w: shard=%d", ErrRemovedWriteLost, s.record.Shard)
+	}
+	var value storedValue
+	if err == nil {
+		value, err = decodeValue(key, stored)
+	}
+	return value.body, s.damage.observeError(s.record.Shard, err)
+}

@@ -1,0 +1,183 @@
+package kv
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/staging"
+)
+
+// The jobs of a shard are in its record, so a salvage cannot lose their state. It can lose their parts and inputs:
+//
+//   - An installation whose remaining parts are intact continues after the salvage.
+//   - Any other job that has not ended is rejected with command.StatusProgressLost. If some replica may have installed a
+//     part of it, the Loss lists the keys that it has not written. Those keep their values.
+
+func (m *merger) listJobRecords(id command.JobID) Loss {
+	return Loss{
+		makePrefixRange(findLossKey(m.handle.makeJobPrefix(namespaceJobPart, id))),
+		makePrefixRange(findLossKey(m.handle.makeJobPrefix(namespaceJobScratch, id))),
+	}
+}
+
+// listExecutedJobs returns the IDs of the running job, and of those that entries commit.
+func (m *merger) listExecutedJobs(entries []raft.Entry) (ids []command.JobID) {
+	if job, isRunning := m.handle.jobs.FindRunningJob(); isRunning {
+		ids = append(ids, job.ID)
+	}
+	var decoded command.Command
+	for _, entry := range entries {
+		isCommit := entry.Kind == raft.EntryNormal && command.GetJobOperation(entry.Data) == command.JobCommit
+		if isCommit && command.DecodeCommand(entry.Data, &decoded) == nil {
+			ids = append(ids, decoded.Job.ID)
+		}
+	}
+	return ids
+}
+
+// listJobInputs returns the records of listExecutedJobs, and the records that their known parts may read.
+func (m *merger) listJobInputs(entries []raft.Entry) (inputs Loss, _ error) {
+	for _, id := range m.listExecutedJobs(entries) {
+		inputs = append(append(inputs, allRequests...), m.listJobRecords(id)...)
+		if job, isBegun := m.handle.jobs.FindJob(id); isBegun {
+			keys, err := m.listRemainingKeys(&job)
+			if err != nil {
+				return nil, err
+			}
+			inputs = slices.Concat(inputs, keys.written, keys.read)
+		}
+	}
+	return inputs, nil
+}
+
+// partKeys are the keys in some parts of a job.
+type partKeys struct {
+	written, read Loss
+	// isIncomplete is set if one of those parts is unknown.
+	isIncomplete bool
+}
+
+// addPart ignores a part that is malformed for kind, because that writes nothing.
+func (k *partKeys) addPart(kind command.JobKind, data []byte) {
+	var decoded command.Command
+	if kind != command.JobRewind {
+		_ = command.DecodeCommand(data, &decoded)
+	} else if part, err := command.DecodeRewindPart(data); err == nil {
+		for index := range part.Writes {
+			decoded.Writes = append(decoded.Writes, part.Writes[index].Write)
+		}
+	}
+	written, _ := listAccesses(&decoded)
+	k.written, k.read = append(k.written, written...), append(k.read, listConditionKeys(&decoded)...)
+}
+
+// listStagedKeys returns the keys in the part of c, whose kind only an earlier entry tells.
+func listStagedKeys(c *command.JobCommand) Loss {
+	var keys partKeys
+	for kind := command.JobRewind; kind < command.JobKindCount; kind++ {
+		keys.addPart(kind, c.Part)
+	}
+	return append(keys.written, keys.read...)
+}
+
+// listRemainingKeys covers the parts that job has yet to install.
+func (m *merger) listRemainingKeys(job *staging.Job) (keys partKeys, _ error) {
+	first := 0
+	if job.Phase == staging.PhaseInstalling {
+		first = job.Cursor
+	}
+	for index := first; index < job.PartCount; index++ {
+		part, found, err := m.state.Get(m.handle.makePartKey(job.ID, index), nil)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return partKeys{}, err
+		}
+		keys.addPart(job.Kind, part)
+		keys.isIncomplete = keys.isIncomplete || !found
+	}
+	return keys, nil
+}
+
+// abandonJob ends a job that other replicas may have installed. isPending says that the target has not.
+func (m *merger) abandonJob(job staging.Job, isPending bool) error {
+	keys, err := m.listRemainingKeys(&job)
+	if err != nil {
+		return err
+	}
+	if keys.isIncomplete {
+		keys.written = Loss{makePrefixRange(makeLossKey(kindData, []byte(job.Prefix)))}
+	}
+	m.rejectJob(job)
+	if !isPending {
+		m.state.markWritten(slices.Concat(keys.written, allRequests, m.listJobRecords(job.ID)), false)
+		return nil
+	}
+	m.state.isDiverged, m.omissions = true, append(m.omissions, markUnwritten(MergeLosses(keys.written))...)
+	if job.Phase == staging.PhaseInstalling && job.Cursor > 0 { // A remembered request may have only some of its writes.
+		rewind := &command.Rewind{End: job.Commit.Epoch + 1, Prefix: []byte(job.Prefix), IsFinished: true, IsInexact: true}
+		if job.Kind != command.JobRewind {
+			rewind.First = job.Commit.Epoch
+		}
+		m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{Rewind: rewind})
+	}
+	return nil
+}
+
+// markUnwritten returns the kindUnwritten ranges for keys. One range replaces more than maxExactLossCount.
+func markUnwritten(keys Loss) (marked Loss) {
+	if len(keys) > maxExactLossCount {
+		keys = Loss{{Start: keys[0].Start, End: keys[len(keys)-1].End}}
+	}
+	for _, next := range keys {
+		endKind := kindUnwritten + keyKind(next.End[0]) - kindData
+		marked = append(marked, engine.KeyRange{Start: makeLossKey(kindUnwritten, next.Start[1:]), End: makeLossKey(endKind, next.End[1:])})
+	}
+	return marked
+}
+
+func (m *merger) rejectJob(job staging.Job) {
+	m.batch.deleteJob(m.handle, &job)
+	job.Phase, job.Result, job.State = staging.PhaseRejected, command.Result{Status: command.StatusProgressLost}, ""
+	m.handle.jobs = m.handle.jobs.PutJob(job)
+}
+
+// endUnfinishedWork follows the last entry.
+func (m *merger) endUnfinishedWork() error {
+	for _, job := range m.handle.jobs.ListJobs() {
+		switch job.Phase {
+		case staging.PhaseStaging, staging.PhaseValidating: // The keys that it has compared may be lost.
+			m.rejectJob(job)
+		case staging.PhaseInstalling:
+			if len(MergeLosses(m.listJobRecords(job.ID)).intersectLoss(m.state.unknown)) == 0 {
+				continue
+			}
+			if err := m.abandonJob(job, true); err != nil {
+				return err
+			}
+		default:
+		}
+	}
+	if removals := &m.handle.removals; removals.IsRunning() {
+		m.abandonRemoval(removals.Target, m.handle.Applied.Epoch)
+	}
+	defer m.state.foldChanges()
+	return m.batch.Commit()
+}
+
+// replayAbandonment follows an earlier plan with loss. A replica that has executed it evaluates the later commands without
+// the work that endUnfinishedWork ends.
+func (m *merger) replayAbandonment(loss Loss, isPending bool) (err error) {
+	omissions, isDiverged := m.omissions, m.state.isDiverged
+	isUnwritten := func(keys engine.KeyRange) bool { return keyKind(keys.Start[0]) == kindUnwritten }
+	if job, isRunning := m.handle.jobs.FindRunningJob(); isRunning && slices.ContainsFunc(loss, isUnwritten) {
+		err = m.abandonJob(job, isPending)
+	}
+	m.state.foldChanges()
+	err = errors.Join(err, m.endUnfinishedWork())
+	if !isPending { // The target has the result.
+		m.omissions, m.state.isDiverged = omissions, isDiverged
+	}
+	return err
+}

@@ -1,0 +1,55 @@
+package kv
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/removal"
+)
+
+// A merger has no history, so it cannot perform the steps of a removal. isPending says that its target has not either.
+
+// skipRemovalStep makes the outputs of step unknown, or abandons the removal.
+func (m *merger) skipRemovalStep(entry *raft.Entry, step *command.RemovalStep, isPending bool) {
+	if isPending {
+		m.abandonRemoval(m.handle.removals.Target, entry.Epoch)
+		return
+	}
+	var outputs Loss
+	if step.Part != nil {
+		outputs = append(outputs, makePrefixRange(findLossKey(m.handle.makeRemovedSetPrefix(step.Part.Generation))))
+	}
+	for _, restoration := range step.Restorations {
+		outputs = append(outputs, makeSingleKeyRange(makeLossKey(kindData, restoration.Key)))
+		m.mayExpire[string(restoration.Key)] = true
+	}
+	for _, suffix := range step.DeletedRequests {
+		outputs = append(outputs, makeSingleKeyRange(makeLossKey(kindRequest, suffix)))
+	}
+	m.state.markWritten(outputs, false)
+	m.batch.advanceRemoval(m.handle, step)
+}
+
+// skipUndoEntry is skipRemovalStep for the undo to target of a log from below version.V5.
+func (m *merger) skipUndoEntry(entry *raft.Entry, target base.Epoch, isPending bool) {
+	if isPending {
+		m.abandonRemoval(target, entry.Epoch)
+		return
+	}
+	m.state.markWritten(m.listPossibleRecords(), false)
+	m.handle.removals.SetPhase(command.RemovalDone)
+}
+
+// abandonRemoval leaves each key as it is. Any record may then differ from that of a replica which has completed the removal.
+func (m *merger) abandonRemoval(target, epoch base.Epoch) {
+	m.state.isDiverged, m.omissions = true, append(m.omissions, undoLoss)
+	// The steps so far may have removed writes without their request IDs.
+	rewind := &command.Rewind{First: target, End: max(epoch, target) + 1, IsFinished: true, IsInexact: true}
+	m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{Rewind: rewind})
+	removals, set := &m.handle.removals, removal.DescribeRunningSet(&m.handle.Applied)
+	if removals.Phase == command.RemovalStoring {
+		m.batch.releaseRemovedWrites(m.handle, set.Generation)
+		removals.StoreSet(set)
+	}
+	removals.SetPhase(command.RemovalDone)
+}

@@ -1,0 +1,57 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// valueLocation describes a value without reading its body. The zero value stands for an absent key.
+type valueLocation struct {
+	storedValue
+	size int
+	// replacedEpoch is that of the kindUndo record, or zero for a current value.
+	replacedEpoch base.Epoch
+}
+
+func makeValueLocation(key []byte, record engine.Record) (valueLocation, error) {
+	header, err := decodeHeader(key, record)
+	if err != nil || !record.Exists() {
+		return valueLocation{}, err
+	}
+	location := valueLocation{storedValue: header, size: record.GetValueSize()}
+	if keyKind(key[0]) == kindUndo {
+		location.replacedEpoch = base.Epoch(binary.BigEndian.Uint64(key[len(key)-epochSize:]))
+	}
+	return location, nil
+}
+
+// locateValue is getValue without the body.
+func (p pastReader) locateValue(userKey []byte) (valueLocation, error) {
+	key := p.record.appendDataKey(nil, userKey)
+	record, err := p.reader.GetRecord(key, nil)
+	if err != nil {
+		return valueLocation{}, err
+	}
+	current, err := makeValueLocation(key, record)
+	if err != nil || p.isCurrent() || record.Exists() && current.epoch < p.epoch {
+		return current, err
+	}
+	return p.locateReplacedValue(userKey)
+}
+
+// locateReplacedValue is locateValue for a key that has changed since p.epoch.
+func (p pastReader) locateReplacedValue(userKey []byte) (location valueLocation, _ error) {
+	// Only the first value that was replaced in p.epoch or later can be old enough.
+	start := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, p.epoch)
+	end := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, base.MaxEpoch)
+	err := engine.ScanUntilError(p.reader, start, end, func(cursor engine.Cursor) (bool, error) {
+		replaced, err := makeValueLocation(cursor.GetKey(), cursor.GetRecord())
+		if replaced.epoch < p.epoch {
+			location = replaced
+		}
+		return false, err
+	})
+	return location, err
+}
