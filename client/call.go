@@ -39,7 +39,7 @@ func (c *Client) startCall(ctx context.Context, call *router.Call, elapsed time.
 	} else if c.timeout > 0 {
 		timeout = min(timeout, c.timeout-elapsed)
 	}
-	if call.Request.Generation != 0 && !call.HasGeneratedID {
+	if call.Request.Command != nil && !call.HasGeneratedID {
 		call.InputAge = inputage.GetAge(ctx)
 	}
 	c.submitCall(call, cmp.Or(timeout, -1))

@@ -166,3 +166,7 @@ func (c *Client) GetHighestStateID() uint64 { return uint64(c.router.GetHighestS
 
 // GetGeneration returns the highest generation seen so far. Each promotion starts a new one.
 func (c *Client) GetGeneration() uint32 { return uint32(c.router.GetGeneration()) }
+
+// GetRecoveryToken returns the highest recovery token that the Client has received, for [IfRecoveryToken]. It rises at each
+// promotion or forced recovery, and is zero below cluster version 5. An idle Client learns of a rise with its next response.
+func (c *Client) GetRecoveryToken() uint64 { return uint64(c.router.GetRecoveryToken()) }

@@ -30,6 +30,9 @@ const (
 	// only a part of it. Nothing was written now. A retry is decided once an unfinished restore or revert has finished.
 	// It also means that a salvage has lost the records of a range of request IDs that includes this one.
 	CodePartlyReverted Code = "partly_reverted"
+	// CodeRecoveryTokenChanged means that [Transaction.IfRecoveryToken] is outdated, that the shard does not know the request
+	// ID, and that nothing was written. [Error.RecoveryToken] has the new token.
+	CodeRecoveryTokenChanged Code = "recovery_token_changed"
 	// CodeInvalid means that the request is malformed.
 	CodeInvalid Code = "invalid"
 	// CodeLimitExceeded means that a size or a count is beyond its limit.
@@ -90,6 +93,12 @@ type Error struct {
 	StateID uint64
 	// Replayed is set if an earlier attempt with the same request ID produced this rejection.
 	Replayed bool
+	// IsRejection is set if the shard has evaluated the write and committed this result, as for a failed condition.
+	IsRejection bool
+	// BothSites is set if a replica in each site holds the rejection.
+	BothSites bool
+	// RecoveryToken is as in [WriteResult], for a rejection and for [CodeNotFound].
+	RecoveryToken uint64
 
 	cause error
 }

@@ -19,6 +19,8 @@ type Item struct {
 	ExpiresAt time.Time
 	// TTL is at least the rest of the key's lifetime, whatever any wall clock shows. It is zero if ExpiresAt is.
 	TTL time.Duration
+	// RecoveryToken is as in [WriteResult]. Only a get of the current state sets it.
+	RecoveryToken uint64
 }
 
 // Get reads key. It fails with [CodeNotFound] if key is absent.
@@ -59,14 +61,18 @@ func (c *Client) newGetCall(key []byte, callback func(Item, error)) *router.Call
 func (c *getCall) Finish(outcome router.Outcome) {
 	failure := convertFailure(outcome)
 	if failure == nil {
+		var token uint64
+		if c.Request.Query.Snapshot == nil {
+			token = uint64(outcome.Response.RecoveryToken)
+		}
 		if items := outcome.Response.Page.Items; len(items) > 0 {
 			item := convertItem(items[0])
-			item.Key = c.Request.Query.Key
+			item.Key, item.RecoveryToken = c.Request.Query.Key, token
 			c.callback(item, nil)
 			return
 		}
 		failure = newError(CodeNotFound, "the key is absent")
-		failure.StateID = uint64(outcome.Response.StateID)
+		failure.StateID, failure.RecoveryToken = uint64(outcome.Response.StateID), token
 	}
 	c.callback(Item{}, failure)
 }

@@ -17,6 +17,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/net/keylimit"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/rpc"
@@ -242,6 +243,7 @@ func (r *refresher) adoptShardMap(message *twinkvv1.ShardMap) (err error) {
 			}
 		}
 	}
+	r.router.ObserveRecoveryToken(recoverytoken.Token(message.RecoveryToken))
 	r.router.SetTopology(known, time.Duration(message.MaxWriteStallMs)*time.Millisecond)
 	return nil
 }

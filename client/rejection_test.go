@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 )
 
 func TestRevivableRejectionHasUnknownOutcome(t *testing.T) {
@@ -31,8 +32,8 @@ func putAfterPromotion(t *testing.T, generationAge time.Duration) (executionCoun
 	}
 	var count atomic.Int32
 	cluster.Nodes[0].Intercept(func(request *command.Request, execute executeFunc) *command.Response {
-		if request.Generation == 1 {
-			return &command.Response{Code: command.CodeNotServing, GenerationAge: generationAge}
+		if request.Claim.Token.GetGeneration() == 1 {
+			return &command.Response{Code: command.CodeNotServing, ClaimRefusal: recoverytoken.Refusal{Age: generationAge}}
 		}
 		count.Add(1)
 		return execute()
@@ -56,8 +57,8 @@ func TestCallWithRequestIDFollowsOnlyEarlierRecovery(t *testing.T) {
 	cluster, connected := startCluster(t, client.Options{})
 	putAfterRecovery := func(age time.Duration) error {
 		cluster.Nodes[0].Intercept(func(request *command.Request, execute executeFunc) *command.Response {
-			if request.RecoveryID != base.RecoveriesPerGeneration {
-				return &command.Response{Code: command.CodeNotServing, GenerationAge: age, RecoveryID: base.RecoveriesPerGeneration}
+			if request.Claim.RecoveryID != base.RecoveriesPerGeneration {
+				return &command.Response{Code: command.CodeNotServing, ClaimRefusal: recoverytoken.Refusal{Age: age, RecoveryID: base.RecoveriesPerGeneration}}
 			}
 			return execute()
 		})
@@ -78,15 +79,15 @@ func TestCallWithGeneratedIDNamesGenerationOfEachAttempt(t *testing.T) {
 	var hasRefusedGeneration, hasRefusedRecovery atomic.Bool
 	cluster.Nodes[0].Intercept(func(request *command.Request, execute executeFunc) *command.Response {
 		switch {
-		case request.Generation == 1:
+		case request.Claim.Token.GetGeneration() == 1:
 			hasRefusedGeneration.Store(true)
-		case request.Generation == 2 && request.RecoveryID != 2:
+		case request.Claim.Token.GetGeneration() == 2 && request.Claim.RecoveryID != 2:
 			hasRefusedRecovery.Store(true)
-			return &command.Response{Code: command.CodeNotServing, GenerationAge: time.Nanosecond, RecoveryID: 2}
+			return &command.Response{Code: command.CodeNotServing, ClaimRefusal: recoverytoken.Refusal{Age: time.Nanosecond, RecoveryID: 2}}
 		default:
 			return execute()
 		}
-		return &command.Response{Code: command.CodeNotServing, GenerationAge: time.Nanosecond}
+		return &command.Response{Code: command.CodeNotServing, ClaimRefusal: recoverytoken.Refusal{Age: time.Nanosecond}}
 	})
 	require.NoError(t, <-submitPut(connected, 0))
 	require.True(t, hasRefusedGeneration.Load())

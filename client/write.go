@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/router"
 )
@@ -33,8 +34,13 @@ type Transaction struct {
 	Writes     []Write
 	// RequestID makes a repetition of the same Transaction return the first result without applying it
 	// again, within the deduplication window of 10 minutes. If it is empty, the Client generates one.
-	// A call with a RequestID fails with [CodeUnavailable] if a promotion or a forced recovery takes place during it.
 	RequestID []byte
+	// IfRecoveryToken, unless zero, requires that no promotion or forced recovery has followed the response with that token,
+	// from any shard. Otherwise a known RequestID returns its first result, and an unknown one [CodeRecoveryTokenChanged].
+	//
+	// If it is zero, the Client sends the token that it has at the start of the call. A call with a RequestID then fails with
+	// [CodeUnavailable] if its shard is recovered during it.
+	IfRecoveryToken uint64
 	// RequireBothSites withholds the acknowledgment until every promotion would keep the Writes. Outside [ModeSync] that
 	// takes up to 2 s, and needs a secondary site that is current in all shards.
 	// A failed condition or a replayed result is withheld likewise, until both sites hold the state behind it.
@@ -75,6 +81,8 @@ type WriteResult struct {
 	Replayed bool
 	// Counters has the new value for each write with an [Addition], in their order.
 	Counters []int64
+	// RecoveryToken lets a later write depend on this one: see [IfRecoveryToken]. It is zero below cluster version 5.
+	RecoveryToken uint64
 }
 
 // WriteOption modifies a put or a delete.
@@ -98,6 +106,11 @@ func WithTTL(ttl time.Duration) WriteOption {
 // WithRequestID sets [Transaction.RequestID].
 func WithRequestID(requestID []byte) WriteOption {
 	return func(transaction *Transaction) { transaction.RequestID = requestID }
+}
+
+// IfRecoveryToken sets [Transaction.IfRecoveryToken].
+func IfRecoveryToken(token uint64) WriteOption {
+	return func(transaction *Transaction) { transaction.IfRecoveryToken = token }
 }
 
 // RequireBothSites sets [Transaction.RequireBothSites].
@@ -164,6 +177,11 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 		callback(WriteResult{}, newError(CodeInvalid, "a snapshot is read-only"))
 		return nil
 	}
+	token := recoverytoken.Token(transaction.IfRecoveryToken)
+	if token > recoverytoken.Max {
+		callback(WriteResult{}, newError(CodeInvalid, fmt.Sprintf("if_recovery_token=%d, expected at most %d", token, recoverytoken.Max)))
+		return nil
+	}
 	scratch := commandPool.Get().(*command.Command)
 	defer commandPool.Put(scratch)
 	scratch.RequestID = append(scratch.RequestID[:0], transaction.RequestID...)
@@ -188,7 +206,7 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 	call := &writeCall{callback: callback}
 	call.Handler = call
 	call.Request.Shard, call.Request.RequireBothSites = shard, transaction.RequireBothSites || c.requireBothSites
-	call.Request.Generation, call.HasGeneratedID = c.router.GetGeneration(), len(transaction.RequestID) == 0
+	call.Request.Claim, call.HasGeneratedID = recoverytoken.Claim{Token: token, IsCondition: token != 0}, len(transaction.RequestID) == 0
 	call.Request.Command = command.AppendCommand(make([]byte, 0, command.ComputeEncodedSize(scratch)), scratch)
 	return &call.Call
 }
@@ -201,7 +219,7 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 			c.callback(WriteResult{
 				StateID: uint64(response.StateID), Mode: Mode(response.StateID.GetMode().String()), BothSites: response.BothSites,
 				Shard: uint32(c.Request.Shard), Version: uint64(response.Result.Version), Replayed: response.Result.Replayed,
-				Counters: response.Result.Counters.ListValues(),
+				Counters: response.Result.Counters.ListValues(), RecoveryToken: uint64(response.RecoveryToken),
 			}, nil)
 			return
 		}
@@ -209,6 +227,10 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 		// A committed rejection settles earlier attempts too, unless a promotion can drop it and revive one.
 		// A generated request ID has no attempts but those of this call.
 		mayBeApplied = mayBeApplied && !response.BothSites || response.MayBeRevived && !c.HasGeneratedID
+		// No leader of this generation has accepted an earlier one's token, and `dr reconcile apply` honors the rejection.
+		if failure.Code == CodeRecoveryTokenChanged && c.Request.Claim.Token.GetGeneration() < response.Generation {
+			mayBeApplied = false
+		}
 	}
 	if mayBeApplied {
 		failure.Outcome = OutcomeUnknown
@@ -218,6 +240,9 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 	failure.RequestID = bytes.Clone(sent.RequestID)
 	if failure.Code == CodeInvalid && sent.HasExpiry() { // newWriteCall has made every other check of the leader.
 		failure.Message = "a ttl needs cluster version 3: " + version.UpgradeAdvice
+	}
+	if failure.Code == CodeInvalid && c.Request.Claim.IsCondition {
+		failure.Message = "if_recovery_token needs cluster version 5: " + version.UpgradeAdvice
 	}
 	c.callback(WriteResult{}, failure)
 }
@@ -230,10 +255,14 @@ func convertRejection(response *command.Response) *Error {
 		failure.FailedCondition, failure.CurrentVersion = result.FailedCondition, uint64(result.Version)
 	} else if result.Status.IsAdditionFailure() {
 		failure = convertAdditionFailure(result)
+	} else if result.Status == command.StatusRecoveryTokenChanged {
+		failure = newError(CodeRecoveryTokenChanged, fmt.Sprintf("a promotion or a forced recovery has raised the recovery token to %d, "+
+			"and may have dropped earlier writes and rejections; check those before you send the new token", response.RecoveryToken))
 	} else if result.Status == command.StatusPartlyReverted {
 		failure = newError(CodePartlyReverted, "the write may have been sent before, and a restore, a revert or a salvage may have removed its result or a part of it")
 		failure.Outcome = OutcomeUnknown
 	}
 	failure.StateID, failure.Replayed = uint64(response.StateID), response.Result.Replayed
+	failure.IsRejection, failure.BothSites, failure.RecoveryToken = true, response.BothSites, uint64(response.RecoveryToken)
 	return failure
 }

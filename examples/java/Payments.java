@@ -28,8 +28,6 @@ public final class Payments {
   private static final long RETRY_DELAY_MILLISECONDS = 100;
   private static final Set<Status.Code> RETRYABLE_CODES =
       Set.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED, Status.Code.RESOURCE_EXHAUSTED);
-  private static final Metadata.Key<String> OUTCOME_KEY =
-      Metadata.Key.of("twinkv-outcome", Metadata.ASCII_STRING_MARSHALLER);
 
   /** An acknowledged write. */
   private record Payment(PutRequest request, WriteResponse response) {}
@@ -41,19 +39,32 @@ public final class Payments {
     stub = KVGrpc.newBlockingStub(channel);
   }
 
-  /** Repeats request unchanged. Its request ID makes it apply once, even after an unknown outcome. */
+  private static Optional<String> findTrailer(StatusRuntimeException error, String name) {
+    Metadata.Key<String> key = Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+    return Optional.ofNullable(error.getTrailers()).map(trailers -> trailers.get(key));
+  }
+
+  /**
+   * Repeats request. Its request ID makes it apply once, even after an unknown outcome. Its recovery token keeps a
+   * delayed call from being executed after a promotion that has dropped a rejection.
+   */
   private WriteResponse putWithRetries(PutRequest request) throws InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(RETRY_TIMEOUT_SECONDS);
     while (true) {
       try {
         return stub.withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS).put(request);
       } catch (StatusRuntimeException error) {
+        if (findTrailer(error, "twinkv-code").equals(Optional.of("recovery_token_changed"))) {
+          // No call was rejected, and this payment depends on no earlier write, so it can take the new token.
+          long recoveryToken = Long.parseLong(findTrailer(error, "twinkv-recovery-token").orElseThrow());
+          request = request.toBuilder().setIfRecoveryToken(recoveryToken).build();
+          continue;
+        }
         Status.Code code = error.getStatus().getCode();
         if (!RETRYABLE_CODES.contains(code) || System.nanoTime() - deadline > 0) {
           throw error;
         }
-        String outcome =
-            Optional.ofNullable(error.getTrailers()).map(trailers -> trailers.get(OUTCOME_KEY)).orElse("outcome-unknown");
+        String outcome = findTrailer(error, "twinkv-outcome").orElse("outcome-unknown");
         System.err.println("retrying after code=" + code + " outcome=" + outcome);
         Thread.sleep(RETRY_DELAY_MILLISECONDS);
       }
@@ -64,6 +75,9 @@ public final class Payments {
   private List<Payment> recordPayments() throws InterruptedException {
     List<Payment> payments = new ArrayList<>();
     long highestStateId = 0;
+    // Any get returns the first token, even for an absent key.
+    GetRequest firstGet = GetRequest.newBuilder().setKey(ByteString.copyFromUtf8("payment/")).build();
+    long recoveryToken = stub.withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS).get(firstGet).getRecoveryToken();
     while (!isStopping) {
       String paymentId = UUID.randomUUID().toString();
       PutRequest request =
@@ -72,8 +86,10 @@ public final class Payments {
               .setValue(ByteString.copyFromUtf8("{\"id\":\"%s\",\"amount\":%d}".formatted(paymentId, payments.size())))
               .setIfAbsent(true)
               .setRequestId(ByteString.copyFromUtf8(paymentId))
+              .setIfRecoveryToken(recoveryToken)
               .build();
       WriteResponse response = putWithRetries(request);
+      recoveryToken = response.getRecoveryToken();
       payments.add(new Payment(request, response));
       if (response.getStateId() > highestStateId) {
         highestStateId = response.getStateId();
@@ -92,6 +108,7 @@ public final class Payments {
             .setFound(true)
             .setValue(payment.request().getValue())
             .setVersion(payment.response().getVersion())
+            .setRecoveryToken(actual.getRecoveryToken())
             .build();
     if (!actual.equals(expected)) {
       throw new IllegalStateException(

@@ -58,18 +58,33 @@ func (l ledger) getBalance(ctx context.Context, account string) (int64, error) {
 
 // postPayment moves money exactly once, however often it is called. After any error other than
 // errInsufficientFunds, including one with an unknown outcome, call it again.
+//
+// The credit carries the recovery token of the debit's response, so it cannot follow a debit that a recovery has dropped.
+// The next call then finds out whether the debit still exists.
 func (l ledger) postPayment(ctx context.Context, p payment) error {
-	if err := l.postDebit(ctx, p); err != nil {
+	debitToken, err := l.postDebit(ctx, p)
+	if err != nil {
 		return err
 	}
-	return l.postCredit(ctx, p)
+	return l.postCredit(ctx, p, debitToken)
+}
+
+// commitOnce commits a transaction whose only condition is that its record is absent. It returns the recovery token of the
+// response that has shown the record to exist.
+func (l ledger) commitOnce(ctx context.Context, transaction *client.Transaction) (recoveryToken uint64, err error) {
+	result, err := l.store.Commit(ctx, transaction)
+	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && failure.Code == client.CodeConditionFailed {
+		return failure.RecoveryToken, nil
+	}
+	return result.RecoveryToken, err
 }
 
 // postDebit writes the balance, the debit record and the outbox record atomically. A rejection leaves no record,
 // so the attempts share a request ID: otherwise a delayed one could succeed after errInsufficientFunds.
-func (l ledger) postDebit(ctx context.Context, p payment) error {
+func (l ledger) postDebit(ctx context.Context, p payment) (recoveryToken uint64, err error) {
 	record := makeKey(p.From, "debit/"+p.ID)
-	_, err := l.store.Commit(ctx, &client.Transaction{
+	// Conditions precede bounds, so a repeated debit succeeds at any balance.
+	recoveryToken, err = l.commitOnce(ctx, &client.Transaction{
 		RequestID:  record,
 		Conditions: []client.Condition{{Key: record}},
 		Writes: []client.Write{
@@ -78,42 +93,40 @@ func (l ledger) postDebit(ctx context.Context, p payment) error {
 			{Key: makeKey(p.From, "outbox/"+p.ID), Value: p.encode()},
 		},
 	})
-	switch client.GetCode(err) {
-	case client.CodeConditionFailed: // Conditions precede bounds, so a repeated debit succeeds at any balance.
-		return nil
-	case client.CodeOutOfBounds:
-		return fmt.Errorf("%w: account=%s, payment=%s needs %d cents: %w", errInsufficientFunds, p.From, p.ID, p.Cents, err)
-	default:
-		return err
+	if client.GetCode(err) == client.CodeOutOfBounds {
+		err = fmt.Errorf("%w: account=%s, payment=%s needs %d cents: %w", errInsufficientFunds, p.From, p.ID, p.Cents, err)
 	}
+	return recoveryToken, err
 }
 
 // postCredit credits the payee unless that has happened, and then clears the payer's outbox record.
-func (l ledger) postCredit(ctx context.Context, p payment) error {
+func (l ledger) postCredit(ctx context.Context, p payment, debitToken uint64) error {
 	record := makeKey(p.To, "credit/"+p.ID)
-	_, err := l.store.Commit(ctx, &client.Transaction{
-		Conditions: []client.Condition{{Key: record}},
+	creditToken, err := l.commitOnce(ctx, &client.Transaction{
+		IfRecoveryToken: debitToken,
+		Conditions:      []client.Condition{{Key: record}},
 		Writes: []client.Write{
 			{Key: makeKey(p.To, "balance"), Add: &client.Addition{Amount: p.Cents}},
 			{Key: record, Value: p.encode()},
 		},
 	})
-	if err != nil && client.GetCode(err) != client.CodeConditionFailed {
+	if err != nil {
 		return err
 	}
-	_, err = l.store.Delete(ctx, makeKey(p.From, "outbox/"+p.ID))
+	_, err = l.store.Delete(ctx, makeKey(p.From, "outbox/"+p.ID), client.IfRecoveryToken(creditToken))
 	return err
 }
 
-// relayOutbox finishes the payments of account whose sender stopped after the debit.
+// relayOutbox finishes the payments of account whose sender stopped after the debit. After an error, call it again.
 func (l ledger) relayOutbox(ctx context.Context, account string) error {
+	scanToken := l.store.GetRecoveryToken() // A token from before the scan covers all that it reads.
 	for item, err := range l.store.ScanAll(ctx, makeKey(account, "outbox/")) {
 		var p payment
 		if err == nil {
 			err = json.Unmarshal(item.Value, &p)
 		}
 		if err == nil {
-			err = l.postCredit(ctx, p)
+			err = l.postCredit(ctx, p, scanToken)
 		}
 		if err != nil {
 			return err

@@ -95,7 +95,29 @@ func TestDelayedDebitStaysRejected(t *testing.T) {
 	p := payment{ID: "1", From: f.accounts[0], To: f.accounts[1], Cents: testOpeningCents + 1}
 	require.ErrorIs(t, f.books.postPayment(t.Context(), p), errInsufficientFunds)
 	require.NoError(t, f.books.postPayment(t.Context(), payment{ID: "2", From: p.To, To: p.From, Cents: 1}))
-	require.ErrorIs(t, f.books.postDebit(t.Context(), p), errInsufficientFunds)
+	_, err := f.books.postDebit(t.Context(), p)
+	require.ErrorIs(t, err, errInsufficientFunds)
+}
+
+func TestCreditDoesNotFollowDroppedDebit(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, f.cluster.CutLink(t.Context(), link.Cut{}))
+	_, err := f.cluster.WaitForMode(t.Context(), "async")
+	require.NoError(t, err)
+	books, p := ledger{f.store}, payment{ID: "1", From: f.accounts[0], To: f.accounts[1], Cents: 250}
+	debitToken, err := books.postDebit(t.Context(), p)
+	require.NoError(t, err)
+	require.NoError(t, f.cluster.KillProcesses(t.Context(), devcluster.SiteEast))
+	f.runCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	f.runPromotion()
+
+	err = books.postCredit(t.Context(), p, debitToken)
+	require.Equal(t, client.CodeRecoveryTokenChanged, client.GetCode(err), err)
+	require.False(t, client.IsOutcomeUnknown(err))
+	f.checkTotal()
+	require.NoError(t, books.postPayment(t.Context(), p))
+	require.NoError(t, checkBalance(t.Context(), books, p.To, testOpeningCents+p.Cents))
+	f.checkTotal()
 }
 
 // The payer's shard loses its secondary replicas. Its debit then commits in the primary site alone, where a

@@ -90,7 +90,10 @@ func runCustomer(ctx context.Context, books ledger, customer, merchant string) e
 		p := payment{ID: fmt.Sprint(customer, "-", index), From: customer, To: merchant, Cents: paymentCents}
 		post := books.postPayment
 		if index%3 == 0 {
-			post = books.postDebit // The sender stops before the credit.
+			post = func(ctx context.Context, p payment) error { // The sender stops before the credit.
+				_, err := books.postDebit(ctx, p)
+				return err
+			}
 		}
 		var duplicates errgroup.Group
 		for range 2 {

@@ -32,16 +32,24 @@ class Payment:
 
 
 def put_with_retries(stub: KVStub, request: PutRequest) -> WriteResponse:
-    """Repeats request unchanged. Its request_id makes it apply once, even after an unknown outcome."""
+    """Repeats request. Its request_id makes it apply once, even after an unknown outcome.
+
+    Its if_recovery_token keeps a delayed call from being executed after a promotion that has dropped a rejection.
+    """
     deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
     while True:
         try:
             response: WriteResponse = stub.Put(request, timeout=CALL_TIMEOUT_SECONDS)
             return response
         except grpc.RpcError as error:
+            trailers = dict(error.trailing_metadata())
+            if trailers.get("twinkv-code") == "recovery_token_changed":
+                # No call was rejected, and this payment depends on no earlier write, so it can take the new token.
+                request.if_recovery_token = int(trailers["twinkv-recovery-token"])
+                continue
             if error.code() not in RETRYABLE_CODES or time.monotonic() > deadline:
                 raise
-            outcome = dict(error.trailing_metadata()).get("twinkv-outcome", "outcome-unknown")
+            outcome = trailers.get("twinkv-outcome", "outcome-unknown")
             sys.stderr.write(f"retrying after code={error.code().name} outcome={outcome}\n")
             time.sleep(RETRY_DELAY_SECONDS)
 
@@ -50,6 +58,8 @@ def record_payments(stub: KVStub, stop_event: threading.Event) -> list[Payment]:
     """Creates one record after another until stop_event is set, and prints each new state ID."""
     payments: list[Payment] = []
     highest_state_id = 0
+    # Any get returns the first token, even for an absent key.
+    recovery_token = stub.Get(GetRequest(key=b"payment/"), timeout=CALL_TIMEOUT_SECONDS).recovery_token
     while not stop_event.is_set():
         payment_id = str(uuid.uuid4())
         request = PutRequest(
@@ -57,8 +67,10 @@ def record_payments(stub: KVStub, stop_event: threading.Event) -> list[Payment]:
             value=f'{{"id":"{payment_id}","amount":{len(payments)}}}'.encode(),
             if_absent=True,
             request_id=payment_id.encode(),
+            if_recovery_token=recovery_token,
         )
         response = put_with_retries(stub, request)
+        recovery_token = response.recovery_token
         payments.append(Payment(request, response))
         if response.state_id > highest_state_id:
             highest_state_id = response.state_id
@@ -69,6 +81,7 @@ def record_payments(stub: KVStub, stop_event: threading.Event) -> list[Payment]:
 def verify_payment(stub: KVStub, payment: Payment) -> None:
     """Raises RuntimeError unless the key of payment has the acknowledged value and version."""
     actual: GetResponse = stub.Get(GetRequest(key=payment.request.key), timeout=CALL_TIMEOUT_SECONDS)
+    actual.ClearField("recovery_token")
     expected = GetResponse(found=True, value=payment.request.value, version=payment.response.version)
     if actual != expected:
         raise RuntimeError(f"key={payment.request.key!r} has [{actual}], expected [{expected}]")

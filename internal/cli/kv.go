@@ -59,7 +59,7 @@ func attachClientExitCode(err error) error {
 	switch client.GetCode(err) {
 	case client.CodeNotFound:
 		return attachExitCode(exitNotFound, err)
-	case client.CodeConditionFailed, client.CodeOutOfBounds:
+	case client.CodeConditionFailed, client.CodeOutOfBounds, client.CodeRecoveryTokenChanged:
 		return attachExitCode(exitConditionFailed, err)
 	case client.CodeInvalid, client.CodeLimitExceeded:
 		return attachExitCode(exitUsage, err)

@@ -17,6 +17,7 @@ import (
 type writeSession struct {
 	*clientSession
 	requestID        string
+	ifRecoveryToken  string
 	requireBothSites bool
 	ifVersion        uint64
 	ifAbsent         bool
@@ -26,6 +27,8 @@ func newWriteSession(globals *globalFlags, command *cobra.Command) *writeSession
 	session := &writeSession{clientSession: newClientSession(globals, command)}
 	command.Flags().StringVar(&session.requestID, "request-id", "", "a repetition with the same ID applies once and returns the first result")
 	command.Flags().BoolVar(&session.requireBothSites, "require-both-sites", false, "succeed only once a replica in each site holds the write, in any mode")
+	command.Flags().StringVar(&session.ifRecoveryToken, "if-recovery-token", "",
+		"write only if no promotion or forced recovery has followed the response with this recovery_token")
 	return session
 }
 
@@ -45,6 +48,11 @@ func (s *writeSession) commitTransaction(transaction *client.Transaction) error 
 			return newUsageError("--request-id=%q differs from the document's request_id=%q", s.requestID, transaction.RequestID)
 		}
 		transaction.RequestID = []byte(s.requestID)
+	}
+	if s.command.Flags().Changed("if-recovery-token") {
+		if err := jsonapi.SetRecoveryCondition(transaction, s.ifRecoveryToken); err != nil {
+			return newUsageError("--if-recovery-token: %v", err)
+		}
 	}
 	transaction.RequireBothSites = transaction.RequireBothSites || s.requireBothSites
 	return s.runWithClient(func(ctx context.Context, connected *client.Client) error {

@@ -28,6 +28,7 @@ var statusesByCode = map[client.Code]struct {
 	client.CodeNotFound:             {http.StatusNotFound, codes.NotFound},
 	client.CodeConditionFailed:      {http.StatusPreconditionFailed, codes.FailedPrecondition},
 	client.CodeOutOfBounds:          {http.StatusPreconditionFailed, codes.FailedPrecondition},
+	client.CodeRecoveryTokenChanged: {http.StatusPreconditionFailed, codes.FailedPrecondition},
 	client.CodeOverflow:             {http.StatusConflict, codes.FailedPrecondition},
 	client.CodeNotInteger:           {http.StatusConflict, codes.FailedPrecondition},
 	client.CodePartlyReverted:       {http.StatusConflict, codes.Aborted},

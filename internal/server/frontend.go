@@ -15,7 +15,9 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/connlimit"
+	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/periodic"
 )
 
 // clientSource provides the Go client that executes a request.
@@ -41,9 +43,11 @@ type frontend struct {
 	logger      *slog.Logger
 	refusals    *refusalLog
 
-	grpcServer *grpc.Server
-	httpServer *http.Server
-	goroutines sync.WaitGroup
+	pauses            inputage.PauseDetector
+	stopPauseDetector context.CancelFunc
+	grpcServer        *grpc.Server
+	httpServer        *http.Server
+	goroutines        sync.WaitGroup
 }
 
 func (f *frontend) newKVService() *kvService {
@@ -64,6 +68,9 @@ func (f *frontend) startServers(
 	}
 	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger)
 	registerServices(f.grpcServer)
+	ctx, cancel := context.WithCancel(context.Background())
+	f.stopPauseDetector = cancel
+	f.goroutines.Go(func() { f.pauses.DetectPauses(ctx, periodic.WaitForInterval) })
 	// Each Serve retries temporary failures, and returns once stopServers has closed its listener.
 	f.goroutines.Go(func() { _ = f.grpcServer.Serve(grpcListener) })
 	f.goroutines.Go(func() { _ = f.httpServer.Serve(f.credentials.WrapListener(httpListener)) })
@@ -79,6 +86,7 @@ func (f *frontend) stopServers(timeout time.Duration) {
 	if f.httpServer.Shutdown(ctx) != nil {
 		_ = f.httpServer.Close()
 	}
+	f.stopPauseDetector()
 	f.goroutines.Wait()
 }
 

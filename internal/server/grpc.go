@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -30,7 +31,7 @@ const (
 )
 
 func (f *frontend) newGRPCServer() *grpc.Server {
-	meter := &callMeter{refusals: f.refusals}
+	meter := &callMeter{pauses: &f.pauses, refusals: f.refusals}
 	server := grpc.NewServer(
 		grpc.Creds(meteredCredentials{cmp.Or(f.credentials.GetGRPCCredentials(), insecure.NewCredentials()), f.memory}),
 		grpc.ReadBufferSize(0), // See meteredConnection.reader.
@@ -59,9 +60,12 @@ func convertCallError(ctx context.Context, err error) error {
 	if !found {
 		return err
 	}
-	// SetTrailer fails only if the caller has gone.
-	_ = grpc.SetTrailer(ctx, metadata.Pairs(
-		"twinkv-code", string(failure.Code), "twinkv-outcome", string(failure.Outcome), "twinkv-request-id-bin", string(failure.RequestID)))
+	trailers := metadata.Pairs(
+		"twinkv-code", string(failure.Code), "twinkv-outcome", string(failure.Outcome), "twinkv-request-id-bin", string(failure.RequestID))
+	if failure.RecoveryToken != 0 {
+		trailers.Set("twinkv-recovery-token", strconv.FormatUint(failure.RecoveryToken, 10))
+	}
+	_ = grpc.SetTrailer(ctx, trailers) // It fails only if the caller has gone.
 	return convertToStatus(failure)
 }
 

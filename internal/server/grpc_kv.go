@@ -195,6 +195,7 @@ func decodeDelete(request *twinkvv1.DeleteRequest) *client.Transaction {
 type writeFields interface {
 	GetIfAbsent() bool
 	GetRequestId() []byte
+	GetIfRecoveryToken() uint64
 	GetRequireBothSites() bool
 }
 
@@ -206,12 +207,13 @@ func applyWriteFields(transaction *client.Transaction, ifVersion *uint64, fields
 		client.IfAbsent()(transaction)
 	}
 	transaction.RequestID, transaction.RequireBothSites = fields.GetRequestId(), fields.GetRequireBothSites()
+	transaction.IfRecoveryToken = fields.GetIfRecoveryToken()
 	return transaction
 }
 
 func decodeTransaction(request *twinkvv1.Transaction) (*client.Transaction, error) {
 	transaction := &client.Transaction{
-		RequestID: request.RequestId, RequireBothSites: request.RequireBothSites,
+		RequestID: request.RequestId, RequireBothSites: request.RequireBothSites, IfRecoveryToken: request.IfRecoveryToken,
 		Conditions: make([]client.Condition, 0, len(request.Conditions)), Writes: make([]client.Write, 0, len(request.Writes)),
 	}
 	for _, condition := range request.Conditions {
@@ -231,14 +233,16 @@ func decodeTransaction(request *twinkvv1.Transaction) (*client.Transaction, erro
 
 func encodeGetResponse(item client.Item, err error) (*twinkvv1.GetResponse, error) {
 	if client.GetCode(err) == client.CodeNotFound {
-		return &twinkvv1.GetResponse{}, nil
+		return &twinkvv1.GetResponse{RecoveryToken: classifyError(err).RecoveryToken}, nil
 	}
-	return &twinkvv1.GetResponse{Found: true, Value: item.Value, Version: item.Version, ExpiresAt: formatExpiry(item)}, err
+	return &twinkvv1.GetResponse{
+		Found: true, Value: item.Value, Version: item.Version, ExpiresAt: formatExpiry(item), RecoveryToken: item.RecoveryToken,
+	}, err
 }
 
 func encodeWriteResponse(result client.WriteResult) *twinkvv1.WriteResponse {
 	return &twinkvv1.WriteResponse{
-		StateId: result.StateID, Mode: string(result.Mode), BothSites: result.BothSites,
+		StateId: result.StateID, Mode: string(result.Mode), BothSites: result.BothSites, RecoveryToken: result.RecoveryToken,
 		Shard: result.Shard, Version: result.Version, Replayed: result.Replayed, Counters: result.Counters,
 	}
 }
@@ -260,5 +264,6 @@ func encodeError(failure *client.Error) *twinkvv1.Error {
 		Code: string(failure.Code), Outcome: string(failure.Outcome), Message: strings.ToValidUTF8(failure.Message, "?"),
 		RequestId: failure.RequestID, FailedCondition: uint32(failure.FailedCondition), CurrentVersion: failure.CurrentVersion,
 		FailedWrite: uint32(failure.FailedWrite), CurrentValue: failure.CurrentValue, Replayed: failure.Replayed,
+		RecoveryToken: failure.RecoveryToken, StateId: failure.StateID, BothSites: failure.BothSites,
 	}
 }

@@ -112,22 +112,15 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func (c *meteredConnection) Write(buffer []byte) (size int, err error) {
-	now := time.Now()
-	if err := c.SetWriteDeadline(now.Add(writeTimeout)); err != nil {
+func (c *meteredConnection) Write(buffer []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return 0, err
 	}
 	c.mutex.Lock()
 	c.streams.isWriting = true
 	c.writeCount++
-	sendsPing := c.streams.pings.startPing(&c.streams.sent, now)
 	c.mutex.Unlock()
-	if sendsPing {
-		_, err = c.Conn.Write(pingFrame[:])
-	}
-	if err == nil {
-		size, err = c.Conn.Write(buffer)
-	}
+	size, err := c.Conn.Write(buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return size, errors.Join(err, c.Close()) // The library would keep reading requests.
 	}
@@ -209,7 +202,7 @@ func (c *meteredConnection) adjustUsageLocked(receivingCount, receivedSize int64
 func (c *meteredConnection) addRecentCall(call *meteredCall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	call.streamID, call.sentAfter = c.streams.highestStreamID, c.streams.pings.inputSentAfter
+	call.streamID = c.streams.highestStreamID
 	c.adjustUsageLocked(1, 0)
 	if len(c.recentCalls) == 0 {
 		time.AfterFunc(slowCallDelay, c.superviseSlowCalls)
@@ -233,6 +226,7 @@ func (c *meteredConnection) superviseSlowCalls() {
 type callMeter struct {
 	callCount, watchCount atomic.Int64
 	refusals              *refusalLog
+	pauses                *inputage.PauseDetector
 }
 
 // meteredCall is the context of a call, and that context's value for meteredCallKey.
@@ -242,8 +236,6 @@ type meteredCall struct {
 	meter      *callMeter
 	connection *meteredConnection
 	streamID   uint32
-	// sentAfter is a lower bound of the time at which the client has sent the call's headers, or zero.
-	sentAfter time.Time
 	// isWatch is set if the call counts in meter.watchCount.
 	isWatch bool
 	// received is set once the call no longer counts in connection.receivingCount, and released once it no longer
@@ -351,7 +343,8 @@ func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo
 	}
 	if _, isForwarded := info.Server.(twinkvv1.KVServer); isForwarded {
 		var cancel context.CancelFunc
-		ctx, cancel = inputage.LimitMultiplexedContext(ctx, call.connection.LocalAddr(), call.sentAfter)
+		address := call.connection.LocalAddr()
+		ctx, cancel = inputage.LimitContext(call.meter.pauses.AnnotateContext(ctx, address), address)
 		defer cancel()
 	}
 	response, err := handler(ctx, request)

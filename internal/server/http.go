@@ -135,6 +135,7 @@ func receiveBody(request *http.Request, limit int, memory *reservation) ([]byte,
 }
 
 func writeError(writer http.ResponseWriter, failure *client.Error) {
+	setRecoveryToken(writer, failure.RecoveryToken)
 	writeJSON(writer, statusesByCode[failure.Code].http, jsonapi.MakeError(failure))
 }
 

@@ -59,7 +59,6 @@ type openStreams struct {
 	isWriting bool
 	// resetResponses are those of the streams that the client has reset during a write. They count in total.
 	resetResponses []resetResponse
-	pings          pingTracker
 }
 
 // resetResponse has been freed once the server sends a frame of a stream above highestStreamID, or has nothing to send.
@@ -90,10 +89,6 @@ func (s *openStreams) scanReceived(input []byte) (dataSize int64) {
 			if s.adjustSizes(frame.streamID, streamSizes{receivedSize: int64(payloadSize)}) {
 				dataSize += int64(payloadSize)
 			}
-		case http2PingFrameType:
-			if payloadSize == 0 {
-				s.pings.observeReceivedPing(frame)
-			}
 		case http2ResetFrameType:
 			if size := s.sizesByStreamID[frame.streamID].unsentSize; size > 0 && s.isWriting {
 				s.resetResponses = append(s.resetResponses, resetResponse{size, s.highestStreamID})
@@ -113,8 +108,6 @@ func (s *openStreams) scanSent(output []byte) {
 			s.adjustSizes(frame.streamID, streamSizes{unsentSize: -int64(payloadSize)})
 		} else if frame.frameType == http2ResetFrameType || frame.frameType == http2HeadersFrameType && frame.flags&http2EndStreamFlag != 0 {
 			s.closeStream(frame.streamID)
-		} else if frame.frameType == http2PingFrameType && payloadSize == 0 {
-			s.pings.observeSentPing(frame)
 		}
 	})
 }

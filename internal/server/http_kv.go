@@ -29,6 +29,8 @@ const (
 	headerAsOf             = "Twinkv-As-Of"
 	headerReplayed         = "Twinkv-Replayed"
 	headerTTL              = "Twinkv-Ttl" // The canonical form of Twinkv-TTL.
+	headerIfRecoveryToken  = "Twinkv-If-Recovery-Token"
+	headerRecoveryToken    = "Twinkv-Recovery-Token"
 	headerExpiresAt        = "Twinkv-Expires-At"
 )
 
@@ -60,7 +62,8 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		}
 		// The request's own context would end when a client half-closes its connection.
 		ctx := context.WithoutCancel(request.Context())
-		ctx, cancel := inputage.LimitContext(ctx, ctx.Value(http.LocalAddrContextKey).(net.Addr))
+		address := ctx.Value(http.LocalAddrContextKey).(net.Addr)
+		ctx, cancel := inputage.LimitContext(f.pauses.AnnotateContext(ctx, address), address)
 		defer cancel()
 		expiry, _ := ctx.Deadline()
 		expiring := expiringWriter{writer, expiry}
@@ -97,10 +100,14 @@ func validateRequest(request *http.Request) error {
 	if request.Header[headerTTL] != nil && request.Method != http.MethodPut {
 		return fmt.Errorf(`header %s applies only to PUT; in a document, use the field "ttl" of a write`, headerTTL)
 	}
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead || request.URL.Path == snapshotPath
+	if isRead && request.Header[headerIfRecoveryToken] != nil {
+		return fmt.Errorf("header %s applies only to writes", headerIfRecoveryToken)
+	}
 	for name, values := range request.Header {
 		switch name {
 		case headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites, headerTimeout,
-			headerSnapshot, headerAsOf, headerTTL:
+			headerSnapshot, headerAsOf, headerTTL, headerIfRecoveryToken:
 			// An empty condition or request ID, as from an unset shell variable, must not be ignored.
 			if len(values) != 1 || values[0] == "" {
 				return fmt.Errorf("header %s=%.64q, expected one non-empty value", name, values)
@@ -109,8 +116,8 @@ func validateRequest(request *http.Request) error {
 			return fmt.Errorf("header %s is not supported", name)
 		default:
 			if strings.HasPrefix(name, headerPrefix) {
-				return fmt.Errorf("header %.64q is unknown, expected %s, %s, %s, %s or %s",
-					name, headerSnapshot, headerAsOf, headerTTL, headerRequireBothSites, headerTimeout)
+				return fmt.Errorf("header %.64q is unknown, expected %s, %s, %s, %s, %s or %s",
+					name, headerSnapshot, headerAsOf, headerTTL, headerIfRecoveryToken, headerRequireBothSites, headerTimeout)
 			}
 		}
 	}
@@ -131,6 +138,13 @@ func (e *exchange) rejectHeaders(names ...string) error {
 
 func formatETag(version uint64) string { return `"` + strconv.FormatUint(version, 10) + `"` }
 
+// setRecoveryToken adds token to the response's headers, unless it is zero.
+func setRecoveryToken(writer http.ResponseWriter, token uint64) {
+	if token != 0 {
+		writer.Header().Set(headerRecoveryToken, strconv.FormatUint(token, 10))
+	}
+}
+
 func serveGet(e *exchange) error {
 	item, err := e.client.Get(e.ctx, e.getKey())
 	if err != nil {
@@ -140,6 +154,7 @@ func serveGet(e *exchange) error {
 		return err
 	}
 	e.writer.Header().Set("ETag", formatETag(item.Version))
+	setRecoveryToken(e.writer, item.RecoveryToken)
 	if text := formatExpiry(item); text != "" {
 		e.writer.Header().Set(headerExpiresAt, text)
 	}
@@ -201,6 +216,11 @@ func (e *exchange) commitTransaction(transaction *client.Transaction) error {
 		}
 		transaction.RequestID = []byte(text)
 	}
+	if text := e.request.Header.Get(headerIfRecoveryToken); text != "" {
+		if err := jsonapi.SetRecoveryCondition(transaction, text); err != nil {
+			return fmt.Errorf("header %s: %w", headerIfRecoveryToken, err)
+		}
+	}
 	result, err := e.client.Commit(e.ctx, transaction)
 	if result.Replayed || err != nil && classifyError(err).Replayed {
 		e.writer.Header().Set(headerReplayed, "true")
@@ -214,7 +234,7 @@ func (e *exchange) commitTransaction(transaction *client.Transaction) error {
 }
 
 func serveBatch(e *exchange) error {
-	if err := e.rejectHeaders(headerIfMatch, headerIfNoneMatch, headerIdempotencyKey); err != nil {
+	if err := e.rejectHeaders(headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerIfRecoveryToken); err != nil {
 		return err
 	}
 	body, err := e.readBody("document size", jsonapi.MaxDocumentSize)

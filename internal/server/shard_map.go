@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/shardmap"
 )
@@ -14,7 +15,7 @@ import (
 func describeShardMap(current *topology.Topology, settings topology.Settings) *twinkvv1.ShardMap {
 	return &twinkvv1.ShardMap{
 		ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), Version: current.Version,
-		MaxWriteStallMs: settings.MaxWriteStall.Milliseconds(),
+		MaxWriteStallMs: settings.MaxWriteStall.Milliseconds(), RecoveryToken: uint64(recoverytoken.ComputeToken(current)),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -19,7 +20,8 @@ type Attempt struct {
 	// Response is nil until the node responds.
 	Response *command.Response
 
-	run *run
+	run   *run
+	claim recoverytoken.Claim
 	// commitStateID is the node's state ID when it committed Entry.
 	commitStateID base.StateID
 	onResponse    func()
@@ -42,7 +44,11 @@ func (c *Cluster) SubmitAttempt(p *Process, operation *Operation) *Attempt {
 
 // StartAttempt gives operation to the node at once. It calls onResponse, which may be nil, when the node responds.
 func (c *Cluster) StartAttempt(p *Process, operation *Operation, onResponse func(*Attempt)) *Attempt {
-	attempt := &Attempt{Operation: operation, Process: p, run: p.run}
+	return c.startAttemptWithClaim(p, operation, operation.request.Claim, onResponse)
+}
+
+func (c *Cluster) startAttemptWithClaim(p *Process, operation *Operation, claim recoverytoken.Claim, onResponse func(*Attempt)) *Attempt {
+	attempt := &Attempt{Operation: operation, Process: p, run: p.run, claim: claim}
 	if onResponse != nil {
 		attempt.onResponse = func() { onResponse(attempt) }
 	}
@@ -53,7 +59,7 @@ func (c *Cluster) StartAttempt(p *Process, operation *Operation, onResponse func
 
 func (a *Attempt) submit() {
 	request, group := a.Operation.request, a.Process.GetGroup(a.Operation.Shard)
-	request.Responder = a
+	request.Responder, request.Claim = a, a.claim
 	var before raft.EntryID
 	if group != nil {
 		before = group.GetLastID()

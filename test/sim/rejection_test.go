@@ -10,6 +10,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -71,12 +72,12 @@ func TestPromotedSiteRefusesCallOfEarlierGeneration(t *testing.T) {
 		c.Promote(c.DestroySite(east))
 		require.False(t, runRejectedWrite(t, c).MayBeRevived)
 		write := c.NewPut(0, 1)
-		write.request.Generation = 1
+		write.request.Claim.Token = recoverytoken.First
 		refusal := c.runSingleAttempt(write).Response
 		require.Equal(t, command.CodeNotServing, refusal.Code)
-		require.Positive(t, refusal.GenerationAge)
-		require.Less(t, refusal.GenerationAge, c.now-disasterAt)
-		write.request.Generation = 2
+		require.Positive(t, refusal.ClaimRefusal.Age)
+		require.Less(t, refusal.ClaimRefusal.Age, c.now-disasterAt)
+		write.request.Claim = refusal.ClaimRefusal.RenewClaim(refusal.Generation)
 		c.RunOperations(time.Minute, write)
 	})
 }

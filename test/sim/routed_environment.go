@@ -141,7 +141,7 @@ func (s *streamConnection) SendRequest(request command.Request) {
 		if r.isStopped {
 			return
 		}
-		r.cluster.StartAttempt(s.process, call.operation, func(attempt *Attempt) {
+		r.cluster.startAttemptWithClaim(s.process, call.operation, request.Claim, func(attempt *Attempt) {
 			s.sendToClient(func() {
 				r.delivering = attempt
 				s.handler.Respond(request.Tag, attempt.Response)

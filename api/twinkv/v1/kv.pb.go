@@ -98,7 +98,9 @@ type GetResponse struct {
 	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The end of the key's ttl in RFC 3339, or empty if it has none.
-	ExpiresAt     string `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt string `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// As in WriteResponse, also for an absent key. It is zero for a snapshot.
+	RecoveryToken uint64 `protobuf:"varint,5,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,13 @@ func (x *GetResponse) GetExpiresAt() string {
 	return ""
 }
 
+func (x *GetResponse) GetRecoveryToken() uint64 {
+	if x != nil {
+		return x.RecoveryToken
+	}
+	return 0
+}
+
 type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -173,9 +182,12 @@ type PutRequest struct {
 	// Acknowledge only once a voter in the secondary site holds the write, in any mode.
 	RequireBothSites bool `protobuf:"varint,6,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
 	// Remove the key once this duration has passed, such as "90s" or "720h". If empty, the key is permanent.
-	Ttl           string `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ttl string `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Unless zero, requires that no promotion or forced recovery has followed the response with this recovery_token, from any
+	// shard. Otherwise a known request_id returns its first result, and an unknown one fails with recovery_token_changed.
+	IfRecoveryToken uint64 `protobuf:"varint,8,opt,name=if_recovery_token,json=ifRecoveryToken,proto3" json:"if_recovery_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -257,6 +269,13 @@ func (x *PutRequest) GetTtl() string {
 	return ""
 }
 
+func (x *PutRequest) GetIfRecoveryToken() uint64 {
+	if x != nil {
+		return x.IfRecoveryToken
+	}
+	return 0
+}
+
 // DeleteRequest has the fields of PutRequest without the value and the ttl.
 type DeleteRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -265,6 +284,7 @@ type DeleteRequest struct {
 	IfAbsent         bool                   `protobuf:"varint,4,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	RequestId        []byte                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	RequireBothSites bool                   `protobuf:"varint,6,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
+	IfRecoveryToken  uint64                 `protobuf:"varint,8,opt,name=if_recovery_token,json=ifRecoveryToken,proto3" json:"if_recovery_token,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -334,6 +354,13 @@ func (x *DeleteRequest) GetRequireBothSites() bool {
 	return false
 }
 
+func (x *DeleteRequest) GetIfRecoveryToken() uint64 {
+	if x != nil {
+		return x.IfRecoveryToken
+	}
+	return 0
+}
+
 // Transaction applies all writes, in order, if all conditions hold.
 type Transaction struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -341,8 +368,10 @@ type Transaction struct {
 	Writes           []*Write               `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	RequestId        []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	RequireBothSites bool                   `protobuf:"varint,4,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in PutRequest.
+	IfRecoveryToken uint64 `protobuf:"varint,5,opt,name=if_recovery_token,json=ifRecoveryToken,proto3" json:"if_recovery_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -401,6 +430,13 @@ func (x *Transaction) GetRequireBothSites() bool {
 		return x.RequireBothSites
 	}
 	return false
+}
+
+func (x *Transaction) GetIfRecoveryToken() uint64 {
+	if x != nil {
+		return x.IfRecoveryToken
+	}
+	return 0
 }
 
 // Condition requires that key has version. Zero requires that it is absent.
@@ -565,7 +601,9 @@ type WriteResponse struct {
 	// Set if an earlier attempt with the same request ID produced this result.
 	Replayed bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// The new value for each write with add, in their order.
-	Counters      []int64 `protobuf:"zigzag64,7,rep,packed,name=counters,proto3" json:"counters,omitempty"`
+	Counters []int64 `protobuf:"zigzag64,7,rep,packed,name=counters,proto3" json:"counters,omitempty"`
+	// Rises at each promotion or forced recovery. It is zero below cluster version 5.
+	RecoveryToken uint64 `protobuf:"varint,8,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +685,13 @@ func (x *WriteResponse) GetCounters() []int64 {
 		return x.Counters
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetRecoveryToken() uint64 {
+	if x != nil {
+		return x.RecoveryToken
+	}
+	return 0
 }
 
 type BatchRequest struct {
@@ -1319,7 +1364,11 @@ type Error struct {
 	FailedWrite  uint32 `protobuf:"varint,7,opt,name=failed_write,json=failedWrite,proto3" json:"failed_write,omitempty"`
 	CurrentValue int64  `protobuf:"zigzag64,8,opt,name=current_value,json=currentValue,proto3" json:"current_value,omitempty"`
 	// Set if an earlier attempt with the same request ID produced this rejection.
-	Replayed      bool `protobuf:"varint,9,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,9,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// For a rejection, such as a failed condition: as in WriteResponse.
+	RecoveryToken uint64 `protobuf:"varint,10,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
+	StateId       uint64 `protobuf:"varint,11,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	BothSites     bool   `protobuf:"varint,12,opt,name=both_sites,json=bothSites,proto3" json:"both_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1466,27 @@ func (x *Error) GetReplayed() bool {
 	return false
 }
 
+func (x *Error) GetRecoveryToken() uint64 {
+	if x != nil {
+		return x.RecoveryToken
+	}
+	return 0
+}
+
+func (x *Error) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *Error) GetBothSites() bool {
+	if x != nil {
+		return x.BothSites
+	}
+	return false
+}
+
 // GetShardMapRequest names the map that the caller holds, if any.
 type GetShardMapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1494,6 +1564,8 @@ type ShardMap struct {
 	PrimarySite uint32 `protobuf:"varint,7,opt,name=primary_site,json=primarySite,proto3" json:"primary_site,omitempty"`
 	// Set if the node is fenced or not admitted, so that it may have missed a promotion.
 	MayBeOutdated bool `protobuf:"varint,8,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
+	// As in WriteResponse.
+	RecoveryToken uint64 `protobuf:"varint,20,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1656,13 @@ func (x *ShardMap) GetMayBeOutdated() bool {
 	return false
 }
 
+func (x *ShardMap) GetRecoveryToken() uint64 {
+	if x != nil {
+		return x.RecoveryToken
+	}
+	return 0
+}
+
 type ShardMapNode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1670,13 +1749,14 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12,\n" +
 	"\x12require_both_sites\x18\x02 \x01(\bR\x10requireBothSites\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x13\n" +
-	"\x05as_of\x18\x04 \x01(\tR\x04asOf\"r\n" +
+	"\x05as_of\x18\x04 \x01(\tR\x04asOf\"\x99\x01\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\xe3\x01\n" +
+	"expires_at\x18\x04 \x01(\tR\texpiresAt\x12%\n" +
+	"\x0erecovery_token\x18\x05 \x01(\x04R\rrecoveryToken\"\x8f\x02\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1687,8 +1767,9 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12,\n" +
 	"\x12require_both_sites\x18\x06 \x01(\bR\x10requireBothSites\x12\x10\n" +
-	"\x03ttl\x18\a \x01(\tR\x03ttlB\r\n" +
-	"\v_if_version\"\xbe\x01\n" +
+	"\x03ttl\x18\a \x01(\tR\x03ttl\x12*\n" +
+	"\x11if_recovery_token\x18\b \x01(\x04R\x0fifRecoveryTokenB\r\n" +
+	"\v_if_version\"\xea\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
 	"\n" +
@@ -1696,8 +1777,9 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12,\n" +
-	"\x12require_both_sites\x18\x06 \x01(\bR\x10requireBothSitesB\r\n" +
-	"\v_if_version\"\xba\x01\n" +
+	"\x12require_both_sites\x18\x06 \x01(\bR\x10requireBothSites\x12*\n" +
+	"\x11if_recovery_token\x18\b \x01(\x04R\x0fifRecoveryTokenB\r\n" +
+	"\v_if_version\"\xe6\x01\n" +
 	"\vTransaction\x124\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x14.twinkv.v1.ConditionR\n" +
@@ -1705,7 +1787,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x06writes\x18\x02 \x03(\v2\x10.twinkv.v1.WriteR\x06writes\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12,\n" +
-	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\"7\n" +
+	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\x12*\n" +
+	"\x11if_recovery_token\x18\x05 \x01(\x04R\x0fifRecoveryToken\"7\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb6\x01\n" +
@@ -1719,7 +1802,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x03ttl\x18\a \x01(\tR\x03ttlB\x06\n" +
 	"\x04_addB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xc5\x01\n" +
+	"\x04_max\"\xec\x01\n" +
 	"\rWriteResponse\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x1d\n" +
@@ -1728,7 +1811,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breplayed\x18\x06 \x01(\bR\breplayed\x12\x1a\n" +
-	"\bcounters\x18\a \x03(\x12R\bcounters\"\xa3\x01\n" +
+	"\bcounters\x18\a \x03(\x12R\bcounters\x12%\n" +
+	"\x0erecovery_token\x18\b \x01(\x04R\rrecoveryToken\"\xa3\x01\n" +
 	"\fBatchRequest\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.twinkv.v1.OperationR\n" +
@@ -1771,7 +1855,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\xa6\x02\n" +
+	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\x87\x03\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x18\n" +
@@ -1782,14 +1866,19 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x0fcurrent_version\x18\x06 \x01(\x04R\x0ecurrentVersion\x12!\n" +
 	"\ffailed_write\x18\a \x01(\rR\vfailedWrite\x12#\n" +
 	"\rcurrent_value\x18\b \x01(\x12R\fcurrentValue\x12\x1a\n" +
-	"\breplayed\x18\t \x01(\bR\breplayed\"m\n" +
+	"\breplayed\x18\t \x01(\bR\breplayed\x12%\n" +
+	"\x0erecovery_token\x18\n" +
+	" \x01(\x04R\rrecoveryToken\x12\x19\n" +
+	"\bstate_id\x18\v \x01(\x04R\astateId\x12\x1d\n" +
+	"\n" +
+	"both_sites\x18\f \x01(\bR\tbothSites\"m\n" +
 	"\x12GetShardMapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa4\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xcb\x02\n" +
 	"\bShardMap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1801,7 +1890,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x17.twinkv.v1.ShardMapNodeR\x05nodes\x12\x18\n" +
 	"\alayouts\x18\x06 \x03(\rR\alayouts\x12!\n" +
 	"\fprimary_site\x18\a \x01(\rR\vprimarySite\x12&\n" +
-	"\x0fmay_be_outdated\x18\b \x01(\bR\rmayBeOutdated\"\x90\x01\n" +
+	"\x0fmay_be_outdated\x18\b \x01(\bR\rmayBeOutdated\x12%\n" +
+	"\x0erecovery_token\x18\x14 \x01(\x04R\rrecoveryToken\"\x90\x01\n" +
 	"\fShardMapNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

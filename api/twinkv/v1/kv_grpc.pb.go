@@ -35,7 +35,8 @@ const (
 //
 // KV reads and writes keys. Every storage node accepts every call and forwards it to the shard's leader.
 // A failed call carries an Error in its status details, and in the trailers twinkv-code, twinkv-outcome
-// and twinkv-request-id-bin. A write that fails without them has an unknown outcome.
+// and twinkv-request-id-bin. A write that fails without them has an unknown outcome. A rejection also has the trailer
+// twinkv-recovery-token.
 type KVClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
@@ -145,7 +146,8 @@ func (c *kVClient) GetShardMap(ctx context.Context, in *GetShardMapRequest, opts
 //
 // KV reads and writes keys. Every storage node accepts every call and forwards it to the shard's leader.
 // A failed call carries an Error in its status details, and in the trailers twinkv-code, twinkv-outcome
-// and twinkv-request-id-bin. A write that fails without them has an unknown outcome.
+// and twinkv-request-id-bin. A write that fails without them has an unknown outcome. A rejection also has the trailer
+// twinkv-recovery-token.
 type KVServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Put(context.Context, *PutRequest) (*WriteResponse, error)

@@ -104,6 +104,9 @@ func DecodeCommand(data []byte, command *Command) error {
 	case expirationFormat:
 		command.IsExpiration, command.Stamp, command.DueKeys = true, readStamp(&reader), readDueKeys(&reader, command.DueKeys)
 		return reader.Finish()
+	case replayOnlyFormat:
+		command.ReplayOnly = readReplayOnly(&reader)
+		return reader.Finish()
 	case importFormat:
 		command.Imports = readImports(&reader)
 		return reader.Finish()

@@ -47,6 +47,8 @@ type Command struct {
 	IsPromotionMarker bool
 	// TracksConditions is set in such a marker from version.V4 on. The shard then remembers the keys of conditions too.
 	TracksConditions bool
+	// ReplayOnly, unless it is nil, wraps the command of a client, and the other fields are empty.
+	ReplayOnly *ReplayOnly
 	// Stamp is set in a log entry with an Expiry or with IsExpiration.
 	Stamp Stamp
 	// IsExpiration advances the shard's expiry clock and removes DueKeys. All other fields but Stamp are empty.
@@ -148,6 +150,9 @@ const (
 	StatusJobRunning
 	// StatusJobMalformed means that a part of a job is invalid for its JobKind, and nothing was written.
 	StatusJobMalformed
+	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
+	// this value, so it is fixed.
+	StatusRecoveryTokenChanged Status = 64
 )
 
 // Result is what applying a Command returns.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 )
 
 // Request is one attempt of one operation, addressed to the leader of Shard.
@@ -18,13 +19,9 @@ type Request struct {
 	RequireBothSites bool
 	// AllowsDeferral lets a Query with RequireBothSites return a Response.Deferral instead of waiting for the floor.
 	AllowsDeferral bool
-	// Generation, unless zero, is the last one that may append Command. A later call with the same request ID
-	// may get a rejection, which a promotion can drop.
-	Generation base.Generation
-	// RecoveryID, unless zero, is the forced recovery after which the call began, according to a Response.GenerationAge.
-	RecoveryID RecoveryID
-	// IsFromEarlierRelease is set by the receiver if the sender knows neither Generation nor RecoveryID.
-	IsFromEarlierRelease bool
+	// Claim names the recoveries that preceded Command. A later call with the same request ID may get a rejection, which a
+	// further recovery can drop.
+	Claim recoverytoken.Claim
 	// Timeout is capped by the cluster's MaxWriteStall, which is also the meaning of zero.
 	Timeout time.Duration
 	// Tag is returned to Responder, which is called exactly once unless the process stops.
@@ -53,7 +50,7 @@ const (
 	// CodeNoMajority refuses a request because a majority of the shard's voters is unreachable.
 	CodeNoMajority
 	// CodeNotServing refuses a request because the node is not admitted or is fenced, the shard waits for an undo or a job,
-	// Request.Generation has ended, or the leader cannot tell yet whether it can satisfy RequireBothSites.
+	// it cannot accept Request.Claim, or the leader cannot tell yet whether it can satisfy RequireBothSites.
 	CodeNotServing
 	// CodeOverloaded refuses a request because a queue is full.
 	CodeOverloaded
@@ -112,12 +109,10 @@ type Response struct {
 	// MayBeRevived is set on a rejection if the other site may hold an earlier attempt with its request ID, which the
 	// leader's log lacks. A promotion would keep that attempt, and drop the rejection.
 	MayBeRevived bool
-	// GenerationAge is positive if a leader refuses a Request of an earlier Generation. It is the time since the node
-	// entered its own, and so a lower bound of the time since the promotion. With a RecoveryID, it is the time
-	// since that forced recovery.
-	GenerationAge time.Duration
-	// RecoveryID is the shard's last forced recovery, if the Request is refused because it names another one or none.
-	RecoveryID RecoveryID
+	// RecoveryToken is the node's when it read Result or Page, or zero if it has none.
+	RecoveryToken recoverytoken.Token
+	// ClaimRefusal is set with CodeNotServing if Request.Claim lacks a recovery of the shard.
+	ClaimRefusal recoverytoken.Refusal
 	// IsEarlyExpiry is set with CodeSnapshotExpired if the cause is confined to this replica, such as a full disk.
 	IsEarlyExpiry bool
 	Result        Result
@@ -140,12 +135,4 @@ func MergeDeferrals(a, b *Deferral) *Deferral {
 		return b
 	}
 	return a
-}
-
-// RecoveryID distinguishes the forced recoveries of a shard within a generation. Zero means none.
-type RecoveryID uint8
-
-// MakeRecoveryID returns the ID, from 1 to base.RecoveriesPerGeneration, of the last forced recovery before term.
-func MakeRecoveryID(term base.Term) RecoveryID {
-	return RecoveryID(term.GetRecoveryNumber()%base.RecoveriesPerGeneration + 1)
 }

@@ -18,7 +18,7 @@ type observation struct {
 
 // ObserveToken takes the Token of a response or of a topology. It calls getTime only if token is the highest so far.
 func (t *Tracker) ObserveToken(token Token, getTime func() time.Duration) {
-	for known := t.latest.Load(); known == nil || known.token < token; known = t.latest.Load() {
+	for known := t.latest.Load(); token > First && (known == nil || known.token < token); known = t.latest.Load() {
 		t.latest.CompareAndSwap(known, &observation{token, getTime()})
 	}
 }

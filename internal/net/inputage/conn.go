@@ -3,6 +3,7 @@
 //
 // A request carries no time. The time since the connection's previous input covers a pause of either process and a
 // delay of the network, so input after a longer interval than the maximum age ends the connection.
+// A PauseDetector dates the requests that have waited for a shorter pause of the server.
 package inputage
 
 import (
@@ -20,8 +21,6 @@ const (
 	MaxDelay = 3 * MaxAge
 	// idleMargin is how long before its expiry an idle connection is closed.
 	idleMargin = 17 * time.Second
-	// backlogInterval is how long Read must block after a silence before the input counts as sent after it.
-	backlogInterval = 100 * time.Millisecond
 )
 
 // ErrExpired fails every Read that returns after Conn.GetExpiry.
@@ -34,12 +33,6 @@ type Conn struct {
 	maxAge        time.Duration
 	// readAt is the time of the latest input, measured from establishedAt. It does not change after the expiry.
 	readAt atomic.Int64
-	// writtenAt is the start of the latest Write, on the same scale.
-	writtenAt atomic.Int64
-	// sentAfter is a lower bound of the time at which the latest input was sent, if the client awaits each response.
-	sentAfter atomic.Int64
-	// blockedDuration is the time spent in Read since the last silence or change of sentAfter. It belongs to the caller of Read.
-	blockedDuration time.Duration
 }
 
 // WrapConnection takes a connection from which no request has been read.
@@ -48,28 +41,15 @@ func WrapConnection(connection net.Conn, establishedAt time.Time, maxAge time.Du
 }
 
 func (c *Conn) Read(buffer []byte) (int, error) {
-	startedAt := time.Now()
 	size, err := c.Conn.Read(buffer)
-	now := time.Now()
-	c.blockedDuration += now.Sub(startedAt)
 	if size > 0 {
+		now := time.Now()
 		if now.After(c.GetExpiry()) {
 			return 0, ErrExpired
 		}
-		elapsed := now.Sub(c.establishedAt)
-		if previous := c.readAt.Swap(int64(elapsed)); c.blockedDuration >= backlogInterval {
-			c.sentAfter.Store(min(previous, c.writtenAt.Load())) // The previous input can be a part of the same request.
-			c.blockedDuration = 0
-		} else if elapsed-time.Duration(previous) >= backlogInterval {
-			c.blockedDuration = 0 // The process may have been paused between two calls of Read.
-		}
+		c.readAt.Store(int64(now.Sub(c.establishedAt)))
 	}
 	return size, err
-}
-
-func (c *Conn) Write(buffer []byte) (int, error) {
-	c.writtenAt.Store(int64(time.Since(c.establishedAt)))
-	return c.Conn.Write(buffer)
 }
 
 // GetExpiry returns the time after which no request that has been read may be forwarded.
@@ -99,26 +79,7 @@ type localAddress struct {
 // LocalAddr implements net.Conn.
 func (c *Conn) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
 
-type sentAfterKey struct{}
-
-// LimitContext ends the context of a request at the expiry of the Conn whose LocalAddr is address, and records its age for GetAge.
+// LimitContext ends the context of a request at the expiry of the Conn whose LocalAddr is address.
 func LimitContext(ctx context.Context, address net.Addr) (context.Context, context.CancelFunc) {
-	return LimitMultiplexedContext(ctx, address, time.Now())
-}
-
-// LimitMultiplexedContext is LimitContext for a connection with concurrent requests, whose protocol must bound the time
-// at which each was sent. A zero sentAfter stands for the establishment of the connection. The earlier of sentAfter and
-// the Conn's own bound applies, because a client can send an acknowledgment ahead of requests that wait behind a full socket.
-func LimitMultiplexedContext(ctx context.Context, address net.Addr, sentAfter time.Time) (context.Context, context.CancelFunc) {
-	c := address.(localAddress).connection
-	sentAfter = c.establishedAt.Add(min(max(sentAfter.Sub(c.establishedAt), 0), time.Duration(c.sentAfter.Load())))
-	return context.WithDeadline(context.WithValue(ctx, sentAfterKey{}, sentAfter), c.GetExpiry())
-}
-
-// GetAge returns an upper bound of the time since the request of ctx was sent, or zero without LimitContext.
-func GetAge(ctx context.Context) time.Duration {
-	if sentAfter, found := ctx.Value(sentAfterKey{}).(time.Time); found {
-		return time.Since(sentAfter)
-	}
-	return 0
+	return context.WithDeadline(ctx, address.(localAddress).connection.GetExpiry())
 }

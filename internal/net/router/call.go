@@ -27,6 +27,7 @@ var (
 	errNotServing    = errors.New("the node is not admitted, is fenced, or cannot yet serve a request that requires both sites")
 	errOverloaded    = errors.New("the leader is overloaded")
 	errPromoted      = errors.New("the call may have been sent before a promotion or a forced recovery; repeat it with the same request ID")
+	errUnknownToken  = errors.New("if_recovery_token exceeds the recovery token of every node that has answered; it may belong to another cluster")
 	errOldGeneration = errors.New("the node belongs to an old generation")
 )
 
@@ -62,10 +63,10 @@ type Call struct {
 	// Request has Shard, and Command or Query. Its Timeout covers all attempts; zero means the maximum.
 	Request command.Request
 	Handler Handler
-	// InputAge bounds the time for which a forwarded request has waited before Submit.
+	// InputAge is the time for which a forwarded request may have waited for a paused process before Submit.
 	InputAge time.Duration
 	// HasGeneratedID is set if no other Call can use the request ID before this one ends. It then continues across a promotion
-	// or a forced recovery. Its attempts still have a Generation, because the network can deliver one after the Call's end.
+	// or a forced recovery. Its attempts still have a Claim, because the network can deliver one after the Call's end.
 	HasGeneratedID bool
 	// Node, unless zero, gets the only attempt.
 	Node base.NodeID
@@ -124,7 +125,7 @@ func (c *Call) endAttempt(mayBeAppended bool) {
 }
 
 // informativeCauses are followed by members that only report that they do not lead, or by a pass without an untried replica.
-var informativeCauses = []error{ErrNoMajority, ErrBlocked, errSnapshotIncomplete, ErrSnapshotInOneSite, errNoLaterSnapshot}
+var informativeCauses = []error{ErrNoMajority, ErrBlocked, errSnapshotIncomplete, ErrSnapshotInOneSite, errNoLaterSnapshot, errUnknownToken}
 
 // setCause keeps the first of informativeCauses.
 func (c *Call) setCause(cause error) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/net/inputage"
 )
@@ -52,10 +53,11 @@ type Router struct {
 	closed        atomic.Bool
 
 	generation atomic.Uint64
-	// generationRaisedAt is when the Router learned of the last promotion.
-	generationRaisedAt atomic.Int64
-	highestStateID     atomic.Uint64
-	pendingSize        atomic.Int64
+	// claims also follows the generations of a cluster that issues no recoveryToken.
+	claims         recoverytoken.Tracker
+	recoveryToken  atomic.Uint64
+	highestStateID atomic.Uint64
+	pendingSize    atomic.Int64
 
 	// mismatch is why the nodes refused the last request for a topology, or nil.
 	mismatch atomic.Pointer[error]
@@ -85,6 +87,19 @@ func (r *Router) SetClusterMismatch(cause error) { r.mismatch.Store(&cause) }
 // GetGeneration returns the highest generation of any topology or Response.
 func (r *Router) GetGeneration() base.Generation { return base.Generation(r.generation.Load()) }
 
+// GetRecoveryToken returns the highest recovery token of any topology or Response, or zero.
+func (r *Router) GetRecoveryToken() recoverytoken.Token {
+	return recoverytoken.Token(r.recoveryToken.Load())
+}
+
+// ObserveRecoveryToken takes a token that the cluster has issued, or zero.
+func (r *Router) ObserveRecoveryToken(token recoverytoken.Token) {
+	if token > r.GetRecoveryToken() {
+		r.claims.ObserveToken(token, r.getTime)
+		raiseValue(&r.recoveryToken, uint64(token))
+	}
+}
+
 // GetHighestStateID returns the highest state ID of any Response.
 func (r *Router) GetHighestStateID() base.StateID { return base.StateID(r.highestStateID.Load()) }
 
@@ -104,8 +119,8 @@ func (r *Router) Submit(call *Call) {
 	now := r.getTime()
 	call.deadline = now + timeout
 	call.submittedAt = now
-	if call.Request.Generation > 1 && int64(now-call.InputAge) < r.generationRaisedAt.Load() {
-		call.Request.Generation-- // Only a leader can tell whether the call began after the promotion.
+	if call.Request.Command != nil && !call.Request.Claim.IsCondition {
+		call.Request.Claim = r.claims.MakeClaim(now - call.InputAge)
 	}
 	if r.pendingSize.Add(call.getSize()) > r.options.MaxPendingSize {
 		r.finishCall(call, nil, ErrQueueFull)
@@ -192,8 +207,8 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 	if call.bypassedPeer != nil {
 		r.observeBypass(call, source, response.Code)
 	}
-	if isCurrent && response.GenerationAge > 0 {
-		r.handleGenerationRefusal(call, response)
+	if isCurrent && response.ClaimRefusal.Age > 0 {
+		r.handleClaimRefusal(call, response)
 		return
 	}
 	var cause error
@@ -218,6 +233,9 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 		cause = ErrNoMajority
 	case command.CodeNotServing:
 		cause = errNotServing
+		if claim := call.Request.Claim; isCurrent && claim.IsCondition && response.RecoveryToken != 0 && claim.Token > r.GetRecoveryToken() {
+			cause = errUnknownToken
+		}
 	case command.CodeSnapshotExpired, command.CodeSnapshotUnavailable:
 		if isCurrent {
 			cause = call.recordSnapshotRefusal(source, response)
@@ -255,24 +273,22 @@ func (r *Router) adoptMaxWriteStall(call *Call, response *command.Response) {
 	call.deadline = min(call.deadline, call.submittedAt+r.GetMaxTimeout())
 }
 
-// handleGenerationRefusal repeats call if it has a generated ID, or if the promotion or the forced recovery that response
+// handleClaimRefusal repeats call if it has a generated ID, or if the promotion or the forced recovery that response
 // reports is older. Otherwise it ends call.
-func (r *Router) handleGenerationRefusal(call *Call, response *command.Response) {
+func (r *Router) handleClaimRefusal(call *Call, response *command.Response) {
 	now := r.getTime()
 	call.endAttempt(false)
-	if !call.HasGeneratedID && now-call.submittedAt+call.InputAge >= response.GenerationAge {
+	if !call.HasGeneratedID && now-call.submittedAt+call.InputAge >= response.ClaimRefusal.Age {
 		call.cause = errPromoted
 		r.expireCall(call)
 		return
 	}
-	call.Request.Generation, call.Request.RecoveryID = response.Generation, response.RecoveryID
+	call.Request.Claim = response.ClaimRefusal.RenewClaim(response.Generation)
 	r.dispatchCall(call, now)
 }
 
 func (r *Router) raiseGeneration(generation base.Generation) {
-	if generation > max(r.GetGeneration(), 1) {
-		r.generationRaisedAt.Store(int64(r.getTime()))
-	}
+	r.claims.ObserveToken(recoverytoken.MakeFirstToken(generation), r.getTime)
 	raiseValue(&r.generation, uint64(generation))
 }
 
@@ -284,6 +300,7 @@ func (r *Router) observeResponse(source base.NodeID, response *command.Response)
 	}
 	r.observeStateID(source, response)
 	r.raiseGeneration(response.Generation)
+	r.ObserveRecoveryToken(response.RecoveryToken)
 	if IsNewer(response.Generation, response.TopologyVersion, r.GetTopology()) {
 		r.options.RequestRefresh(source)
 	}

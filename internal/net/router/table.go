@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -79,6 +80,7 @@ func (r *Router) replaceTable(next *topology.Topology, maxWriteStall time.Durati
 		table.targets[shard].Store(target)
 	}
 	r.raiseGeneration(next.Generation)
+	r.ObserveRecoveryToken(recoverytoken.ComputeToken(next))
 	r.table.Store(table)
 	r.repeatReport(known, next)
 	return slices.DeleteFunc(slices.Clone(previous.peers), func(member *peer) bool {

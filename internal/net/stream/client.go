@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 )
 
 // Client is the client's end of one connection. Its methods are safe for concurrent use.
@@ -19,6 +20,8 @@ type Client struct {
 	writer *frameWriter
 	// received is set when bytes arrive. isDelivering is set while Respond runs, and so nothing is read.
 	received, isDelivering atomic.Bool
+	// acceptsTokens is set once the server has sent a recovery token, which proves that it can decode one.
+	acceptsTokens atomic.Bool
 }
 
 // NewClient returns a Client that queues requests until Run starts.
@@ -27,12 +30,17 @@ func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 // SendRequest queues a copy of request and never blocks. It ignores request.Responder, and its Tag must have none of optionTagBits.
 func (c *Client) SendRequest(request *command.Request) {
 	tagged := *request
-	tagged.Tag |= expiryTagBit | stallTagBit | uint64(request.Generation)<<generationTagShift&generationTagBits
+	tagged.Tag |= expiryTagBit | stallTagBit | encodeTagClaim(request.Claim)
 	if scanTag, isCancellation := request.Query.GetCanceledTag(); isCancellation {
 		// A server that does not know stallTagBit keeps it in the tag by which it finds the scan.
 		tagged.Query = command.MakeScanCancellation(scanTag | stallTagBit)
 	}
-	tagged.Tag |= uint64(request.RecoveryID) << recoveryTagShift & recoveryTagBits
+	if request.Command != nil || request.Query.Kind == command.QueryGet {
+		tagged.Tag |= tokenTagBit
+	}
+	if !request.Claim.IsCondition && !c.acceptsTokens.Load() {
+		tagged.Claim = decodeTagClaim(tagged.Tag)
+	}
 	if request.AllowsDeferral {
 		tagged.Tag |= deferralTagBit
 	}
@@ -86,6 +94,7 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 	reader := newFrameReader(connection, defaultTransferTimeout, func() { c.received.Store(true) })
 	var response command.Response
 	var maxWriteStall time.Duration
+	var token recoverytoken.Token
 	for {
 		header, err := reader.readHeader()
 		if err != nil {
@@ -98,6 +107,11 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 			maxWriteStall = time.Duration(header.tag)
 			continue
 		}
+		if header.kind == kindRecoveryToken && header.payloadSize == 0 {
+			token = recoverytoken.Token(header.tag)
+			c.acceptsTokens.Store(true)
+			continue
+		}
 		if header.kind != kindResponse {
 			return fmt.Errorf("%w: frame kind=%d, expected a response", codec.ErrMalformed, header.kind)
 		}
@@ -105,6 +119,9 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 			return err
 		}
 		response.MaxWriteStall = maxWriteStall
+		if header.tag&tokenTagBit != 0 {
+			response.RecoveryToken = token
+		}
 		c.isDelivering.Store(true)
 		responder.Respond(header.tag&^optionTagBits, &response)
 		c.isDelivering.Store(false)

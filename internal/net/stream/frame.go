@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 )
 
 const (
@@ -40,6 +41,8 @@ const (
 	kindStateReport
 	// kindMaxWriteStall has, as its tag, the Response.MaxWriteStall of all later responses in nanoseconds.
 	kindMaxWriteStall
+	// kindRecoveryToken has, as its tag, the Response.RecoveryToken of all later responses whose tag has tokenTagBit.
+	kindRecoveryToken
 )
 
 // scopedScanKind replaces command.QueryScan in a query that has a scope.
@@ -52,21 +55,32 @@ const expiryTagBit = 1 << 63
 const (
 	// deferralTagBit is Request.AllowsDeferral. A server that does not know it waits for the floor.
 	deferralTagBit = 1 << 62
-	// recoveryTagBits hold Request.RecoveryID.
+	// recoveryTagBits hold Claim.RecoveryID.
 	recoveryTagShift = 57
 	recoveryTagBits  = deferralTagBit - 1<<recoveryTagShift
-	// generationTagBits hold Request.Generation. A client that sets them can decode revivalFlag and generationAgeFlag.
+	// generationTagBits hold the generation of Claim.Token. A client that sets them can decode revivalFlag and claimRefusalFlag.
 	generationTagShift = 42
 	generationTagBits  = 1<<recoveryTagShift - 1<<generationTagShift
 	// stallTagBit is set by a client that can decode kindMaxWriteStall.
-	stallTagBit   = 1 << 41
-	optionTagBits = expiryTagBit | deferralTagBit | generationTagBits | stallTagBit | recoveryTagBits
+	stallTagBit = 1 << 41
+	// tokenTagBit is set in the writes and gets of a client that can decode kindRecoveryToken.
+	tokenTagBit   = 1 << 40
+	optionTagBits = expiryTagBit | deferralTagBit | generationTagBits | stallTagBit | recoveryTagBits | tokenTagBit
 	// deferralFlag replaces the encoded Response.BothSites, and precedes the Deferral.
 	deferralFlag = 2
 	// revivalFlag replaces it for Response.MayBeRevived.
 	revivalFlag = 3
-	// generationAgeFlag replaces it too, and precedes Response.GenerationAge and Response.RecoveryID.
-	generationAgeFlag = 4
+	// claimRefusalFlag replaces it too, and precedes Response.ClaimRefusal.
+	claimRefusalFlag = 4
+)
+
+// The flags that precede the Command of a request. A server of cluster version 4 refuses all but the first as invalid.
+const (
+	bothSitesFlag = 1 << iota
+	// claimFlag means that Claim.Token follows. Otherwise it is the first one of the generation in the tag.
+	claimFlag
+	// conditionFlag is Claim.IsCondition, and requires claimFlag.
+	conditionFlag
 )
 
 type frameHeader struct {
@@ -106,7 +120,7 @@ func appendRequest(buffer []byte, request *command.Request) []byte {
 	buffer = codec.AppendUvarint(appendHeader(buffer, kind, request.Tag), request.Shard)
 	buffer = codec.AppendUvarint(buffer, (request.Timeout+time.Millisecond-1)/time.Millisecond)
 	if kind == kindCommand {
-		buffer = append(codec.AppendBool(buffer, request.RequireBothSites), request.Command...)
+		buffer = append(appendWriteOptions(buffer, request), request.Command...)
 	} else {
 		if scope := request.Query.Scope; scope != nil {
 			buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, byte(scopedScanKind)), scope.First), scope.Last)
@@ -126,6 +140,49 @@ func appendRequest(buffer []byte, request *command.Request) []byte {
 	return setPayloadSize(buffer, start)
 }
 
+func appendWriteOptions(buffer []byte, request *command.Request) []byte {
+	var flags byte
+	if request.RequireBothSites {
+		flags = bothSitesFlag
+	}
+	switch claim := request.Claim; {
+	case claim.IsCondition:
+		return codec.AppendUvarint(append(buffer, flags|claimFlag|conditionFlag), claim.Token)
+	case claim.Token != decodeTagClaim(request.Tag).Token:
+		return codec.AppendUvarint(append(buffer, flags|claimFlag), claim.Token)
+	default:
+		return append(buffer, flags)
+	}
+}
+
+func readWriteOptions(reader *codec.Reader, request *command.Request) {
+	flags := reader.ReadUint8()
+	request.RequireBothSites, request.Claim = flags&bothSitesFlag != 0, decodeTagClaim(request.Tag)
+	switch flags &^ bothSitesFlag {
+	case 0:
+	case claimFlag, claimFlag | conditionFlag:
+		request.Claim.Token = recoverytoken.Token(reader.ReadBounded(uint64(recoverytoken.Max)))
+		request.Claim.IsCondition = flags&conditionFlag != 0
+	default:
+		reader.Fail()
+	}
+}
+
+// encodeTagClaim returns the bits of a tag for the part of claim that every server reads.
+func encodeTagClaim(claim recoverytoken.Claim) uint64 {
+	if claim.IsCondition { // Its generation can have any value, and the bits must not be zero.
+		return 1 << generationTagShift
+	}
+	return uint64(claim.Token.GetGeneration())<<generationTagShift&generationTagBits | uint64(claim.RecoveryID)<<recoveryTagShift&recoveryTagBits
+}
+
+func decodeTagClaim(tag uint64) recoverytoken.Claim {
+	return recoverytoken.Claim{
+		Token:      recoverytoken.MakeFirstToken(base.Generation(tag & generationTagBits >> generationTagShift)),
+		RecoveryID: recoverytoken.RecoveryID(tag & recoveryTagBits >> recoveryTagShift),
+	}
+}
+
 // decodeRequest returns a Request that aliases payload.
 func decodeRequest(header frameHeader, payload []byte) (command.Request, error) {
 	reader := codec.MakeReader(payload)
@@ -135,11 +192,8 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 		Timeout: time.Duration(reader.ReadBounded(math.MaxUint32)) * time.Millisecond,
 	}
 	request.AllowsDeferral = header.tag&deferralTagBit != 0
-	request.Generation = base.Generation(header.tag & generationTagBits >> generationTagShift)
-	request.RecoveryID = command.RecoveryID(header.tag & recoveryTagBits >> recoveryTagShift)
-	request.IsFromEarlierRelease = header.tag&stallTagBit == 0
 	if header.kind == kindCommand {
-		request.RequireBothSites = reader.ReadBool()
+		readWriteOptions(&reader, &request)
 		request.Command = reader.ReadFixed(reader.GetRemaining())
 	} else {
 		query := &request.Query
@@ -192,8 +246,8 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, deferralFlag), deferral.Shard), deferral.Epoch)
 	} else if response.MayBeRevived && tag&generationTagBits != 0 {
 		buffer = append(buffer, revivalFlag)
-	} else if response.GenerationAge > 0 && tag&generationTagBits != 0 {
-		buffer = append(codec.AppendUvarint(append(buffer, generationAgeFlag), response.GenerationAge), byte(response.RecoveryID))
+	} else if refusal := response.ClaimRefusal; refusal.Age > 0 && tag&generationTagBits != 0 {
+		buffer = append(codec.AppendUvarint(append(buffer, claimRefusalFlag), refusal.Age), byte(refusal.RecoveryID))
 	} else {
 		buffer = codec.AppendBool(buffer, response.BothSites)
 	}
@@ -226,11 +280,11 @@ func decodeResponse(payload []byte, response *command.Response) error {
 		TopologyVersion: reader.ReadUvarint(),
 		StateID:         base.StateID(reader.ReadUvarint()),
 	}
-	if flag := reader.ReadBounded(generationAgeFlag); flag == deferralFlag {
+	if flag := reader.ReadBounded(claimRefusalFlag); flag == deferralFlag {
 		response.Deferral = &command.Deferral{Shard: base.ShardID(reader.ReadBounded(math.MaxUint32)), Epoch: base.ReadEpoch(&reader)}
-	} else if flag == generationAgeFlag {
-		response.GenerationAge = time.Duration(reader.ReadBounded(math.MaxInt64))
-		response.RecoveryID = command.RecoveryID(reader.ReadUint8())
+	} else if flag == claimRefusalFlag {
+		response.ClaimRefusal.Age = time.Duration(reader.ReadBounded(math.MaxInt64))
+		response.ClaimRefusal.RecoveryID = recoverytoken.RecoveryID(reader.ReadUint8())
 	} else {
 		response.BothSites, response.MayBeRevived = flag == 1, flag == revivalFlag
 	}

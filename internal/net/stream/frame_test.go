@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
@@ -21,11 +22,13 @@ func TestRequestRoundTrip(t *testing.T) {
 			Timeout: time.Duration(rapid.Uint32().Draw(t, "timeout")) * time.Millisecond,
 		}
 		expected.AllowsDeferral = expected.Tag&deferralTagBit != 0
-		expected.Generation = base.Generation(expected.Tag & generationTagBits >> generationTagShift)
-		expected.RecoveryID = command.RecoveryID(expected.Tag & recoveryTagBits >> recoveryTagShift)
-		expected.IsFromEarlierRelease = expected.Tag&stallTagBit == 0
 		if rapid.Bool().Draw(t, "isWrite") {
 			expected.Command, expected.RequireBothSites = data.Draw(t, "command"), rapid.Bool().Draw(t, "requireBothSites")
+			expected.Claim = decodeTagClaim(expected.Tag)
+			if rapid.Bool().Draw(t, "hasToken") {
+				expected.Claim.Token = recoverytoken.Token(rapid.Uint64Max(uint64(recoverytoken.Max)).Draw(t, "token"))
+				expected.Claim.IsCondition = rapid.Bool().Draw(t, "isCondition")
+			}
 		} else {
 			expected.Query = command.Query{Kind: command.QueryScan, Key: data.Draw(t, "key"), After: data.Draw(t, "after"), Limit: rapid.IntRange(0, 5000).Draw(t, "limit")}
 			if rapid.Bool().Draw(t, "hasScope") {
@@ -49,7 +52,7 @@ func TestResponseRoundTrip(t *testing.T) {
 		}
 		isExpired := expected.Code == command.CodeSnapshotExpired
 		expected.IsEarlyExpiry, expected.Page.HasMore = expected.IsEarlyExpiry && isExpired, expected.Page.HasMore && !isExpired
-		expected.MaxWriteStall = 0 // It has a frame of its own.
+		expected.MaxWriteStall, expected.RecoveryToken = 0, 0 // Each has a frame of its own.
 		expected.Result.FailedCondition = rapid.IntRange(0, command.MaxOperationCount).Draw(t, "failedCondition")
 		expected.Result.Counters = command.MakeCounters(rapid.SliceOfN(rapid.Int64(), 0, 5).Draw(t, "counters")...)
 		if len(expected.Page.Items) == 0 {
@@ -70,14 +73,14 @@ func TestResponseRoundTrip(t *testing.T) {
 		}
 		var decoded command.Response
 		expected.MayBeRevived = expected.MayBeRevived && !expected.BothSites && expected.Deferral == nil
-		if expected.GenerationAge <= 0 || expected.MayBeRevived || expected.BothSites || expected.Deferral != nil {
-			expected.GenerationAge, expected.RecoveryID = 0, 0
+		if expected.ClaimRefusal.Age <= 0 || expected.MayBeRevived || expected.BothSites || expected.Deferral != nil {
+			expected.ClaimRefusal = recoverytoken.Refusal{}
 		}
 		require.NoError(t, decodeResponse(appendResponse(nil, optionTagBits, &expected)[headerSize:], &decoded))
 		require.Equal(t, expected, decoded)
 
 		forOldClient := appendResponse(nil, 1, &expected)
-		expected.MayBeRevived, expected.GenerationAge, expected.RecoveryID = false, 0, 0
+		expected.MayBeRevived, expected.ClaimRefusal = false, recoverytoken.Refusal{}
 		for index := range items {
 			items[index].Expiry = command.Expiry{}
 		}

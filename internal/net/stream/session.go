@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/security"
 )
@@ -43,6 +44,8 @@ type session struct {
 	writer *frameWriter
 	// startNodeScan starts a scan that is canceled when the connection ends.
 	startNodeScan func(command.Request)
+	// announcedToken is the value of the latest kindRecoveryToken frame. The mutex of writer guards it.
+	announcedToken recoverytoken.Token
 
 	// The reading goroutine owns these fields.
 	batch           []command.Request
@@ -224,6 +227,10 @@ func (s *session) Respond(tag uint64, response *command.Response) {
 		if backlog > maxPageBacklog || !s.writer.reserveMemory(pageSize) {
 			response = &command.Response{Code: command.CodeOverloaded}
 		}
+	}
+	if tag&tokenTagBit != 0 && response.RecoveryToken != s.announcedToken {
+		s.announcedToken = response.RecoveryToken
+		s.writer.buffer = appendHeader(s.writer.buffer, kindRecoveryToken, uint64(s.announcedToken))
 	}
 	s.writer.buffer = appendResponse(s.writer.buffer, tag, response)
 	s.writer.unlockAndSend()

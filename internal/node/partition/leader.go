@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/node/removaldriver"
@@ -28,6 +29,9 @@ type leadership struct {
 	unconfirmedIndex base.LogIndex
 	// oneSiteConfig is the term's first configuration if the shard then had only one site. Its members confirm that entry instead.
 	oneSiteConfig *raft.Config
+	// tokenEvidence caches the result of readTokenEvidence.
+	tokenEvidence    recoverytoken.LogEvidence
+	hasTokenEvidence bool
 	// timestamp is the Time of the commands that are proposed before nextTimestampAt, below version.V4.
 	timestamp       uint32
 	nextTimestampAt env.Instant

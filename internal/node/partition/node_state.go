@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
@@ -16,8 +17,9 @@ type nodeState struct {
 	// identity is durable. Its state ID selects the commit rule of every shard.
 	identity raftlog.Identity
 	// topology is nil until the controller has sent one.
-	topology *topology.Topology
-	settings topology.Settings
+	topology  *topology.Topology
+	settings  topology.Settings
+	tokenGate recoverytoken.Gate
 	// isServing is set while the node takes part in Raft.
 	isServing bool
 	// isStopping is set while the node hands its roles over before a planned stop.
@@ -39,7 +41,7 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 	}
 	p.identity = identity
 	if identity.Generation != previous.Generation {
-		p.generationStartedAt = p.now
+		p.tokenGate.SetGeneration(identity.Generation, p.now)
 		p.resetSnapshots()
 	}
 	if previous.Generation != 0 && identity.Generation != previous.Generation {
@@ -69,6 +71,7 @@ func (p *Partition) activateState() {
 // SetTopology replaces the nodes and layouts. current must not be modified afterwards.
 func (p *Partition) SetTopology(current *topology.Topology) {
 	p.topology, p.thirdVoterHosts = current, nil
+	p.tokenGate.SetTopology(current)
 	p.store.RaiseVersion(current.ClusterVersion)
 	for _, remote := range p.peers {
 		p.updatePeerSite(remote)

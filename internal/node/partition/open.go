@@ -98,7 +98,8 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 
 // Start is called once identity, with the incarnation of this process, is durable.
 func (p *Partition) Start(identity raftlog.Identity) {
-	p.identity, p.generationStartedAt = identity, p.environment.GetInstant()
+	p.identity = identity
+	p.tokenGate.SetGeneration(identity.Generation, p.environment.GetInstant())
 	p.resetSnapshots()
 	p.beginState()
 	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{

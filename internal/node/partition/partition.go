@@ -37,8 +37,6 @@ type Partition struct {
 
 	// now is the clock reading for the current input.
 	now env.Instant
-	// generationStartedAt is when this process entered the generation of identity.
-	generationStartedAt env.Instant
 	// proposalTime and proposalStamp are the results of readProposalClocks.
 	proposalTime  uint32
 	proposalStamp command.Stamp

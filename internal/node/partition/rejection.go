@@ -2,13 +2,9 @@ package partition
 
 import (
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // A leader sends an entry before its own disk has it, so a member in the other site can hold an entry of an earlier term
@@ -50,61 +46,4 @@ func (r *replica) mayHaveRevivableEntries() bool {
 		l.unconfirmedIndex = 0
 	}
 	return l.unconfirmedIndex != 0
-}
-
-func (r *replica) observeRecovery() {
-	term := r.group.GetTerm()
-	if term.GetRecoveryNumber() > r.observedTerm.GetRecoveryNumber() {
-		r.recoveredAt, r.isOpenedAfterRecovery = r.partition.now, r.observedTerm == 0
-	}
-	r.observedTerm = term
-}
-
-// isRecoveryBeyondWindow reports whether the first snapshot after the shard's last forced recovery is older than any call.
-func (r *replica) isRecoveryBeyondWindow() bool {
-	p := r.partition
-	state, _ := p.store.GetShardState(r.shard)
-	if state.Applied.Term.GetRecoveryNumber() != r.observedTerm.GetRecoveryNumber() {
-		return false
-	}
-	catalog := p.GetSnapshotCatalog()
-	first := catalog.FindAfterEpoch(state.RecoveredEpoch)
-	return !first.IsZero() && catalog.ExceedsAge(first.Epoch, p.environment.GetWallTime(), kv.DefaultDeduplicationWindow)
-}
-
-// findRecoveryAge returns the time since a promotion or a forced recovery that may have dropped the rejection of a later call
-// with the same request ID, or zero if request is known to be newer. r may be nil.
-func (p *Partition) findRecoveryAge(r *replica, request *command.Request) time.Duration {
-	if request.Generation != 0 && request.Generation < p.identity.Generation {
-		return max(p.now.Sub(p.generationStartedAt), 1)
-	}
-	if r == nil || r.recoveredAt == 0 {
-		return 0
-	}
-	switch age := max(p.now.Sub(r.recoveredAt), 1); {
-	case request.IsFromEarlierRelease:
-		// Its call began with a timeout of at most nine tenths of MaxWriteStall.
-		if !r.isOpenedAfterRecovery && command.IsClientCommand(request.Command) && p.settings.MaxWriteStall*9/10-request.Timeout >= age {
-			return age
-		}
-	case r.observedTerm.GetRecoveryNumber() == failover.ComputeFirstTerm(p.identity.Generation).GetRecoveryNumber():
-	case request.Generation != 0 && request.RecoveryID != command.MakeRecoveryID(r.observedTerm) && age < kv.DefaultDeduplicationWindow:
-		if !r.isOpenedAfterRecovery || !r.isRecoveryBeyondWindow() {
-			return age
-		}
-	}
-	return 0
-}
-
-// refuseEarlierCall answers a request with the result of findRecoveryAge.
-func (p *Partition) refuseEarlierCall(r *replica, w waiter, request *command.Request, age time.Duration) {
-	var recoveryID command.RecoveryID
-	if request.Generation >= p.identity.Generation { // Otherwise age is that of the promotion.
-		recoveryID = command.MakeRecoveryID(r.observedTerm)
-	}
-	p.runSerially(r.shard, func() {
-		response := p.makeResponse(command.CodeNotServing)
-		response.GenerationAge, response.RecoveryID = age, recoveryID
-		p.respond(&w, response)
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -27,11 +28,9 @@ type replica struct {
 	// siteCheckedConfig is the last result of correctSites.
 	siteCheckedConfig *raft.Config
 	// timerAt is when a replica that does not lead next campaigns, and inquiryAt when it asks about its removal.
-	inquiryAt env.Instant
-	timerAt   env.Instant
-	// recoveredAt is when this process first saw the promotion or the forced recovery that observedTerm follows, or zero.
-	recoveredAt  env.Instant
-	observedTerm base.Term
+	inquiryAt     env.Instant
+	timerAt       env.Instant
+	recoveryClock recoverytoken.ShardClock
 	// trimmedIndex is the index through which the archive has been trimmed.
 	trimmedIndex base.LogIndex
 	// lastJobIndex is that of the last job command that has entered the apply queue.
@@ -52,8 +51,6 @@ type replica struct {
 	isRemoved bool
 	// hasConflict is set if a leader lacked one of the replica's committed entries.
 	hasConflict bool
-	// isOpenedAfterRecovery is set if recoveredAt is only the first observation of a new or restarted replica.
-	isOpenedAfterRecovery bool
 	// hasPostponedInput keeps the remaining inputs of a parallel step behind one that must be handled serially.
 	hasPostponedInput bool
 	// group is embedded by value, which saves a cache miss for each input.
@@ -223,7 +220,7 @@ func (r *replica) flush() {
 
 // updateLeadership creates or ends the leadership state when the Raft role has changed.
 func (r *replica) updateLeadership() {
-	r.observeRecovery()
+	r.recoveryClock.ObserveTerm(r.group.GetTerm(), r.partition.now)
 	isLeader := r.group.GetRole() == raft.RoleLeader
 	if r.leadership != nil && (!isLeader || r.leadership.term != r.group.GetTerm()) {
 		r.endLeadership(command.CodeNotLeader)

@@ -86,8 +86,7 @@ func (p *Partition) startRequest(request *command.Request) {
 		}
 		return
 	}
-	if age := p.findRecoveryAge(r, request); age > 0 && p.checkLeader(r) == command.CodeOK {
-		p.refuseEarlierCall(r, w, request, age)
+	if r != nil && r.refuseEarlierCall(w, request) {
 		return
 	}
 	code := p.checkRequest(r, request)
@@ -188,7 +187,11 @@ func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 }
 
 func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
-	index, err := r.proposeCommand(request.Command)
+	data, code := r.checkTokenCondition(request)
+	if code != command.CodeOK {
+		return code
+	}
+	index, err := r.proposeCommand(data)
 	if err != nil {
 		return command.CodeNotLeader
 	}

@@ -9,7 +9,7 @@ import (
 // makeResponse returns the node's reusable response. Its state ID is read here, after the commit.
 func (p *Partition) makeResponse(code command.Code) *command.Response {
 	p.assertSerial()
-	p.response = command.Response{Code: code, Generation: p.identity.Generation, StateID: p.identity.StateID}
+	p.response = command.Response{Code: code, Generation: p.identity.Generation, StateID: p.identity.StateID, RecoveryToken: p.tokenGate.GetToken()}
 	if p.topology != nil {
 		p.response.TopologyVersion = p.topology.Version
 	}

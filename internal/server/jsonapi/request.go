@@ -15,6 +15,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 )
 
 // MaxDocumentSize bounds a request document. It holds client.MaxRequestSize bytes in base64.
@@ -49,6 +50,7 @@ type write struct {
 }
 
 type writeOptions struct {
+	IfRecoveryToken  uint64 `json:"if_recovery_token"`
 	RequestID        string `json:"request_id"`
 	RequireBothSites bool   `json:"require_both_sites"`
 }
@@ -87,6 +89,19 @@ func DecodeTransaction(data []byte) (*client.Transaction, error) {
 		return nil, err
 	}
 	return document.convert()
+}
+
+// SetRecoveryCondition sets transaction.IfRecoveryToken from the text of a header or a flag, which must agree with a document.
+func SetRecoveryCondition(transaction *client.Transaction, text string) error {
+	token, err := recoverytoken.ParseToken(text)
+	if err != nil {
+		return err
+	}
+	if transaction.IfRecoveryToken != 0 && transaction.IfRecoveryToken != uint64(token) {
+		return fmt.Errorf("recovery token=%d differs from the document's if_recovery_token=%d", token, transaction.IfRecoveryToken)
+	}
+	transaction.IfRecoveryToken = uint64(token)
+	return nil
 }
 
 // DecodeBatch parses a batch document.
@@ -230,7 +245,7 @@ func (w write) convertContents() (client.Write, error) {
 }
 
 func (o writeOptions) newTransaction() *client.Transaction {
-	return &client.Transaction{RequestID: []byte(o.RequestID), RequireBothSites: o.RequireBothSites}
+	return &client.Transaction{RequestID: []byte(o.RequestID), RequireBothSites: o.RequireBothSites, IfRecoveryToken: o.IfRecoveryToken}
 }
 
 func (t *transaction) convert() (*client.Transaction, error) {

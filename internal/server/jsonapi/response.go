@@ -14,9 +14,10 @@ import (
 type Item struct {
 	Key
 	Value
-	Version   uint64    `json:"version"`
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	TTL       *string   `json:"ttl,omitempty"`
+	Version       uint64    `json:"version"`
+	ExpiresAt     time.Time `json:"expires_at,omitzero"`
+	TTL           *string   `json:"ttl,omitempty"`
+	RecoveryToken uint64    `json:"recovery_token,omitzero"`
 }
 
 // WriteResult is a client.WriteResult.
@@ -27,8 +28,9 @@ type WriteResult struct {
 	Shard     uint32      `json:"shard"`
 	Version   uint64      `json:"version"`
 	// Replayed is left out, so that a retry returns the same document as the first attempt.
-	Replayed bool    `json:"-"`
-	Counters []int64 `json:"counters,omitempty"`
+	Replayed      bool    `json:"-"`
+	Counters      []int64 `json:"counters,omitempty"`
+	RecoveryToken uint64  `json:"recovery_token,omitzero"`
 }
 
 // Error is a client.Error.
@@ -41,6 +43,9 @@ type Error struct {
 	CurrentVersion  *uint64        `json:"current_version,omitempty"`
 	FailedWrite     *int           `json:"failed_write,omitempty"`
 	CurrentValue    *int64         `json:"current_value,omitempty"`
+	StateID         uint64         `json:"state_id,omitzero"`
+	BothSites       *bool          `json:"both_sites,omitempty"`
+	RecoveryToken   uint64         `json:"recovery_token,omitzero"`
 }
 
 // OperationResult has exactly one of its fields.
@@ -91,7 +96,7 @@ func EstimateEncodedSize(data []byte) int {
 
 // MakeItem converts item.
 func MakeItem(item client.Item) Item {
-	result := Item{Version: item.Version, ExpiresAt: item.ExpiresAt}
+	result := Item{Version: item.Version, ExpiresAt: item.ExpiresAt, RecoveryToken: item.RecoveryToken}
 	if item.TTL != 0 {
 		result.TTL = new(item.TTL.String())
 	}
@@ -103,6 +108,10 @@ func MakeItem(item client.Item) Item {
 // MakeError converts failure.
 func MakeError(failure *client.Error) Error {
 	result := Error{Code: failure.Code, Outcome: failure.Outcome, Message: failure.Message, RequestID: string(failure.RequestID)}
+	result.RecoveryToken = failure.RecoveryToken
+	if failure.IsRejection {
+		result.StateID, result.BothSites = failure.StateID, &failure.BothSites
+	}
 	switch failure.Code {
 	case client.CodeConditionFailed:
 		result.FailedCondition, result.CurrentVersion = &failure.FailedCondition, &failure.CurrentVersion

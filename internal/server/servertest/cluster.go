@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/poller/pollertest"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -142,6 +143,7 @@ func (n *Node) SubmitRequests(requests []command.Request) {
 		if response != nil {
 			current := n.GetTopology()
 			response.Generation, response.TopologyVersion = current.Generation, current.Version
+			response.RecoveryToken = recoverytoken.ComputeToken(current)
 			response.StateID = max(response.StateID, base.InitialStateID)
 			request.Responder.Respond(request.Tag, response)
 		}

@@ -124,10 +124,14 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if isHeld, err := b.startClientCommand(handle, entry); isHeld || err != nil {
 		return command.Result{Status: command.StatusWritesHeld}, err
 	}
+	data, err := b.unwrapReplayOnly(handle, entry.Data)
+	if err != nil {
+		return command.Result{}, err
+	}
 	if len(b.command.RequestID) == 0 {
 		return b.executeCommand(handle, version)
 	}
-	result, err := b.executeRequest(handle, command.ComputeFingerprint(entry.Data), version)
+	result, err := b.executeRequest(handle, command.ComputeFingerprint(data), version)
 	if err == nil && result.Status == command.StatusPartlyReverted {
 		if isExempt, err := b.isCommandExempt(handle); isExempt || err != nil {
 			return result, err
@@ -163,7 +167,7 @@ func (b *Batch) executeRequest(handle *shardHandle, fingerprint uint64, version 
 		return command.Result{Status: command.StatusPartlyReverted}, nil
 	}
 	result, err := b.executeCommand(handle, version)
-	if err == nil {
+	if err == nil && b.command.ReplayOnly == nil {
 		b.recordRequest(handle, requestID, requestHash, requestRecord{fingerprint: fingerprint, result: result, epoch: b.epoch})
 		b.recordRewindRequest(handle, &command.RequestRecord{RequestID: requestID, Fingerprint: fingerprint, Result: result})
 	}
@@ -172,6 +176,9 @@ func (b *Batch) executeRequest(handle *shardHandle, fingerprint uint64, version 
 
 // executeCommand checks the conditions of b.command and performs its writes.
 func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (command.Result, error) {
+	if b.command.ReplayOnly != nil {
+		return command.Result{Status: command.StatusRecoveryTokenChanged}, nil
+	}
 	var largeValueVersions map[string]base.Version // A repeated condition must not read such a value again.
 	for index, condition := range b.command.Conditions {
 		if known, isKnown := largeValueVersions[string(condition.Key)]; isKnown && known == condition.Version {

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
@@ -46,12 +47,16 @@ type deduplicationClock struct {
 	// expiry is independent of the other fields. It is stored, copied and compared with them.
 	expiry expiryClock
 	lost   lostRequests
+	// recoveryToken is the highest one of any command.ReplayOnly. It is independent too.
+	recoveryToken recoverytoken.Token
 }
 
-// These bits are set in the encoded lastTime if the expiry clock (version.V3) or the lostRequests (version.V4) follow it.
+// These bits are set in the encoded lastTime if the expiry clock (version.V3), the lostRequests (version.V4) or the
+// recoveryToken (version.V5) follow it.
 const (
-	expiryClockBit  = 1 << 32
-	lostRequestsBit = 1 << 33
+	expiryClockBit   = 1 << 32
+	lostRequestsBit  = 1 << 33
+	recoveryTokenBit = 1 << 40
 )
 
 func computeStep(windowSeconds uint32) uint32 { return max(1, windowSeconds/stepsPerWindow) }
@@ -74,6 +79,9 @@ func (c *deduplicationClock) appendTo(buffer []byte) []byte {
 	if c.lost.ranges != "" {
 		flaggedTime |= lostRequestsBit
 	}
+	if c.recoveryToken != 0 {
+		flaggedTime |= recoveryTokenBit
+	}
 	if c.expiry.isStarted() {
 		buffer = c.expiry.appendTo(codec.AppendUvarint(buffer, flaggedTime|expiryClockBit))
 	} else {
@@ -81,6 +89,9 @@ func (c *deduplicationClock) appendTo(buffer []byte) []byte {
 	}
 	if c.lost.ranges != "" {
 		buffer = c.lost.appendTo(buffer)
+	}
+	if c.recoveryToken != 0 {
+		buffer = codec.AppendUvarint(buffer, c.recoveryToken)
 	}
 	for _, value := range [...]uint32{c.period, c.age, c.recordCounts[0], c.recordCounts[1], c.recordCounts[2]} {
 		buffer = codec.AppendUvarint(buffer, value)
@@ -96,6 +107,9 @@ func readClock(reader *codec.Reader) deduplicationClock {
 	}
 	if flaggedTime&lostRequestsBit != 0 {
 		c.lost = readLostRequests(reader)
+	}
+	if flaggedTime&recoveryTokenBit != 0 {
+		c.recoveryToken = recoverytoken.Token(reader.ReadUvarint())
 	}
 	for _, value := range [...]*uint32{&c.period, &c.age, &c.recordCounts[0], &c.recordCounts[1], &c.recordCounts[2]} {
 		*value = uint32(reader.ReadUvarint())

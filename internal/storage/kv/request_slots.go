@@ -124,7 +124,7 @@ func (b *Batch) repeatRequest(handle *shardHandle, fingerprint uint64, version b
 		return command.Result{Status: command.StatusPartlyReverted}, nil // The record of a later execution may be lost.
 	}
 	result, err := b.executeCommand(handle, version)
-	if err == nil {
+	if err == nil && b.command.ReplayOnly == nil {
 		b.storeSlot(handle, freeSlot, &command.RequestRecord{RequestID: b.command.RequestID, Fingerprint: fingerprint, Result: result})
 	}
 	return result, err

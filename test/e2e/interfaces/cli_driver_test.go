@@ -24,7 +24,7 @@ func newCLIDriver(tb testing.TB, cluster *devcluster.Cluster) cliDriver {
 var (
 	exitCodesByCode = map[client.Code]int{
 		client.CodeInvalid: 2, client.CodeLimitExceeded: 2, client.CodeNotFound: 4, client.CodeConditionFailed: 5,
-		client.CodeOutOfBounds: 5,
+		client.CodeOutOfBounds: 5, client.CodeRecoveryTokenChanged: 5,
 	}
 	failurePattern   = regexp.MustCompile(`(\w+) \((not-applied|outcome-unknown)`)
 	conditionPattern = regexp.MustCompile(`condition index=(\d+) does not hold: current version=(\d+)`)
@@ -74,6 +74,9 @@ func (d cliDriver) WriteKey(ctx context.Context, transaction *client.Transaction
 	}
 	if write.TTL != 0 {
 		arguments = append(arguments, "--ttl="+formatTTL(write))
+	}
+	if transaction.IfRecoveryToken != 0 {
+		arguments = append(arguments, fmt.Sprint("--if-recovery-token=", transaction.IfRecoveryToken))
 	}
 	if transaction.RequestID != nil {
 		arguments = append(arguments, "--request-id", string(transaction.RequestID))

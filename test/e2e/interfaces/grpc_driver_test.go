@@ -27,6 +27,7 @@ func convertErrorMessage(message *twinkvv1.Error) error {
 		Code: client.Code(message.Code), Outcome: client.Outcome(message.Outcome), Message: message.Message,
 		RequestID: message.RequestId, FailedCondition: int(message.FailedCondition), CurrentVersion: message.CurrentVersion,
 		FailedWrite: int(message.FailedWrite), CurrentValue: message.CurrentValue,
+		StateID: message.StateId, BothSites: message.BothSites, RecoveryToken: message.RecoveryToken,
 	}
 }
 
@@ -39,20 +40,23 @@ func convertStatus(err error) error {
 
 func convertGetResponse(key []byte, response *twinkvv1.GetResponse) (client.Item, error) {
 	if !response.Found {
-		return client.Item{}, &client.Error{Code: client.CodeNotFound, Outcome: client.OutcomeNotApplied}
+		return client.Item{}, &client.Error{Code: client.CodeNotFound, Outcome: client.OutcomeNotApplied, RecoveryToken: response.RecoveryToken}
 	}
-	return client.Item{Key: key, Value: response.Value, Version: response.Version, ExpiresAt: parseExpiry(response.ExpiresAt)}, nil
+	return client.Item{
+		Key: key, Value: response.Value, Version: response.Version, ExpiresAt: parseExpiry(response.ExpiresAt), RecoveryToken: response.RecoveryToken,
+	}, nil
 }
 
 func convertWriteResponse(response *twinkvv1.WriteResponse, err error) (client.WriteResult, error) {
 	return client.WriteResult{
 		StateID: response.GetStateId(), Mode: client.Mode(response.GetMode()), BothSites: response.GetBothSites(),
-		Shard: response.GetShard(), Version: response.GetVersion(), Counters: response.GetCounters(),
+		Shard: response.GetShard(), Version: response.GetVersion(), Counters: response.GetCounters(), RecoveryToken: response.GetRecoveryToken(),
 	}, convertStatus(err)
 }
 
 func makeTransactionMessage(transaction *client.Transaction) *twinkvv1.Transaction {
 	message := &twinkvv1.Transaction{RequestId: transaction.RequestID, RequireBothSites: transaction.RequireBothSites}
+	message.IfRecoveryToken = transaction.IfRecoveryToken
 	for _, condition := range transaction.Conditions {
 		message.Conditions = append(message.Conditions, &twinkvv1.Condition{Key: condition.Key, Version: condition.Version})
 	}
@@ -77,11 +81,13 @@ func makeWriteOperation(transaction *client.Transaction) *twinkvv1.Operation {
 			put.IfVersion = &condition.Version
 		}
 	}
+	put.IfRecoveryToken = transaction.IfRecoveryToken
 	if put.Ttl = formatTTL(write); !write.Delete {
 		return &twinkvv1.Operation{Kind: &twinkvv1.Operation_Put{Put: put}}
 	}
 	return &twinkvv1.Operation{Kind: &twinkvv1.Operation_Delete{Delete: &twinkvv1.DeleteRequest{
 		Key: put.Key, IfVersion: put.IfVersion, IfAbsent: put.IfAbsent, RequestId: put.RequestId, RequireBothSites: put.RequireBothSites,
+		IfRecoveryToken: put.IfRecoveryToken,
 	}}}
 }
 

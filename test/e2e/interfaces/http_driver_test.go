@@ -18,7 +18,7 @@ type httpDriver struct{ baseURL string }
 
 var httpStatusesByCode = map[client.Code]int{
 	client.CodeNotFound: 404, client.CodeConditionFailed: 412, client.CodeLimitExceeded: 413, client.CodeInvalid: 400,
-	client.CodeOutOfBounds: 412, client.CodeOverflow: 409, client.CodeNotInteger: 409,
+	client.CodeOutOfBounds: 412, client.CodeOverflow: 409, client.CodeNotInteger: 409, client.CodeRecoveryTokenChanged: 412,
 	client.CodeRequestIDReused: 422, client.CodeSecondaryUnavailable: 503, client.CodeForbidden: 403,
 }
 
@@ -53,7 +53,8 @@ func (d httpDriver) Get(ctx context.Context, key []byte) (client.Item, error) {
 		return client.Item{}, err
 	}
 	version, err := strconv.ParseUint(strings.Trim(header.Get("ETag"), `"`), 10, 64)
-	return client.Item{Key: key, Value: value, Version: version, ExpiresAt: parseExpiry(header.Get("Twinkv-Expires-At"))}, err
+	token, _ := strconv.ParseUint(header.Get("Twinkv-Recovery-Token"), 10, 64) // An absent header counts as zero.
+	return client.Item{Key: key, Value: value, Version: version, ExpiresAt: parseExpiry(header.Get("Twinkv-Expires-At")), RecoveryToken: token}, err
 }
 
 func (d httpDriver) WriteKey(ctx context.Context, transaction *client.Transaction) (client.WriteResult, error) {
@@ -70,6 +71,9 @@ func (d httpDriver) WriteKey(ctx context.Context, transaction *client.Transactio
 	}
 	if write.TTL != 0 {
 		header.Set("Twinkv-TTL", formatTTL(write))
+	}
+	if transaction.IfRecoveryToken != 0 {
+		header.Set("Twinkv-If-Recovery-Token", fmt.Sprint(transaction.IfRecoveryToken))
 	}
 	if transaction.RequestID != nil {
 		header.Set("Idempotency-Key", string(transaction.RequestID))

@@ -50,7 +50,10 @@ func makeTransactionObject(transaction *client.Transaction) object {
 		writes = append(writes, makeWriteObject(write))
 		writes[len(writes)-1]["delete"] = write.Delete
 	}
-	return object{"conditions": conditions, "writes": writes, "request_id": string(transaction.RequestID), "require_both_sites": transaction.RequireBothSites}
+	return object{
+		"conditions": conditions, "writes": writes, "request_id": string(transaction.RequestID),
+		"require_both_sites": transaction.RequireBothSites, "if_recovery_token": transaction.IfRecoveryToken,
+	}
 }
 
 func makeOperationObject(operation client.Operation) object {
@@ -63,6 +66,7 @@ func makeOperationObject(operation client.Operation) object {
 	}
 	document := makeWriteObject(transaction.Writes[0])
 	document["request_id"], document["require_both_sites"] = string(transaction.RequestID), transaction.RequireBothSites
+	document["if_recovery_token"] = transaction.IfRecoveryToken
 	for _, condition := range transaction.Conditions {
 		if condition.Version == 0 {
 			document["if_absent"] = true
@@ -91,26 +95,31 @@ func encodeBatch(operations []client.Operation) []byte {
 }
 
 type itemDocument struct {
-	Key         string    `json:"key"`
-	KeyBase64   []byte    `json:"key_base64"`
-	Value       string    `json:"value"`
-	ValueBase64 []byte    `json:"value_base64"`
-	ExpiresAt   time.Time `json:"expires_at"`
-	Version     uint64    `json:"version"`
+	Key           string    `json:"key"`
+	KeyBase64     []byte    `json:"key_base64"`
+	Value         string    `json:"value"`
+	ValueBase64   []byte    `json:"value_base64"`
+	ExpiresAt     time.Time `json:"expires_at"`
+	Version       uint64    `json:"version"`
+	RecoveryToken uint64    `json:"recovery_token"`
 }
 
 func (d itemDocument) convert() client.Item {
-	return client.Item{Key: append(d.KeyBase64, d.Key...), Value: append(d.ValueBase64, d.Value...), Version: d.Version, ExpiresAt: d.ExpiresAt}
+	return client.Item{
+		Key: append(d.KeyBase64, d.Key...), Value: append(d.ValueBase64, d.Value...), Version: d.Version, ExpiresAt: d.ExpiresAt,
+		RecoveryToken: d.RecoveryToken,
+	}
 }
 
 type writeDocument struct {
-	StateID   uint64      `json:"state_id"`
-	Mode      client.Mode `json:"mode"`
-	BothSites bool        `json:"both_sites"`
-	Shard     uint32      `json:"shard"`
-	Version   uint64      `json:"version"`
-	Replayed  bool        `json:"-"`
-	Counters  []int64     `json:"counters"`
+	StateID       uint64      `json:"state_id"`
+	Mode          client.Mode `json:"mode"`
+	BothSites     bool        `json:"both_sites"`
+	Shard         uint32      `json:"shard"`
+	Version       uint64      `json:"version"`
+	Replayed      bool        `json:"-"`
+	Counters      []int64     `json:"counters"`
+	RecoveryToken uint64      `json:"recovery_token"`
 }
 
 type errorDocument struct {
@@ -121,6 +130,9 @@ type errorDocument struct {
 	CurrentVersion  uint64         `json:"current_version"`
 	FailedWrite     int            `json:"failed_write"`
 	CurrentValue    int64          `json:"current_value"`
+	StateID         uint64         `json:"state_id"`
+	BothSites       bool           `json:"both_sites"`
+	RecoveryToken   uint64         `json:"recovery_token"`
 }
 
 func (d *errorDocument) convert() error {
@@ -129,7 +141,7 @@ func (d *errorDocument) convert() error {
 	}
 	return &client.Error{
 		Code: d.Code, Outcome: d.Outcome, Message: d.Message, FailedCondition: d.FailedCondition, CurrentVersion: d.CurrentVersion,
-		FailedWrite: d.FailedWrite, CurrentValue: d.CurrentValue,
+		FailedWrite: d.FailedWrite, CurrentValue: d.CurrentValue, StateID: d.StateID, BothSites: d.BothSites, RecoveryToken: d.RecoveryToken,
 	}
 }
 

@@ -99,7 +99,10 @@ func checkSingleKey(c checker) {
 		c.requireAbsent(key)
 		for _, value := range [][]byte{[]byte("text\r\n"), {}, {0, 0xff}} {
 			result := c.writeKey(client.NewPut(key, value, client.RequireBothSites()))
-			expected := client.WriteResult{StateID: 1, Mode: client.ModeSync, BothSites: true, Shard: uint32(topology.ComputeShard(key, 64)), Version: result.Version}
+			expected := client.WriteResult{
+				StateID: 1, Mode: client.ModeSync, BothSites: true, Shard: uint32(topology.ComputeShard(key, 64)), Version: result.Version,
+				RecoveryToken: firstRecoveryToken,
+			}
 			require.Equal(c.t, expected, result)
 			require.Greater(c.t, result.Version, previousVersion)
 			c.requireValue(key, value, result.Version)
@@ -181,7 +184,7 @@ func checkBatch(c checker) {
 		codes = append(codes, client.GetCode(result.Err))
 	}
 	require.Equal(c.t, []client.Code{"", client.CodeNotFound, client.CodeConditionFailed, client.CodeLimitExceeded, "", "", ""}, codes)
-	require.Equal(c.t, client.Item{Key: existing, Value: []byte("1"), Version: version}, results[0].Item)
+	require.Equal(c.t, client.Item{Key: existing, Value: []byte("1"), Version: version, RecoveryToken: firstRecoveryToken}, results[0].Item)
 	c.requireAbsent(deleted)
 	c.requireValue(c.makeKey("new"), []byte("2"), results[5].Write.Version)
 	c.requireValue(c.makeKey("{t}b"), nil, results[6].Write.Version)
@@ -291,6 +294,7 @@ func checkWritesWithoutSecondary(c checker) {
 	c.requireRefusal(client.CodeSecondaryUnavailable, err)
 	c.requireAbsent(key)
 	result := c.writeKey(client.NewPut(key, []byte("1")))
-	require.Equal(c.t, client.WriteResult{StateID: 2, Mode: client.ModeAsync, Shard: result.Shard, Version: result.Version}, result)
+	expected := client.WriteResult{StateID: 2, Mode: client.ModeAsync, Shard: result.Shard, Version: result.Version, RecoveryToken: firstRecoveryToken}
+	require.Equal(c.t, expected, result)
 	c.requireValue(key, []byte("1"), result.Version)
 }

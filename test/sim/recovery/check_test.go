@@ -33,6 +33,11 @@ func (s *scenario) checkResult(a *account, c *call, response *command.Response) 
 			s.promotion.rejectedKeys[string(write.Key)] = true
 		}
 	}
+	if result.Status == command.StatusRecoveryTokenChanged {
+		t.answeredAt = s.GetTime()
+		s.checkTokenRejection(a, c, response)
+		return
+	}
 	hasResult := func(e *execution) bool { return e.hasResult(result) }
 	// A replay can also be the first result of an earlier attempt of c.
 	if result.Status != command.StatusApplied || !result.Replayed || !slices.ContainsFunc(present, hasResult) {

@@ -52,7 +52,7 @@ func (s *scenario) sendAttempt(a *account, c *call) {
 		isUnknown := response.Code.IsOutcomeUnknown() && c.transaction != nil
 		switch {
 		case response.Code == command.CodeOK:
-			a.call = nil
+			a.call, s.recoveryToken = nil, max(s.recoveryToken, response.RecoveryToken)
 			c.handleResponse(response)
 		case c.request.RequireBothSites && !isUnknown: // The model expects that it never takes effect.
 			a.call = nil
@@ -170,6 +170,7 @@ func (s *scenario) drawTransaction(a *account) *transaction {
 
 func (s *scenario) startTransaction(a *account, t *transaction, requiresBothSites bool) {
 	c := &call{transaction: t, request: command.Request{Command: command.AppendCommand(nil, &t.Command), RequireBothSites: requiresBothSites}}
+	c.request.Claim = s.makeCondition(t)
 	c.handleResponse = func(response *command.Response) { s.checkResult(a, c, response) }
 	s.startCall(a, c)
 }

@@ -35,7 +35,7 @@ var requiredCounts = []string{
 	"export", "reconcile", "reconciled transaction", "conflict key_changed", "rejoin", "switchover",
 	"full backup", "incremental backup", "incremental backup without history",
 	"restore into a new cluster", "restore --prefix", "restore --overwrite", "restore --as-of", "revert", "salvage",
-	"replayed retry", "retry after the expiry of its request ID", "retry of an absent transaction",
+	"delayed call with an outdated token", "replayed retry", "retry after the expiry of its request ID", "retry of an absent transaction",
 	"both-sites answer in sync", "both-sites answer outside sync", "interrupted command", "restart during a command",
 	"shard of dr recover", "shard of dr import", "transaction lost by dr recover", "refusal: forced recovery without a site",
 	"node remove", "store deleted by a purge", "store kept by a purge", "failed read", "read of an expired key",

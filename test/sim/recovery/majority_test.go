@@ -86,6 +86,9 @@ func (s *scenario) runMajorityLoss() {
 	s.sendRejectedWrites() // An abandoned attempt cannot commit after them.
 	s.checkMajorityLoss(l)
 	s.historyStartedAt = s.GetTime()
+	if len(l.report.Shards) > 0 {
+		s.deliverDelayedCalls()
+	}
 	stopTraffic := s.startTraffic()
 	s.RunFor(s.DrawDuration(0, 3*time.Second))
 	stopTraffic()

@@ -133,6 +133,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	}
 	s.checkPromotion(p, o.diverged, stoppedAt)
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
+	s.deliverDelayedCalls()
 }
 
 // findUndecidedShards returns the shards in which the secondary site has an uncommitted command, and primarySite has a later term.

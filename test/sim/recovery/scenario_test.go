@@ -13,6 +13,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -51,6 +52,7 @@ type scenario struct {
 	// nextSteps precede the next random step.
 	nextSteps []func()
 	storeModel
+	tokenModel
 }
 
 // step is an action of the operator or of the clients. No call is in progress before or after it.
@@ -104,6 +106,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	s.Cluster, s.bridge.cluster = c, c
 	s.promotion, s.areWritesHeld, s.isClusterLost = nil, false, false
 	s.storeModel = storeModel{mayBeKept: map[*disk.Memory]bool{}}
+	s.tokenModel = tokenModel{firstTokens: map[*transaction]recoverytoken.Token{}}
 	if previous != nil {
 		s.replaceCluster(previous.GetTime())
 	}

@@ -1,0 +1,126 @@
+package interfaces_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+// firstRecoveryToken is that of a new cluster.
+const firstRecoveryToken = 100_000_000
+
+func newInsert(key string, recoveryToken uint64) *client.Transaction {
+	return client.NewPut([]byte(key), []byte("1"), client.IfAbsent(), client.WithRequestID([]byte(key)), client.IfRecoveryToken(recoveryToken))
+}
+
+func requireError(t *testing.T, err error, expected client.Code) *client.Error {
+	failure, isFailure := errors.AsType[*client.Error](err)
+	require.True(t, isFailure, "error=%v, expected code=%s", err, expected)
+	require.Equal(t, expected, failure.Code, err)
+	require.Equal(t, client.OutcomeNotApplied, failure.Outcome)
+	return failure
+}
+
+// checkOutdatedToken sends every kind of write through d with a token from before a promotion.
+func checkOutdatedToken(t *testing.T, d namedDriver, outdated, current uint64) {
+	commitInBatch := func(ctx context.Context, transaction *client.Transaction) (client.WriteResult, error) {
+		results, err := d.RunBatch(ctx, []client.Operation{{Transaction: transaction}})
+		require.NoError(t, err)
+		return results[0].Write, results[0].Err
+	}
+	for _, commit := range []func(context.Context, *client.Transaction) (client.WriteResult, error){d.WriteKey, d.Commit, commitInBatch} {
+		replayed, err := commit(t.Context(), newInsert("kept-"+d.name, outdated))
+		require.NoError(t, err, d.name)
+		require.Equal(t, current, replayed.RecoveryToken, d.name)
+		deletion := client.NewDelete([]byte("kept-"+d.name), client.IfRecoveryToken(outdated))
+		for _, write := range []*client.Transaction{newInsert("dropped-"+d.name, outdated), deletion} {
+			rejection := requireError(t, getError(commit(t.Context(), write)), client.CodeRecoveryTokenChanged)
+			if d.name != "cli" { // It prints only the message of an error.
+				require.Equal(t, current, rejection.RecoveryToken, d.name)
+				require.Equal(t, replayed.StateID, rejection.StateID, d.name)
+				require.False(t, rejection.BothSites, d.name)
+			}
+		}
+	}
+}
+
+func TestRecoveryTokenAcrossPromotion(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{ShardCount: 4})
+	proxy := f.StartProxy()
+	drivers := append(connectDrivers(f, "west-1"),
+		namedDriver{newGRPCDriver(t, proxy.GRPCAddress), "grpc-proxy"}, namedDriver{httpDriver{"http://" + proxy.HTTPAddress}, "http-proxy"})
+	token := drivers[0].driver.(goDriver).GetRecoveryToken()
+	require.EqualValues(t, firstRecoveryToken, token)
+	for _, d := range drivers {
+		key := "kept-" + d.name
+		absent := requireError(t, getError(d.Get(f.Context, []byte(key))), client.CodeNotFound)
+		result, err := d.WriteKey(f.Context, newInsert(key, token))
+		require.NoError(t, err, d.name)
+		item, err := d.Get(f.Context, []byte(key))
+		require.NoError(t, err, d.name)
+		require.Equal(t, []uint64{token, token}, []uint64{result.RecoveryToken, item.RecoveryToken}, d.name)
+		rejection := requireError(t, getError(d.WriteKey(f.Context, client.NewDelete([]byte(key), client.IfAbsent()))), client.CodeConditionFailed)
+		if d.name != "cli" {
+			require.Equal(t, []uint64{token, token, result.StateID}, []uint64{absent.RecoveryToken, rejection.RecoveryToken, rejection.StateID}, d.name)
+			require.True(t, rejection.BothSites, d.name)
+		}
+	}
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
+	for _, d := range drivers {
+		require.NoError(t, getError(drivers[0].Commit(f.Context, newInsert("dropped-"+d.name, token))))
+	}
+	require.NoError(t, getError(drivers[0].Commit(f.Context, newInsert("reapplied", token))))
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	f.RunCommand("dr", "promote")
+
+	for _, d := range drivers {
+		result, err := d.WriteKey(f.Context, newInsert("new-"+d.name, 0))
+		require.NoError(t, err, "the first write without a token on the idle connection of %s", d.name)
+		require.Greater(t, result.RecoveryToken, token)
+		checkOutdatedToken(t, d, token, result.RecoveryToken)
+	}
+
+	exportPath := filepath.Join(t.TempDir(), "dropped.jsonl")
+	export := devtest.RunCommand(t, f.Cluster, "dr", "reconcile", filepath.Join(f.Cluster.GetDirectory(), "data"))
+	require.NoError(t, os.WriteFile(exportPath, []byte(export.Stdout), 0o600))
+	applied := devtest.RunCommand(t, f.Cluster, "dr", "reconcile", "apply", exportPath)
+	require.NoError(t, getError(drivers[0].Commit(f.Context, newInsert("reapplied", token))), applied.Stderr)
+	for _, d := range drivers {
+		requireError(t, getError(d.Get(f.Context, []byte("dropped-"+d.name))), client.CodeNotFound)
+	}
+}
+
+func TestInvalidRecoveryTokenIsRefused(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{ShardCount: 1})
+	d := httpDriver{"http://" + f.FindServer("east-1").HTTPAddress}
+	for _, test := range []struct{ method, path, token, body, expected string }{
+		{http.MethodPut, "/v1/kv/key", "null", "", "expected the recovery_token of a response"},
+		{http.MethodPut, "/v1/kv/key", "0", "", "expected the recovery_token of a response"},
+		{http.MethodPut, "/v1/kv/key", "", "", "expected one non-empty value"},
+		{http.MethodPut, "/v1/kv/key", "900000000", "", "may belong to another cluster"},
+		{http.MethodGet, "/v1/kv/key", "100000000", "", "applies only to writes"},
+		{http.MethodPost, "/v1/batch", "100000000", "{}", "use the field of the document"},
+		{http.MethodPost, "/v1/txn", "100000000", `{"if_recovery_token":5}`, "differs from the document's"},
+	} {
+		header := http.Header{"Twinkv-If-Recovery-Token": {test.token}, "Twinkv-Timeout": {"2s"}}
+		require.ErrorContains(t, getError(d.sendRequest(f.Context, test.method, test.path, header, []byte(test.body))), test.expected)
+	}
+	requireError(t, getError(d.Commit(f.Context, newInsert("key", 1<<53))), client.CodeInvalid)
+	f.RequireRefusal(2, "--if-recovery-token", "put", "key", "value", "--if-recovery-token=")
+	requireError(t, getError(d.Get(f.Context, []byte("key"))), client.CodeNotFound)
+}
