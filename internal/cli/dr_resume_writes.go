@@ -9,8 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -24,8 +22,8 @@ func newResumeWritesCommand(globals *globalFlags) *cobra.Command {
 	}
 	command := &cobra.Command{
 		Use: "resume-writes", Short: "Accept client writes after 'dr promote --hold-writes'", Args: cobra.NoArgs,
-		Long: "Resume-writes first asks each shard whether an interrupted 'dr reconcile apply' has left part of a transaction.\n" +
-			"If so, it changes nothing, and the same apply must run again.",
+		Long: "Resume-writes ends the hold in every shard. It changes nothing if an interrupted 'dr reconcile apply' of an earlier\n" +
+			"release has left part of a transaction: apply the same files again first.",
 		PostRun: makeStepPrinter(globals, makeStepAfterResume),
 	}
 	flags := addCoordinatorFlags(command, globals)
@@ -65,31 +63,22 @@ func (f *coordinatorFlags) newReapplier(command *cobra.Command) (*failover.Reapp
 
 // releaseHeldShards follows the resumption, so that a shard without a leader delays no other shard's writes.
 func releaseHeldShards(stderr io.Writer, reapplier *failover.Reapplier, plan *failoverpb.Plan) {
-	if _, err := reconcile.RunHoldAction(reapplier, plan, command.HoldRelease); err != nil {
+	if err := reconcile.ReleaseInterruptedShards(reapplier, plan); err != nil {
 		fmt.Fprintf(stderr, "Warning: %s\nIf such a shard has only part of a transaction, it holds its writes until this command runs again.\n",
 			escapeControls(err.Error()))
 	}
 }
 
 // checkWholeTransactions fails if resumed writes could build on part of a transaction.
-func checkWholeTransactions(reapplier *failover.Reapplier, plan *failoverpb.Plan) (err error) {
+func checkWholeTransactions(reapplier *failover.Reapplier, plan *failoverpb.Plan) error {
 	const override = "pass --confirm-data-loss CLUSTER_NAME"
-	var shards []base.ShardID
-	outcome := "writes stay held"
-	if reapplier.AreWritesHeld() {
-		shards, err = reconcile.ListPartlyAppliedShards(reapplier, plan)
-	} else {
-		shards, err = reconcile.RunHoldAction(reapplier, plan, command.HoldQuery)
-		outcome = "writes are already resumed, except in a shard that has only part of a transaction"
-	}
+	shards, err := reconcile.ListInterruptedShards(reapplier, plan)
 	if err != nil {
-		return fmt.Errorf("check for an interrupted 'dr reconcile apply': %w; %s\nStart the nodes of those shards, or %s", err, outcome, override)
+		return fmt.Errorf("check for an interrupted 'dr reconcile apply': %w; nothing is changed\nStart the nodes of those shards, or %s", err, override)
 	}
 	if len(shards) > 0 {
-		return fmt.Errorf("'dr reconcile apply' has processed only part of a transaction in these shards, so writes stay held: %s\n"+
-			"Run it to its end with the same files. If they are lost, %s\n"+
-			"A shard whose progress a salvage has dropped also needs that flag, after you resolve its progress_lost conflicts",
-			formatList(shards), override)
+		return fmt.Errorf("'dr reconcile apply' of an earlier release has left part of a transaction in these shards, so writes stay held: %s\n"+
+			"Apply the same files again. If they are lost, or the transaction has the conflict progress_lost, %s", formatList(shards), override)
 	}
 	return nil
 }

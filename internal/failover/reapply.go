@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -21,14 +22,46 @@ const (
 	maxReapplySize  = 1 << 20
 )
 
-// ReapplicationQueue is the work of one shard. Results grows until it has one element for each of Commands.
+// maxImmediatePollCount is the number of polls of a running job after which each further one waits for a retry. A poll is a log
+// entry, so it takes about as long as a batch of steps.
+const maxImmediatePollCount = 50_000
+
+// ReapplicationQueue is the work of one shard.
 type ReapplicationQueue struct {
-	Shard    base.ShardID
-	Commands []command.Reapplication
-	Results  []command.Result
+	Shard base.ShardID
+	// Commands are encoded, and have a command.Reapplication or belong to a command.JobReapplication.
+	Commands [][]byte
+	// Results grows until it has one element for each of Commands, or one which shows that the shard lacks an earlier command.
+	// That of a commit is the outcome of its job.
+	Results   []command.Result
+	pollCount int
+	isStopped bool
 }
 
-func (q *ReapplicationQueue) isFinished() bool { return len(q.Results) == len(q.Commands) }
+func (q *ReapplicationQueue) isFinished() bool {
+	return q.isStopped || len(q.Results) == len(q.Commands)
+}
+
+// addResult fails if the next command must be sent again after a delay.
+func (q *ReapplicationQueue) addResult(result *failoverpb.CommandResult) error {
+	code, status := command.Code(result.Code), command.Status(result.Status)
+	switch {
+	case q.isStopped:
+	case code != command.CodeOK:
+		return fmt.Errorf("the leader of shard=%d answered with code=%s", q.Shard, code)
+	case status == command.StatusJobRunning:
+		if q.pollCount++; q.pollCount > maxImmediatePollCount {
+			return fmt.Errorf("shard=%d is still installing a large transaction, which needs no further command", q.Shard)
+		}
+	default:
+		q.pollCount = 0
+		q.isStopped = status == command.StatusOutOfOrder || status == command.StatusJobUnknown || status == command.StatusJobMalformed
+		q.Results = append(q.Results, command.Result{
+			Status: status, Replayed: result.Replayed, FailedCondition: int(result.FailedCondition), Version: base.Version(result.Version),
+		})
+	}
+	return nil
+}
 
 // PrecedesGeneration reports whether term belongs to a generation before generation. A version cannot tell that, because
 // a restore skips the versions of several generations.
@@ -52,10 +85,10 @@ func ListFirstVersions(plan *failoverpb.Plan) ([]base.Version, error) {
 // ListPromotionCommands returns the commands that follow the forced configuration of a log that ends in lastTerm: a
 // promotion marker if the shard enters the generation of cluster, and otherwise none.
 func ListPromotionCommands(lastTerm base.Term, cluster *topology.Topology) [][]byte {
-	if cluster.ClusterVersion < version.V3 || !PrecedesGeneration(lastTerm, cluster.Generation) {
+	if !PrecedesGeneration(lastTerm, cluster.Generation) {
 		return nil
 	}
-	if cluster.ClusterVersion >= version.V4 {
+	if cluster.ClusterVersion < version.V5 {
 		return [][]byte{command.AppendVersion4PromotionMarker(nil)}
 	}
 	return [][]byte{command.AppendPromotionMarker(nil)}
@@ -92,6 +125,7 @@ type Reapplier struct {
 	// leaders has the last answer of each node about the shards that it leads, or is nil.
 	leaders        []nodeResponse
 	highestStateID base.StateID
+	lastJobID      command.JobID
 }
 
 // NewReapplier probes the cluster. After a round without progress, the Reapplier calls waitForRetry with the number of
@@ -103,25 +137,6 @@ func (c *Coordinator) NewReapplier(generation uint32, waitForRetry func(failureC
 
 // AreWritesHeld reports the newest setting in the last probe and in any answer since.
 func (r *Reapplier) AreWritesHeld() bool { return r.view.settings.WritesHeld }
-
-// GetClusterVersion returns the version at the last probe.
-func (r *Reapplier) GetClusterVersion() version.Version { return r.view.ClusterVersion }
-
-// FetchHasRaisedVersions reports whether base.IsVersionBeyondGeneration holds for the last entry of a log on a reachable node.
-func (r *Reapplier) FetchHasRaisedVersions() (isRaised bool, err error) {
-	err = r.visitLeaders(func(node nodeResponse) (bool, error) {
-		if isRaised {
-			return true, nil
-		}
-		logsByShard, err := r.coordinator.readLogs(r.view, []nodeResponse{node}, r.generation)
-		for _, log := range slices.Concat(logsByShard...) {
-			last := log.GetLastID()
-			isRaised = isRaised || base.IsVersionBeyondGeneration(last.Term, last.Index)
-		}
-		return err == nil, err
-	})
-	return isRaised, err
-}
 
 // RunQueues executes queues, which are of different shards.
 func (r *Reapplier) RunQueues(queues []*ReapplicationQueue) error {
@@ -208,23 +223,57 @@ func (r *Reapplier) sendQueues(node nodeResponse, queues []*ReapplicationQueue) 
 	return hasProgress, nil
 }
 
-// NewPositionQueue returns a dry run whose result has the version through which shard has processed whole transactions
-// of generation. It needs version.V3.
-func NewPositionQueue(shard base.ShardID, generation base.Generation) *ReapplicationQueue {
-	query := command.Reapplication{After: math.MaxUint64, IsDryRun: true, ReapplicationRules: command.ReapplicationRules{Generation: generation}}
-	return &ReapplicationQueue{Shard: shard, Commands: []command.Reapplication{query}}
+// MakeJobID returns an ID that no other job has.
+func (r *Reapplier) MakeJobID() command.JobID {
+	r.lastJobID = command.JobID(xxhash.Sum64(fmt.Append(nil, r.lastJobID, r.coordinator.Operator, r.coordinator.GetWallTime().UnixNano())))
+	return r.lastJobID
 }
 
-// ReadPosition returns the version through which shard has processed the exports of the last promotion.
-func (r *Reapplier) ReadPosition(shard base.ShardID) (base.Version, error) {
-	if r.GetClusterVersion() < version.V3 {
-		return 0, version.MakeFeatureError("reading the position of a shard", r.GetClusterVersion(), version.V3)
+// ReappliedProgress describes the exports of one generation in one shard.
+type ReappliedProgress struct {
+	// Position is the version through which the shard has decided their transactions.
+	Position base.Version
+	// HasClientCommand is set if a client has written since that generation.
+	HasClientCommand bool
+	// IsInterrupted stands for command.StatusInterrupted.
+	IsInterrupted bool
+}
+
+// ReadProgress returns one element for each of shards.
+func (r *Reapplier) ReadProgress(shards []base.ShardID, generation base.Generation) ([]ReappliedProgress, error) {
+	return r.runAction(command.ReapplyQuery, shards, generation)
+}
+
+// ReleaseShards sends command.ReapplyRelease.
+func (r *Reapplier) ReleaseShards(shards []base.ShardID, generation base.Generation) error {
+	_, err := r.runAction(command.ReapplyRelease, shards, generation)
+	return err
+}
+
+func (r *Reapplier) runAction(action command.ReapplyAction, shards []base.ShardID, generation base.Generation) ([]ReappliedProgress, error) {
+	query := command.Reapplication{Action: action, IsDryRun: true, ReapplicationRules: command.ReapplicationRules{Generation: generation}}
+	commands, queues := [][]byte{command.AppendReapplication(nil, &query)}, make([]*ReapplicationQueue, len(shards))
+	for index, shard := range shards {
+		queues[index] = &ReapplicationQueue{Shard: shard, Commands: commands}
 	}
-	queue := NewPositionQueue(shard, base.Generation(r.generation-1))
-	if err := r.RunQueues([]*ReapplicationQueue{queue}); err != nil {
+	if err := r.RunQueues(queues); err != nil {
+		return nil, err
+	}
+	progress := make([]ReappliedProgress, len(shards))
+	for index, queue := range queues {
+		result := queue.Results[0]
+		progress[index] = ReappliedProgress{result.Version, result.Status == command.StatusShardChanged, result.Status == command.StatusInterrupted}
+	}
+	return progress, nil
+}
+
+// ReadPosition returns the ReappliedProgress.Position of shard for the exports of the last promotion.
+func (r *Reapplier) ReadPosition(shard base.ShardID) (base.Version, error) {
+	progress, err := r.ReadProgress([]base.ShardID{shard}, base.Generation(r.generation-1))
+	if err != nil {
 		return 0, err
 	}
-	return queue.Results[0].Version, nil
+	return progress[0].Position, nil
 }
 
 // ListKeys returns the page of the keys of shard that follows the key after, with their versions and without values.
@@ -254,14 +303,16 @@ func (r *Reapplier) ListKeys(shard base.ShardID, after []byte) (page command.Pag
 func selectCommands(queues []*ReapplicationQueue) (commands []*failoverpb.ShardCommand, owners []*ReapplicationQueue) {
 	size := 0
 	for _, queue := range queues {
-		for index := len(queue.Results); index < len(queue.Commands); index++ {
-			data := command.AppendReapplication(nil, &queue.Commands[index])
+		for index := len(queue.Results); index < len(queue.Commands) && !queue.isStopped; index++ {
+			data := queue.Commands[index]
 			size += len(data)
 			if len(commands) == maxReapplyCount || len(commands) > 0 && size > maxReapplySize {
 				return commands, owners
 			}
 			commands = append(commands, &failoverpb.ShardCommand{Shard: uint32(queue.Shard), Data: data})
-			owners = append(owners, queue)
+			if owners = append(owners, queue); command.GetJobOperation(data) == command.JobCommit {
+				break // The next command must wait for the end of the job.
+			}
 		}
 	}
 	return commands, owners
@@ -271,16 +322,12 @@ func selectCommands(queues []*ReapplicationQueue) (commands []*failoverpb.ShardC
 func addResults(owners []*ReapplicationQueue, results []*failoverpb.CommandResult) (count int, err error) {
 	var failed *ReapplicationQueue
 	for index, result := range results[:min(len(results), len(owners))] {
-		queue := owners[index]
-		if code := command.Code(result.Code); code != command.CodeOK {
-			failed, err = queue, fmt.Errorf("the leader of shard=%d answered with code=%s", queue.Shard, code)
-		}
-		if queue != failed {
+		if queue := owners[index]; queue == failed {
+			continue
+		} else if failure := queue.addResult(result); failure != nil {
+			failed, err = queue, failure
+		} else {
 			count++
-			queue.Results = append(queue.Results, command.Result{
-				Status: command.Status(result.Status), Replayed: result.Replayed,
-				FailedCondition: int(result.FailedCondition), Version: base.Version(result.Version),
-			})
 		}
 	}
 	return count, err
@@ -311,16 +358,33 @@ func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeS
 	if len(next.Data) == 0 {
 		return command.ValidateQuery(new(MakeKeyQuery(next)))
 	}
-	decoded, err := command.DecodeReapplication(next.Data)
-	clusterVersion := version.DecodeStored(state.Membership.GetTopology().GetClusterVersion())
-	needsVersion4 := decoded.HasVersion4 || len(decoded.Writes) > min(decoded.CountWrites(), command.MaxOperationCount)
-	switch {
+	if clusterVersion := version.DecodeStored(state.Membership.GetTopology().GetClusterVersion()); clusterVersion < version.V5 {
+		return version.MakeFeatureError("this command", clusterVersion, version.V5)
+	}
+	var decoded command.Command
+	if command.GetJobOperation(next.Data) == 0 || command.HasStamp(next.Data) {
+		return validateReapplication(next.Data, state.Generation)
+	} else if err := command.DecodeCommand(next.Data, &decoded); err != nil {
+		return err
+	}
+	switch job := decoded.Job; {
+	case job.Operation == command.JobBegin && job.Kind == command.JobReapplication:
+		return validateReapplication(job.Descriptor, state.Generation)
+	case job.Operation == command.JobStage || job.Operation == command.JobCommit: // The job rejects a malformed part.
+		return nil
+	default:
+		return fmt.Errorf("job operation=%d and kind=%d, expected the begin, a part or the commit of a reapplication", job.Operation, job.Kind)
+	}
+}
+
+func validateReapplication(data []byte, currentGeneration uint32) error {
+	switch decoded, err := command.DecodeReapplication(data); {
 	case err != nil:
 		return err
-	case uint32(decoded.Generation) >= state.Generation:
-		return fmt.Errorf("generation=%d, expected below %d", decoded.Generation, state.Generation)
-	case needsVersion4 && clusterVersion < version.V4:
-		return version.MakeFeatureError("this command format", clusterVersion, version.V4)
+	case decoded.Legacy != nil:
+		return fmt.Errorf("%w: the command is from an earlier release; use the twinkv binary of the nodes", version.ErrUnsupported)
+	case decoded.Generation == 0 || uint32(decoded.Generation) >= currentGeneration:
+		return fmt.Errorf("generation=%d, expected at least 1 and below %d", decoded.Generation, currentGeneration)
 	default:
 		return nil
 	}

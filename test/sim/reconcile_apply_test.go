@@ -102,7 +102,7 @@ func TestLargeTransactionIsAppliedWholeOrNotAtAll(t *testing.T) {
 	}{
 		"held":     {heldPromotion, false, nil},
 		"diverged": {heldPromotion, true, []reconcile.Reason{reconcile.ReasonKeyDiverged, reconcile.ReasonEarlierConflict}},
-		"not held": {failover.PromoteOptions{}, false, []reconcile.Reason{reconcile.ReasonWritesNotHeld, reconcile.ReasonEarlierConflict}},
+		"not held": {failover.PromoteOptions{}, false, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runReconcileTest(t, Options{CheckpointSize: 64 << 20}, func(s *reconciledShard) {

@@ -8,116 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
-
-// commitJobs creates and deletes each of largeKeyCount large keys, and adds to a counter. It replaces "lock0" meanwhile.
-func (s *reconciledShard) commitJobs() {
-	for index := range largeKeyCount {
-		s.commitTransaction(s.makePut(fmt.Sprintf("job%d/0", index), command.MaxValueSize-16))
-		s.commitTransaction(command.Write{Key: s.makeKey("lock0"), Delete: true})
-		for range 2 * (index / 3) { // An interrupted apply of runOverlapTest ends before these.
-			s.commitTransaction(s.makeAddition("counter0", 1))
-		}
-	}
-	for index := range largeKeyCount {
-		s.commitTransaction(command.Write{Key: s.makeKey(fmt.Sprintf("job%d/0", index)), Delete: true}, s.makeAddition("counter0", 1))
-	}
-	s.commitTransaction(s.makePut("lock0", 0))
-}
-
-// runOverlapTest passes script a shard that has applied the start of a revert in both sites, and some of the jobs within that
-// revert behind a cut link. expected has the keys after all of file.
-func runOverlapTest(t *testing.T, script func(s *overlappingExports, file []byte, expected shardContents)) {
-	runReconcileTest(t, Options{CheckpointSize: 64 << 20}, func(s *reconciledShard) {
-		first := s.CreateSnapshot(time.Minute).Epoch
-		restoreLink := s.cutLinkUntilAsync()
-		rewind := s.startRewind("reverted", first)
-		s.commitRewindWrites(s.makePut("reverted-first0", 0))
-		s.commitJobs()
-		s.commitRewindWrites(s.makePut("reverted-last0", 0))
-		s.finishRewind(rewind)
-		expected := s.readContents()
-		s.promoteAfterLoss(east, heldPromotion)
-		restoreLink()
-		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
-		s.applyFirstRevertWrites(file, 1)
-		restoreLink = s.rejoinAndCutLink()
-		s.applyFirstRevertWrites(file, 3)
-		script(&overlappingExports{s, restoreLink}, file, expected)
-	})
-}
-
-// overlappingExports is a shard whose link is cut before its second promotion.
-type overlappingExports struct {
-	*reconciledShard
-	restoreLink func()
-}
-
-func (s *overlappingExports) exportSecondPromotion() []byte {
-	s.promoteAfterLoss(west, heldPromotion)
-	s.restoreLink()
-	file, _ := s.exportDisks(s.GetSiteNodes(west)...)
-	require.NotEmpty(s.t, file)
-	return file
-}
-
-func TestSecondExportCompletesRevertThatEarlierExportContinued(t *testing.T) {
-	runOverlapTest(t, func(s *overlappingExports, file []byte, expected shardContents) {
-		require.Empty(t, s.applyExport(file))
-		secondFile := s.exportSecondPromotion()
-		s.applyFirstRevertWrites(file, 5)
-		require.NotEmpty(t, s.readValue("counter0"))
-		require.NotEmpty(t, s.listPartlyAppliedShards())
-		require.Empty(t, s.applyExport(secondFile))
-		require.Equal(t, expected, s.readContents())
-		require.Empty(t, s.listPartlyAppliedShards())
-	})
-}
-
-// A merged transaction does not say whether its delete of "lock0" precedes the put in the first export.
-func TestMergedSecondExportChangesNoKeyOfCompletedRevert(t *testing.T) {
-	runOverlapTest(t, func(s *overlappingExports, file []byte, expected shardContents) {
-		s.discardLogEntries()
-		secondFile := s.exportSecondPromotion()
-		require.True(t, bytes.Contains(secondFile, []byte(`"merged"`)))
-		require.Empty(t, s.applyExport(file))
-		require.Len(t, s.applyExport(secondFile), 1)
-		require.Equal(t, expected, s.readContents())
-	})
-}
-
-// The third promotion drops the run that skipped the transactions of the second export.
-func TestThirdExportOmitsSkippedTransactions(t *testing.T) {
-	runOverlapTest(t, func(s *overlappingExports, file []byte, expected shardContents) {
-		secondFile := s.exportSecondPromotion()
-		require.Empty(t, s.applyExport(file))
-		s.Rejoin(west)
-		s.WaitUntilSettled()
-		s.cutLinkUntilAsync()
-		require.Empty(t, s.applyExport(secondFile))
-		s.promoteAfterLoss(east, heldPromotion)
-		thirdFile, _ := s.exportDisks(s.GetSiteNodes(east)...)
-		require.Zero(t, bytes.Count(thirdFile, []byte("\n")))
-		require.Equal(t, expected, s.readContents())
-	})
-}
-
-// The client's sum lacks the additions that the first export puts back later.
-func TestSecondExportDoesNotReplaceUnseenWriteOfEarlierExport(t *testing.T) {
-	runOverlapTest(t, func(s *overlappingExports, file []byte, expected shardContents) {
-		s.ResumeWrites()
-		s.runHoldAction(command.HoldRelease)
-		s.commitTransaction(s.makeAddition("counter0", 1))
-		secondFile := s.exportSecondPromotion()
-		require.Empty(t, s.applyExport(file))
-		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(secondFile))
-		require.Equal(t, expected, s.readContents())
-	})
-}
 
 // loseSiteBeforeCommit promotes east in sync, after only west has appended the transactions of file.
 func (s *reconciledShard) loseSiteBeforeCommit(file []byte) {
@@ -201,25 +97,59 @@ func TestClientWriteInSecondExportHidesNoDroppedWrite(t *testing.T) {
 	})
 }
 
-// The second command of a later revert has a key that the first export writes after the second promotion.
-func TestRevertInSecondExportIsNotSplitByEarlierExport(t *testing.T) {
-	for _, isCompleted := range []bool{false, true} {
-		t.Run(fmt.Sprint("completed=", isCompleted), func(t *testing.T) {
-			runOverlapTest(t, func(s *overlappingExports, file []byte, expected shardContents) {
-				if isCompleted {
-					require.Empty(t, s.applyExport(file))
+// The third promotion drops the run that skipped the transactions of the second export.
+func TestThirdExportOmitsSkippedTransactions(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		file, secondFile := s.exportUncommittedReapplications()
+		require.Empty(t, s.applyExport(file))
+		s.Rejoin(west)
+		s.WaitUntilSettled()
+		s.cutLinkUntilAsync()
+		require.Empty(t, s.applyExport(secondFile))
+		s.promoteAfterLoss(east, heldPromotion)
+		thirdFile, _ := s.exportDisks(s.GetSiteNodes(east)...)
+		require.Empty(t, thirdFile)
+		require.Equal(t, s.getLastState(), s.readContents())
+	})
+}
+
+func TestSecondExportContinuesAfterStartOfEarlierExport(t *testing.T) {
+	for _, firstCount := range []int{1, 4} {
+		t.Run(fmt.Sprint("count=", firstCount), func(t *testing.T) {
+			runReconcileTest(t, Options{}, func(s *reconciledShard) {
+				file, secondFile := s.exportUncommittedReapplications()
+				require.Empty(t, s.applyExport(bytes.Join(bytes.SplitAfter(file, []byte("\n"))[:firstCount+firstCount/2], nil)))
+				require.Equal(t, s.states[firstCount], s.readContents())
+				for _, next := range [][]byte{secondFile, file} {
+					require.Empty(t, s.applyExport(next))
+					require.Equal(t, s.getLastState(), s.readContents())
 				}
-				s.ResumeWrites()
-				s.runHoldAction(command.HoldRelease)
-				s.commitRewind("reverted", s.CreateSnapshot(time.Minute).Epoch, true, s.makePut("reverted-first0", 0), s.makePut("reverted-last0", 0))
-				if isCompleted {
-					expected = s.readContents()
-				}
-				secondFile := s.exportSecondPromotion()
-				require.Empty(t, s.applyExport(file))
-				require.Equal(t, isCompleted, len(s.applyExport(secondFile)) == 0)
-				require.Equal(t, expected, s.readContents())
 			})
 		})
 	}
+}
+
+// A merged transaction does not say whether its delete precedes the put in the first export.
+func TestMergedSecondExportChangesNoKeyOfEarlierExport(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		file, _ := s.exportUncommittedReapplications()
+		require.Empty(t, s.applyExport(file))
+		writes := append(s.makeLargeWrites(), command.Write{Key: s.makeKey("counter0"), Delete: true})
+		merged := s.encodeExport(base.VersionsPerGeneration+1<<30, command.ReapplicationRules{IsMerged: true}, writes)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(merged))
+		require.Equal(t, s.getLastState(), s.readContents())
+	})
+}
+
+// The client's sum lacks the addition that the first export puts back later.
+func TestSecondExportDoesNotReplaceUnseenWriteOfEarlierExport(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		file, secondFile := s.exportUncommittedCommand(func() *Operation {
+			s.commitTransaction(s.makeAddition("counter0", 5))
+			return s.NewWrite(0, command.Command{Writes: []command.Write{s.makeAddition("counter0", 1)}})
+		})
+		require.Empty(t, s.applyExport(file))
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.applyExport(secondFile))
+		require.Equal(t, "5", s.readValue("counter0"))
+	})
 }

@@ -3,19 +3,18 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -58,37 +57,43 @@ func runDroppedRevertTest(t *testing.T, commitEntries func(s *reconciledShard, f
 	})
 }
 
-func TestInterruptedApplyOfRevertIsListedUntilCompleted(t *testing.T) {
-	interruptApplyOfRevert(t, func(*reconciledShard) {})
-}
-
-func TestInterruptedApplyOfRevertIsCompletedAfterSecondPromotion(t *testing.T) {
-	interruptApplyOfRevert(t, func(s *reconciledShard) { s.promoteAgain(true) })
-}
-
-// interruptApplyOfRevert calls afterInterruption before it checks and completes the revert.
-func interruptApplyOfRevert(t *testing.T, afterInterruption func(*reconciledShard)) {
-	commitEntries := func(s *reconciledShard, first base.Epoch) {
-		var writes []command.Write
-		for index := range largeKeyCount {
-			writes = append(writes, s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
-		}
-		s.commitRewind("large", first, true, writes...)
+// commitInterleavedRevert commits a revert as the releases before cluster version 5 did, with transactions of clients
+// between its commands.
+func (s *reconciledShard) commitInterleavedRevert(first base.Epoch) {
+	rewind := s.startRewind("large", first)
+	for index, write := range s.makeLargeWrites() {
+		s.commitRewindWrites(write)
+		s.commitTransaction(s.makePut(fmt.Sprintf("job%d/0", index), 0), s.makeAddition("counter0", 1))
+		s.commitTransaction(command.Write{Key: s.makeKey(fmt.Sprintf("job%d/0", index)), Delete: true})
 	}
-	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
-		sentSize := 0
-		s.beforeStep = func(request *failoverpb.Request) bool {
-			isKilled := sentSize > command.MaxValueSize/2
-			sentSize += proto.Size(request)
-			return isKilled
-		}
-		_, err := s.tryApply(file, false)
-		require.Error(t, err)
-		s.beforeStep = nil
-		afterInterruption(s)
-		require.Less(t, len(s.readContents()), largeKeyCount)
-		require.Equal(t, []base.ShardID{0}, s.listPartlyAppliedShards())
-		s.requireLargeTransaction(file)
+	s.finishRewind(rewind)
+	s.states = append(s.states, s.readContents())
+}
+
+func TestInterruptedApplyLeavesNoPartOfRevert(t *testing.T) {
+	runDroppedRevertTest(t, (*reconciledShard).commitInterleavedRevert, func(s *reconciledShard, file []byte) {
+		s.applyFirstParts(file)
+		summary, err := s.tryApply(file, false)
+		require.NoError(t, err)
+		require.Equal(t, 3*largeKeyCount+1, summary.AppliedCount)
+		require.Empty(t, s.applyExport(file))
+		require.Equal(t, s.getLastState(), s.readContents())
+	})
+}
+
+func TestSecondExportHasWholeRevert(t *testing.T) {
+	runDroppedRevertTest(t, (*reconciledShard).commitInterleavedRevert, func(s *reconciledShard, file []byte) {
+		s.applyFirstParts(file)
+		s.rejoinAndCutLink()
+		require.Empty(t, s.applyExport(file))
+		s.ResumeWrites()
+		s.commitTransaction(s.makeAddition("counter0", 1))
+		s.promoteAfterLoss(west, heldPromotion)
+		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonLaterPromotion}, slices.Compact(s.applyExport(file)))
+		require.Empty(t, s.readContents())
+		require.Empty(t, s.applyExport(secondFile))
+		require.Equal(t, s.getLastState(), s.readContents())
 	})
 }
 
@@ -117,7 +122,6 @@ func TestRevertIsReappliedWholeOrNotAtAll(t *testing.T) {
 				require.Len(t, s.readContents(), test.expectedKeyCount)
 				require.Equal(t, test.expectedKeyCount == 0, len(reasons) > 0, "reasons=%v", reasons)
 				require.Subset(t, []reconcile.Reason{reconcile.ReasonRestoreDropped}, reasons)
-				require.Empty(t, s.listPartlyAppliedShards())
 			})
 		})
 	}
@@ -248,10 +252,11 @@ func TestReappliedEndOfRevertSurvivesSecondPromotion(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReappliedRevertConflictsAfterSecondPromotion(t *testing.T) {
+func TestReappliedRevertSurvivesSecondPromotion(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
-		reasons := s.removeReappliedRevert(s.makePut("balance0", 0))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
+		require.Empty(t, s.removeReappliedRevert(s.makePut("balance0", 0)))
+		require.NotEmpty(t, s.readValue("balance0"))
+		require.Equal(t, "1", s.readValue("payment0"))
 	})
 }
 
@@ -285,98 +290,61 @@ func TestRemovedRevertReturnsWithLaterWriteOfSameEpoch(t *testing.T) {
 	})
 }
 
-// applyFirstRevertWrites interrupts an apply of file once it has sent at least writeCount values of command.MaxValueSize.
-func (s *reconciledShard) applyFirstRevertWrites(file []byte, writeCount int) {
-	sentSize := 0
-	s.beforeStep = func(request *failoverpb.Request) bool {
-		isKilled := sentSize > writeCount*command.MaxValueSize-command.MaxValueSize/2
-		sentSize += proto.Size(request)
-		return isKilled
+func (s *reconciledShard) submitJobCommand(next *command.JobCommand) (status command.Status) {
+	leader := s.FindLeader(0)
+	request := command.Request{
+		Command: command.AppendJobCommand(nil, next), Responder: responderFunc(func(response *command.Response) { status = response.Result.Status }),
 	}
-	_, err := s.tryApply(file, false)
-	require.Error(s.t, err)
-	s.beforeStep = nil
+	leader.Call(func() { leader.GetNode().SubmitInTerm(0, request) })
+	s.WaitUntil("the job command", time.Second, func() bool { return status != 0 })
+	return status
 }
 
-// The second promotion retains the first write of the revert, and its export has the next transactions, but not the last write.
-func TestSecondExportWithinRevertChangesNothing(t *testing.T) {
-	commitEntries := func(s *reconciledShard, first base.Epoch) {
-		rewind := s.startRewind("large", first)
-		for index := range largeKeyCount {
-			s.commitRewindWrites(s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
-			s.commitTransaction(s.makePut(fmt.Sprintf("job%d/0", index), 0))
-		}
-		for index := range largeKeyCount {
-			s.commitTransaction(command.Write{Key: s.makeKey(fmt.Sprintf("job%d/0", index)), Delete: true})
-		}
-		s.finishRewind(rewind)
-	}
-	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
-		s.applyFirstRevertWrites(file, 1)
-		retainedCount := len(s.readContents())
-		s.rejoinAndCutLink()
-		s.applyFirstRevertWrites(file, 3)
-		require.Greater(t, len(s.readContents()), retainedCount)
-		s.promoteAfterLoss(west, heldPromotion)
-		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
-		require.NotEmpty(t, s.applyExport(secondFile))
-		require.Equal(t, []base.ShardID{0}, s.listPartlyAppliedShards())
-		s.requireLargeTransaction(file)
-		s.applyExport(secondFile)
-		require.Len(t, s.readContents(), largeKeyCount)
+// commitRewindJob is commitRewind as one job, with a part for each write.
+func (s *reconciledShard) commitRewindJob(prefix string, first base.Epoch, writes ...command.RewindWrite) {
+	writer := command.JobWriter{ID: command.JobID(s.GetTime())}
+	s.submitJobCommand(&command.JobCommand{
+		Operation: command.JobBegin, ID: writer.ID, Kind: command.JobRewind, Prefix: s.makeKey(prefix),
+		Descriptor: command.RewindDescriptor{Target: first, ShardCount: 1}.Encode(),
 	})
+	epoch := s.CreateSnapshot(time.Minute).Epoch
+	stagePart := func(part command.RewindPart) {
+		part.ComparedEpoch = epoch
+		s.submitJobCommand(writer.MakeStage(command.AppendRewindPart(nil, &part), false))
+	}
+	for _, write := range writes {
+		stagePart(command.RewindPart{Writes: []command.RewindWrite{write}})
+	}
+	stagePart(command.RewindPart{Rewinds: []command.Rewind{{Prefix: s.makeKey(prefix), First: first, End: epoch, IsFinished: true}}})
+	status := s.submitJobCommand(writer.MakeCommit())
+	for status == command.StatusJobRunning {
+		status = s.submitJobCommand(writer.MakeCommit())
+	}
+	require.Equal(s.t, command.StatusApplied, status)
 }
 
-// The first export completes the revert, and leaves the counter newer than the first transactions of the second export.
-func TestSecondExportContinuesAfterEarlierExport(t *testing.T) {
-	commitEntries := func(s *reconciledShard, first base.Epoch) {
-		rewind := s.startRewind("large", first)
-		for index := range largeKeyCount {
-			s.commitRewindWrites(s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
-			s.commitTransaction(s.makeAddition("counter0", 1))
-		}
-		s.finishRewind(rewind)
+func TestDroppedRewindJobIsOneTransaction(t *testing.T) {
+	for _, isRestore := range []bool{false, true} {
+		t.Run(fmt.Sprint("restore=", isRestore), func(t *testing.T) {
+			var expected shardContents
+			commitEntries := func(s *reconciledShard, first base.Epoch) {
+				version := s.commitTransaction(s.makePut("account-debit0", 0)).Response.Result.Version
+				if expected = s.readContents(); isRestore {
+					first = 0
+				}
+				s.commitRewindJob("account", first, command.RewindWrite{Write: s.makePut("account-credit0", 0)},
+					command.RewindWrite{Write: command.Write{Key: s.makeKey("account-debit0"), Delete: true}, ReplacedVersion: version})
+				if !isRestore {
+					expected = s.readContents()
+				}
+			}
+			runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
+				summary, err := s.tryApply(file, false)
+				require.NoError(t, err)
+				require.Equal(t, 2, summary.AppliedCount+len(summary.Conflicts))
+				require.Equal(t, isRestore, slices.Contains(s.applyExport(file), reconcile.ReasonRestoreDropped))
+				require.Equal(t, expected, s.readContents())
+			})
+		})
 	}
-	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
-		s.applyFirstRevertWrites(file, 1)
-		s.rejoinAndCutLink()
-		require.Empty(t, s.applyExport(file))
-		s.ResumeWrites()
-		s.commitTransaction(s.makeAddition("counter0", 1))
-		s.promoteAfterLoss(west, heldPromotion)
-		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
-		require.Empty(t, s.applyExport(file))
-		require.Empty(t, s.applyExport(secondFile))
-		require.Equal(t, fmt.Sprint(largeKeyCount+1), s.readValue("counter0"))
-		require.Empty(t, s.listPartlyAppliedShards())
-	})
-}
-
-// The second export has only transactions of clients from between the two writes of the revert, which the first export completes.
-func TestSecondExportRepeatsNoTransactionWithinRevert(t *testing.T) {
-	commitEntries := func(s *reconciledShard, first base.Epoch) {
-		rewind := s.startRewind("reverted", first)
-		s.commitRewindWrites(s.makePut("reverted-first0", 0))
-		for index := range largeKeyCount {
-			s.commitTransaction(s.makePut(fmt.Sprintf("job%d/0", index), command.MaxValueSize-16))
-		}
-		for index := range largeKeyCount {
-			s.commitTransaction(command.Write{Key: s.makeKey(fmt.Sprintf("job%d/0", index)), Delete: true})
-		}
-		s.commitRewindWrites(s.makePut("reverted-last0", 0))
-		s.finishRewind(rewind)
-	}
-	runDroppedRevertTest(t, commitEntries, func(s *reconciledShard, file []byte) {
-		s.applyFirstRevertWrites(file, 1)
-		retainedCount := len(s.readContents())
-		s.rejoinAndCutLink()
-		s.applyFirstRevertWrites(file, 3)
-		require.Greater(t, len(s.readContents()), retainedCount)
-		s.promoteAfterLoss(west, heldPromotion)
-		secondFile, _ := s.exportDisks(s.GetSiteNodes(west)...)
-		require.Empty(t, s.applyExport(file))
-		require.Len(t, s.readContents(), 2)
-		require.Empty(t, s.applyExport(secondFile))
-		require.Len(t, s.readContents(), 2)
-	})
 }

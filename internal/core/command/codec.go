@@ -130,11 +130,12 @@ func DecodeCommand(data []byte, command *Command) error {
 	case undoFormat:
 		command.UndoTo = readUndo(&reader).Target
 		return reader.Finish()
-	case legacyReapplicationFormat, reapplicationFormat, version4ReapplicationFormat:
+	case reapplicationFormat, version2ReapplicationFormat, version3ReapplicationFormat, version4ReapplicationFormat:
 		command.Reapplication = readReapplication(&reader, data[0])
 		return reader.Finish()
-	case promotionMarkerFormat, version4MarkerFormat:
-		command.IsPromotionMarker, command.TracksConditions = true, data[0] == version4MarkerFormat
+	case promotionMarkerFormat, version3MarkerFormat, version4MarkerFormat:
+		command.IsPromotionMarker = true
+		command.TracksConditions, command.StartsProgress = data[0] != version3MarkerFormat, data[0] == promotionMarkerFormat
 		return reader.Finish()
 	default:
 		reader.Fail()

@@ -76,6 +76,7 @@ func FuzzDecodeCommand(f *testing.F) {
 		{RequestID: []byte("id"), Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}, Origins: []Origin{{2, 3}, {0, 400}}},
 		{Rewind: &Rewind{Prefix: []byte("a"), First: 1, End: 2, KeptHashes: []uint64{3}}},
 	}))
+	f.Add(AppendLegacyReapplication(nil, &Reapplication{Legacy: &LegacyReapplication{HasVersion4: true}, ReapplicationRules: ReapplicationRules{Generation: 1}}))
 	f.Add(AppendReapplication(nil, &Reapplication{Version: 3, ReapplicationRules: ReapplicationRules{Generation: 1, ComparedAt: 2}}))
 	f.Add(AppendCommand(nil, &Command{RequestID: []byte("id"), Conditions: []Condition{{Key: []byte("a")}}, Writes: []Write{{Key: []byte("a")}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -83,10 +84,12 @@ func FuzzDecodeCommand(f *testing.F) {
 		if DecodeCommand(data, &first) == nil {
 			encoded := AppendCommand(nil, &first)
 			switch {
+			case first.StartsProgress:
+				encoded = AppendPromotionMarker(nil)
 			case first.TracksConditions:
 				encoded = AppendVersion4PromotionMarker(nil)
 			case first.IsPromotionMarker:
-				encoded = AppendPromotionMarker(nil)
+				encoded = AppendVersion3PromotionMarker(nil)
 			case first.RestoreEpoch != 0:
 				encoded = AppendRestoreStep(nil, first.RestoreEpoch, first.Imports)
 			case first.IsRestoration:
@@ -97,6 +100,8 @@ func FuzzDecodeCommand(f *testing.F) {
 				encoded = AppendUndo(nil, Undo{Target: first.UndoTo})
 			case first.IsExpiration:
 				encoded = AppendExpiration(nil, first.Stamp, first.DueKeys)
+			case first.Reapplication != nil && first.Reapplication.Legacy != nil:
+				encoded = AppendLegacyReapplication(nil, first.Reapplication)
 			case first.Reapplication != nil:
 				encoded = AppendReapplication(nil, first.Reapplication)
 			}

@@ -49,6 +49,8 @@ type Command struct {
 	TracksConditions bool
 	// ReplayOnly, unless it is nil, wraps the command of a client, and the other fields are empty.
 	ReplayOnly *ReplayOnly
+	// StartsProgress is set in such a marker from version.V5 on. The shard's record then has the progress of the exports.
+	StartsProgress bool
 	// Stamp is set in a log entry with an Expiry or with IsExpiration.
 	Stamp Stamp
 	// IsExpiration advances the shard's expiry clock and removes DueKeys. All other fields but Stamp are empty.
@@ -121,7 +123,7 @@ const (
 	// StatusRejectionsUnknown means that the shard may have rejected a retry of a Reapplication's request, and nothing
 	// was written.
 	StatusRejectionsUnknown
-	// StatusShardChanged means that a Reapplication with IsPart or ComparedAt follows another change of its shard, and
+	// StatusShardChanged means that a Reapplication with NeedsUnchangedShard or ComparedAt follows another change of its shard, and
 	// nothing was written.
 	StatusShardChanged
 	// StatusDiverged means that a Reapplication was computed without a retained write of its key, and nothing was written.
@@ -131,12 +133,12 @@ const (
 	// StatusKeyInCondition means that a client's transaction has relied on the present state of a key that a Reapplication
 	// writes, and nothing was written.
 	StatusKeyInCondition
-	// StatusWritesHeld means that the shard has only the first parts of a reapplied transaction, and so executes no
-	// client's Command. No Response has this status.
+	// StatusWritesHeld means that the shard has StatusInterrupted, and so executes no client's Command. No Response has this status.
 	StatusWritesHeld
 	// StatusSuperseded means that a result of MakeSupersededRange covers a write of a Reapplication, and nothing was written.
 	StatusSuperseded
-	// StatusMergedConflict means that a merged Reapplication which includes this one has had a conflict, and nothing was written.
+	// StatusMergedConflict means that a merged Reapplication which includes this one has had a conflict, or that a file
+	// without this one has passed its position. Nothing was written.
 	StatusMergedConflict
 	// StatusProgressLost means that a salvage may have dropped the result of this or an earlier Reapplication, and nothing was written now.
 	StatusProgressLost
@@ -153,6 +155,8 @@ const (
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64
+	// StatusInterrupted means that a cluster version below 5 has left only the first parts of a reapplied transaction.
+	StatusInterrupted
 )
 
 // Result is what applying a Command returns.

@@ -2,7 +2,6 @@ package command
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -153,7 +152,7 @@ func NeedsStamp(data []byte) bool {
 		return len(data) > 0 && data[0] == expiringFormat || isCommitWithExpiry(data)
 	}
 	decoded, _ := DecodeReapplication(data)
-	return slices.ContainsFunc(decoded.Writes, func(write ExportedWrite) bool { return write.Expiry.IsSet() })
+	return decoded.HasExpiry()
 }
 
 // AddStamp returns a copy of the encoded command in data that has stamp.

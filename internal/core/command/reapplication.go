@@ -1,21 +1,18 @@
 package command
 
 import (
+	"math"
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 )
 
 // The first byte of an encoded Command that has only Reapplication, or only IsPromotionMarker. Such a Command has no
-// Writes, so ValidateRequest refuses it from a client.
+// Writes, so ValidateRequest refuses it from a client. Both exist from version.V5 on.
 const (
-	// legacyReapplicationFormat has no ReapplicationRules. The other two formats exist from version.V3 on.
-	legacyReapplicationFormat = 4
-	reapplicationFormat       = 8
-	promotionMarkerFormat     = 9
-	// version4ReapplicationFormat replaces reapplicationFormat if ReapplicationRules.HasVersion4 is set.
-	version4ReapplicationFormat = 12
-	// version4MarkerFormat replaces promotionMarkerFormat if Command.TracksConditions is set.
-	version4MarkerFormat = 13
+	reapplicationFormat   = 24
+	promotionMarkerFormat = 25
 )
 
 // The kinds of an encoded ExportedWrite with IsCondition, without and with IsAbsent.
@@ -27,36 +24,26 @@ const (
 // MaxExportedWriteCount bounds Reapplication.Writes, which hold both the writes and the conditions of a Command.
 const MaxExportedWriteCount = 2 * MaxOperationCount
 
-// A part of a transaction that is too large for one command ends once it reaches MinPartSize. Each write and request ID counts
-// as at least MinPartItemSize.
-const (
-	MinPartSize     = 1 << 20
-	MinPartItemSize = MinPartSize / 1000
-)
-
 // AppendPromotionMarker appends the encoding of a Command with IsPromotionMarker.
 func AppendPromotionMarker(buffer []byte) []byte { return append(buffer, promotionMarkerFormat) }
-
-// AppendVersion4PromotionMarker is AppendPromotionMarker for a Command with TracksConditions.
-func AppendVersion4PromotionMarker(buffer []byte) []byte { return append(buffer, version4MarkerFormat) }
 
 // ExportedWrite is a write that a promotion has dropped or removed.
 type ExportedWrite struct {
 	Write
 	// Version is the one that its acknowledgment carried.
 	Version base.Version
-	// IsUpdate is set if the transaction may depend on a value that the key had. It is encoded only with LastDiverged
-	// or HasVersion4.
+	// IsUpdate is set if the transaction may depend on a value that the key had.
 	IsUpdate bool
 	// IsCondition is set if the transaction does not write Key, but had a condition on it. Key then has the conflicts of a
-	// written key, and Version is that of the transaction. It needs version.V4.
+	// written key, and Version is that of the transaction.
 	IsCondition bool
 	// IsAbsent is set, with IsCondition, if Key is known to have been absent. A value with a ttl that the shard still has
 	// had then expired, and is removed with the transaction.
 	IsAbsent bool
-	// IsRewritten is set in a dry run if an earlier transaction with the same LastDiverged would have written Key. It is
-	// encoded only with HasVersion4.
+	// IsRewritten is set in a dry run if an earlier transaction with the same LastDiverged would have written Key.
 	IsRewritten bool
+	// PreviewedVersion is, in a dry run, the version that the earlier transactions would have given Key, or zero.
+	PreviewedVersion base.Version
 }
 
 // ListUnwrittenConditions returns the Conditions whose keys c does not write.
@@ -76,47 +63,48 @@ func (c *Command) ListUnwrittenConditions() (conditions []Condition) {
 	return conditions
 }
 
-// HoldAction concerns the refusal of clients with StatusWritesHeld.
-type HoldAction uint8
+// ReapplyAction selects what a Reapplication does.
+type ReapplyAction uint8
 
 const (
-	// HoldQuery returns StatusRefused if a client would be refused. For the Generation of an earlier promotion, it does so if
-	// the shard has only the first parts of a transaction or a revert, and no client's command since.
-	HoldQuery HoldAction = iota + 1
-	// HoldRelease lets clients write, although the current transaction lacks its last parts.
-	HoldRelease
+	// ReapplyTransaction decides the transaction.
+	ReapplyTransaction ReapplyAction = iota
+	// ReapplyQuery needs only Generation. The result has the version of the last decided transaction. Its status is
+	// StatusShardChanged after a client's command since that generation, else StatusInterrupted or StatusApplicable.
+	ReapplyQuery
+	// ReapplyRelease is a ReapplyQuery that first ends StatusInterrupted, so that clients may write.
+	ReapplyRelease
 )
 
-// Reapplication puts one exported transaction back, with its original versions and request IDs, unless one of its keys
-// has changed since the promotion. A shard processes each one once, in the order of their positions.
+// Reapplication puts one exported transaction back, with its original versions and request IDs, unless it has a conflict.
+// Package reapply has the contract. The descriptor of a JobReapplication is one without Writes and Requests, and each
+// of its parts has only those.
 type Reapplication struct {
-	// Version and then RemainingPartCount, which descends, are the position. No write has a higher Version.
-	Version            base.Version
-	RemainingPartCount uint64
-	// IsPart is set if the transaction is too large for one Command, and the shard has processed none of its parts. Any
-	// client write to the shard is then a conflict.
-	IsPart bool
-	// After, unless zero, is the Version of a transaction that the shard must have processed.
+	Action ReapplyAction
+	// Version is the position of the transaction. No write has a higher one.
+	Version base.Version
+	// After, unless zero, is the Version of a transaction that the shard must have decided.
 	After base.Version
-	// IsDryRun changes no key, request ID or position.
+	// Previous, unless zero, is the Version of the preceding transaction of the export. If the shard has not decided that,
+	// it has been deleted from the file, and becomes a conflict.
+	Previous base.Version
+	// IsDryRun changes no key, request ID or position. It must be set unless Action is ReapplyTransaction.
 	IsDryRun bool
-	// HoldAction, unless it is zero, replaces the transaction. It needs IsDryRun and HasVersion4.
-	HoldAction HoldAction
-	// IsWithinRevert is set from the first write of a revert until before its last. The shard applies the first only if no later
-	// one can have a conflict, and then refuses clients as between the parts of a transaction. It needs HasVersion4.
-	IsWithinRevert bool
-	Writes         []ExportedWrite
-	Requests       []RequestRecord
+	// IsTentative makes a conflict change nothing either, so that the sender can divide the transaction.
+	IsTentative bool
+	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
+	FirstWriteIndex int
+	Writes          []ExportedWrite
+	Requests        []RequestRecord
 	ReapplicationRules
+	// Legacy is nil except in an entry from below version.V5.
+	Legacy *LegacyReapplication
 }
 
 // ReapplicationRules say what, besides a changed key, is a conflict of a Reapplication.
 type ReapplicationRules struct {
-	// Generation is the one that acknowledged the writes. Below version.V3 it must be zero, which stands for the
-	// previous generation and omits all rules from the encoding.
+	// Generation is the one that acknowledged the writes.
 	Generation base.Generation
-	// HasVersion4 makes the shard store the conflict of each command, and not only that of each key.
-	HasVersion4 bool
 	// IsUnconditional is set if the client's command had no condition and no addition. Its writes then depend on no
 	// other write, and no retry of it can have been rejected.
 	IsUnconditional bool
@@ -125,62 +113,48 @@ type ReapplicationRules struct {
 	IsMerged bool
 	// IsRefused makes the transaction a conflict, so that the later writes of its keys are conflicts too.
 	IsRefused bool
+	// NeedsUnchangedShard makes any client's command since the promotion a conflict.
+	NeedsUnchangedShard bool
 	// ComparedAt, unless zero, says that the export found the deletes by a comparison with the keys of the promoted
 	// shard, at that position. Any client write to the shard, and any later position, is then a conflict.
 	ComparedAt base.Version
 	// The versions from FirstDiverged to LastDiverged, unless those are zero, belong to uncommitted entries that the
 	// promotion retained and the old site replaced. The writes were computed without those entries.
 	FirstDiverged, LastDiverged base.Version
-	// Epoch, unless it is zero, is that in which Generation applied the transaction. It is encoded only with HasVersion4.
+	// Epoch, unless it is zero, is that in which Generation applied the transaction.
 	Epoch base.Epoch
-}
-
-func (r *ReapplicationRules) encodesVersion4() bool { return r.Generation != 0 && r.HasVersion4 }
-
-func (r *ReapplicationRules) encodesUpdates() bool {
-	return r.Generation != 0 && (r.LastDiverged != 0 || r.HasVersion4)
 }
 
 // IsReapplication reports whether the encoded command in data has a Reapplication and no Stamp.
 func IsReapplication(data []byte) bool {
-	return len(data) > 0 && (data[0] == legacyReapplicationFormat || data[0] == reapplicationFormat || data[0] == version4ReapplicationFormat)
+	return len(data) > 0 && (data[0] == reapplicationFormat || isLegacyReapplicationFormat(data[0]))
 }
 
-// AppendReapplication appends the encoding of a Command that has only r.
+func (r *Reapplication) listVersions() [6]*base.Version {
+	return [...]*base.Version{&r.Version, &r.After, &r.Previous, &r.ComparedAt, &r.FirstDiverged, &r.LastDiverged}
+}
+
+func (r *Reapplication) listFlags() [6]*bool {
+	return [...]*bool{&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard}
+}
+
+// AppendReapplication appends the encoding of a Command that has only r. It ignores r.Legacy.
 func AppendReapplication(buffer []byte, r *Reapplication) []byte {
-	if r.Generation == 0 {
-		buffer = append(buffer, legacyReapplicationFormat)
-	} else {
-		format := byte(reapplicationFormat)
-		if r.HasVersion4 {
-			format = version4ReapplicationFormat
+	var flags byte
+	for bit, flag := range r.listFlags() {
+		if *flag {
+			flags |= 1 << bit
 		}
-		buffer = codec.AppendBool(codec.AppendUvarint(append(buffer, format), r.Generation), r.IsMerged)
-		buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(buffer, r.IsUnconditional), r.IsRefused), r.ComparedAt)
-		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.FirstDiverged), r.LastDiverged)
 	}
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Version), r.RemainingPartCount)
-	buffer = codec.AppendBool(codec.AppendUvarint(codec.AppendBool(buffer, r.IsPart), r.After), r.IsDryRun)
-	if r.encodesVersion4() {
-		buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendUvarint(buffer, r.HoldAction), r.IsWithinRevert), r.Epoch)
+	buffer = codec.AppendUvarint(append(buffer, reapplicationFormat, byte(r.Action), flags), r.Generation)
+	for _, version := range r.listVersions() {
+		buffer = codec.AppendUvarint(buffer, *version)
 	}
-	buffer = codec.AppendUvarint(buffer, len(r.Writes))
-	for _, write := range r.Writes {
-		kind := byte(writePut)
-		switch {
-		case write.Delete:
-			kind = writeDelete
-		case write.IsAbsent:
-			kind = writeAbsentCondition
-		case write.IsCondition:
-			kind = writeCondition
-		}
-		buffer = appendWriteKind(codec.AppendBytes(codec.AppendBytes(buffer, write.Key), write.Value), kind, write.Expiry)
-		if buffer = codec.AppendUvarint(buffer, write.Version); r.encodesUpdates() {
-			buffer = codec.AppendBool(buffer, write.IsUpdate)
-		}
-		if r.encodesVersion4() && r.IsDryRun {
-			buffer = codec.AppendBool(buffer, write.IsRewritten)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Epoch), r.FirstWriteIndex), len(r.Writes))
+	for index := range r.Writes {
+		write := &r.Writes[index]
+		if buffer = codec.AppendBool(write.appendTo(buffer), write.IsUpdate); r.IsDryRun {
+			buffer = codec.AppendUvarint(codec.AppendBool(buffer, write.IsRewritten), write.PreviewedVersion)
 		}
 	}
 	return AppendImport(buffer, r.Requests)
@@ -188,43 +162,69 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 
 // readReapplication decodes what follows the byte format.
 func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
-	var rules ReapplicationRules
-	if format == reapplicationFormat || format == version4ReapplicationFormat {
-		rules = ReapplicationRules{
-			HasVersion4: format == version4ReapplicationFormat,
-			Generation:  base.Generation(reader.ReadUvarint()), IsMerged: reader.ReadBool(),
-			IsUnconditional: reader.ReadBool(), IsRefused: reader.ReadBool(),
-			ComparedAt:    base.Version(reader.ReadUvarint()),
-			FirstDiverged: base.Version(reader.ReadUvarint()), LastDiverged: base.Version(reader.ReadUvarint()),
-		}
+	if format != reapplicationFormat {
+		return readLegacyReapplication(reader, format)
 	}
-	if rules.Generation == 0 && format != legacyReapplicationFormat {
-		reader.Fail()
+	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyRelease)))}
+	flags := reader.ReadBounded(1<<len(r.listFlags()) - 1)
+	for bit, flag := range r.listFlags() {
+		*flag = flags&(1<<bit) != 0
 	}
-	r := &Reapplication{
-		Version: base.Version(reader.ReadUvarint()), RemainingPartCount: reader.ReadUvarint(), IsPart: reader.ReadBool(),
-		After: base.Version(reader.ReadUvarint()), IsDryRun: reader.ReadBool(), ReapplicationRules: rules,
+	r.Generation = base.Generation(reader.ReadBounded(math.MaxUint32))
+	for _, version := range r.listVersions() {
+		*version = base.Version(reader.ReadUvarint())
 	}
-	if r.HasVersion4 {
-		r.HoldAction, r.IsWithinRevert, r.Epoch = HoldAction(reader.ReadBounded(uint64(HoldRelease))), reader.ReadBool(), base.ReadEpoch(reader)
-	}
-	for range reader.ReadBounded(uint64(min(MaxExportedWriteCount, reader.GetRemaining()))) {
-		write := ExportedWrite{Write: Write{Key: reader.ReadBytes(), Value: reader.ReadBytes()}}
-		kind := readWriteKind(reader, &write.Expiry)
-		write.Delete, write.Version = kind == writeDelete, base.Version(reader.ReadUvarint())
-		write.IsUpdate, write.IsAbsent = r.encodesUpdates() && reader.ReadBool(), kind == writeAbsentCondition
-		write.IsRewritten = r.HasVersion4 && r.IsDryRun && reader.ReadBool()
-		write.IsCondition = kind == writeCondition || write.IsAbsent
-		if kind > writeDelete && !write.IsCondition || len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
-			reader.Fail()
+	r.Epoch, r.FirstWriteIndex = base.ReadEpoch(reader), int(reader.ReadBounded(math.MaxInt32))
+	for range readExportedWriteCount(reader) {
+		write := readExportedWrite(reader, r.Version)
+		if write.IsUpdate = reader.ReadBool(); r.IsDryRun {
+			write.IsRewritten, write.PreviewedVersion = reader.ReadBool(), base.Version(reader.ReadUvarint())
 		}
 		r.Writes = append(r.Writes, write)
 	}
+	r.Requests = readExportedRequests(reader)
+	return r
+}
+
+// appendTo appends the fields that every format has.
+func (w *ExportedWrite) appendTo(buffer []byte) []byte {
+	kind := byte(writePut)
+	switch {
+	case w.Delete:
+		kind = writeDelete
+	case w.IsAbsent:
+		kind = writeAbsentCondition
+	case w.IsCondition:
+		kind = writeCondition
+	}
+	return codec.AppendUvarint(appendWriteKind(codec.AppendBytes(codec.AppendBytes(buffer, w.Key), w.Value), kind, w.Expiry), w.Version)
+}
+
+func readExportedWrite(reader *codec.Reader, maxVersion base.Version) ExportedWrite {
+	write := ExportedWrite{Write: Write{Key: reader.ReadBytes(), Value: reader.ReadBytes()}}
+	kind := readWriteKind(reader, &write.Expiry)
+	write.Delete, write.IsAbsent, write.Version = kind == writeDelete, kind == writeAbsentCondition, base.Version(reader.ReadUvarint())
+	write.IsCondition = kind == writeCondition || write.IsAbsent
+	if kind > writeDelete && !write.IsCondition || len(write.Key) == 0 || write.Version == 0 || write.Version > maxVersion {
+		reader.Fail()
+	}
+	return write
+}
+
+func readExportedWriteCount(reader *codec.Reader) uint64 {
+	return reader.ReadBounded(uint64(min(MaxExportedWriteCount, reader.GetRemaining())))
+}
+
+func readExportedRequests(reader *codec.Reader) []RequestRecord {
 	if reader.ReadUint8() != importFormat {
 		reader.Fail()
 	}
-	r.Requests = readImports(reader)
-	return r
+	return readImports(reader)
+}
+
+// HasExpiry reports whether one of r.Writes has an Expiry.
+func (r *Reapplication) HasExpiry() bool {
+	return slices.ContainsFunc(r.Writes, func(write ExportedWrite) bool { return write.Expiry.IsSet() })
 }
 
 // CountWrites returns the number of r.Writes without IsCondition.
@@ -245,17 +245,12 @@ func DecodeReapplication(data []byte) (*Reapplication, error) {
 }
 
 // EncodeRemovalPiece encodes a part of the export of a consistent promotion, whose only rule is Epoch.
-func EncodeRemovalPiece(piece Reapplication) []byte {
-	if piece.Epoch != 0 { // Any positive Generation selects the format.
-		piece.Generation, piece.HasVersion4 = 1, true
-	}
-	return AppendReapplication(nil, &piece)
-}
+func EncodeRemovalPiece(piece Reapplication) []byte { return AppendReapplication(nil, &piece) }
 
 // DecodeRemovalPiece is the inverse of EncodeRemovalPiece. Every byte slice aliases data.
 func DecodeRemovalPiece(data []byte) (*Reapplication, error) {
 	piece, err := DecodeReapplication(data)
-	piece.ReapplicationRules = ReapplicationRules{Epoch: piece.Epoch}
+	piece.Generation, piece.Legacy = 0, nil // A node of version.V4 sends both.
 	return piece, err
 }
 

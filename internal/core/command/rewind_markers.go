@@ -18,6 +18,9 @@ const (
 	laterRewindID     = rewindRequestIDPrefix + "later"
 )
 
+// MakeRewindJobRequestID returns the request ID of the writes of a JobRewind.
+func MakeRewindJobRequestID(id JobID) []byte { return MakeRewindRequestID(fmt.Sprintf("%016x", id)) }
+
 // MakeRewindEnd returns the record that stands for the finished rewind, whose entry has version, in an export. The first
 // Rewind in such an entry of a restore starts at epoch zero. The Fingerprint for a revert is its End.
 func MakeRewindEnd(rewind *Rewind, version base.Version) RequestRecord {

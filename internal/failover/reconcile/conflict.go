@@ -1,7 +1,7 @@
 package reconcile
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +26,7 @@ const (
 	// deleted since the promotion.
 	ReasonPossiblyDeleted Reason = "possibly_deleted"
 	// ReasonEarlierConflict means that an earlier transaction with the key, or a merged one that includes this one, was not applied.
+	// It also stands for a transaction that was deleted from a file which has been applied.
 	ReasonEarlierConflict Reason = "earlier_conflict"
 	// ReasonRequestRepeated means that a client has used a request ID of the transaction since the promotion.
 	ReasonRequestRepeated Reason = "request_repeated"
@@ -34,14 +35,11 @@ const (
 	ReasonPossiblyRejected Reason = "possibly_rejected"
 	// ReasonKeyDiverged means that the promotion retained an uncommitted write of the key, which the old site discarded.
 	ReasonKeyDiverged Reason = "key_diverged"
-	// ReasonWritesNotHeld means that the transaction is atomic and free of conflicts only while writes are held.
+	// ReasonWritesNotHeld means that the transaction has ComparedAt, and that its shard has changed since.
 	ReasonWritesNotHeld Reason = "writes_not_held"
 	// ReasonRestoreDropped means that a restore or a revert made the write, or ended with the transaction, and cannot be
 	// reapplied whole. It also stands for Write.FollowsRestore.
 	ReasonRestoreDropped Reason = "restore_dropped"
-	// ReasonPartlyApplied means that writes were resumed between two parts of the transaction, and that a later part then
-	// had a conflict. Unlike with every other reason, the shard has the earlier parts.
-	ReasonPartlyApplied Reason = "partly_applied"
 	// ReasonUnproven means Write.IsUnproven.
 	ReasonUnproven Reason = "unproven"
 	// ReasonExportOutdated means that the export builds on entries which a forced recovery has dropped since.
@@ -55,7 +53,7 @@ const (
 	// unless that was never acknowledged.
 	ReasonEarlierExport Reason = "earlier_export"
 	// ReasonProgressLost means that a salvage may have dropped the shard's record of an earlier run, which may have applied
-	// the transaction.
+	// the transaction. It also stands for one of which a cluster version below 5 has left the first parts.
 	ReasonProgressLost Reason = "progress_lost"
 )
 
@@ -65,6 +63,7 @@ var reasonsByStatus = map[command.Status]Reason{
 	command.StatusKeyInCondition:    ReasonKeyInCondition,
 	command.StatusSuperseded:        ReasonKeyRestored,
 	command.StatusMergedConflict:    ReasonEarlierConflict,
+	command.StatusRefused:           ReasonEarlierConflict,
 	command.StatusDiverged:          ReasonKeyDiverged,
 	command.StatusRequestIDReused:   ReasonRequestRepeated,
 	command.StatusRejectionsUnknown: ReasonPossiblyRejected,
@@ -82,105 +81,98 @@ type Conflict struct {
 	Key []byte
 }
 
-// keySet holds the hashes of keys.
-type keySet map[uint64]bool
+// reasonsWithKey are those whose command.Result has the index of a write.
+var reasonsWithKey = []Reason{ReasonKeyChanged, ReasonKeyRestored, ReasonKeyInCondition, ReasonPossiblyDeleted, ReasonKeyDiverged}
 
-func (s keySet) addKeys(writes []command.ExportedWrite) {
-	for _, write := range writes {
-		if !write.IsCondition {
-			s[xxhash.Sum64(write.Key)] = true
-		}
-	}
+func isConflict(status command.Status) bool {
+	return status != command.StatusApplied && status != command.StatusApplicable
 }
 
-// hasRewindRequest ignores the end of a revert, unless exported is refused.
-func hasRewindRequest(exported *command.Reapplication) bool {
-	return slices.ContainsFunc(exported.Requests, func(request command.RequestRecord) bool {
-		return command.IsRewindRequestID(request.RequestID) && (exported.IsRefused || !request.IsRevertEnd())
-	})
+// earlierConflicts describes the conflicts of one shard in this run. The shard does not know those of a dry run.
+type earlierConflicts struct {
+	// keyHashes has their written keys.
+	keyHashes map[uint64]bool
+	// hasRewindWrite is set if one had a write of a restore or a revert.
+	hasRewindWrite bool
 }
 
-// transactionOutcome combines the results of the commands of one transaction.
-type transactionOutcome struct {
-	Conflict
-	// withheldReason, unless it is empty, says why the transaction was sent only as a dry run.
-	withheldReason Reason
-	// isRefused is set by command.StatusRefused. Without isRewind, the cause is that writes are not held.
-	isRefused, isRewind bool
-	hasAppliedWrite     bool
-	// Unlike isRewind, hasRewindRequest includes every end of a revert. startsRevert is set for the first of a revertRange.
-	hasRewindRequest, hasRewindWrite, startsRevert bool
-	// passedCount counts the commands whose position an earlier attempt had passed.
-	commandCount, passedCount int
-}
-
-// addResult takes the keys of the shard's earlier conflicts, which the shard does not know in a dry run.
-func (o *transactionOutcome) addResult(sent *command.Reapplication, result *command.Result, conflictingKeys keySet) {
-	o.WriteCount += sent.CountWrites()
-	o.hasAppliedWrite = o.hasAppliedWrite || result.Status == command.StatusApplied && sent.CountWrites() > 0
-	o.commandCount++
-	o.hasRewindRequest, o.hasRewindWrite = o.hasRewindRequest || sent.HasRewindRequest(), o.hasRewindWrite || sent.HasRewindWrite()
-	// The shard checks the request ID of the end of a revert like a client's, although no client can retry it.
-	isEndRefused := result.Status == command.StatusRejectionsUnknown && len(sent.Requests) == 1 && len(sent.Writes) == 0
-	o.isRewind = o.isRewind || hasRewindRequest(sent) || (result.Status == command.StatusRefused || isEndRefused) && sent.HasRewindRequest()
-	// The shard records a conflict under each key, so it does not remember that it refused a transaction without one.
-	o.isRefused = o.isRefused || sent.IsRefused && sent.CountWrites() == 0
-	if result.Replayed {
-		o.passedCount++
-	}
-	if result.Status == command.StatusProgressLost { // Any other reason would state that the transaction is absent.
-		o.Reason, o.Key = ReasonProgressLost, nil
-	}
-	if result.Status == command.StatusApplied || o.Reason == ReasonEarlierConflict || o.Reason == ReasonProgressLost {
-		return
-	}
-	for _, write := range sent.Writes {
-		if conflictingKeys[xxhash.Sum64(write.Key)] {
-			o.Reason, o.Key = ReasonEarlierConflict, write.Key
-			return
-		}
-	}
-	o.isRefused = o.isRefused || result.Status == command.StatusRefused
-	if o.Reason != "" {
-		return
-	}
-	o.Reason = reasonsByStatus[result.Status]
-	hasKey := slices.Contains([]Reason{ReasonKeyChanged, ReasonKeyRestored, ReasonKeyInCondition, ReasonPossiblyDeleted, ReasonKeyDiverged}, o.Reason)
-	if hasKey && result.FailedCondition < len(sent.Writes) { // A stored conflict may be of a longer export of the transaction.
-		o.Key = sent.Writes[result.FailedCondition].Key
-	}
-}
-
-func (o *transactionOutcome) hasPassed() bool { return o.passedCount == o.commandCount }
-
-// isWithheld reports whether the shard has not processed the transaction, and will not in this run.
-func (o *transactionOutcome) isWithheld() bool { return o.withheldReason != "" && !o.hasPassed() }
-
-// blocksKeys reports whether the transaction has a conflict that makes the later writes of its keys conflicts too.
-func (o *transactionOutcome) blocksKeys() bool {
-	return (o.Reason != "" || o.isRefused) && !o.isWithheld()
-}
-
-func (s *ApplySummary) addOutcome(outcome *transactionOutcome) {
-	conflict := outcome.Conflict
-	switch {
-	case outcome.Reason == ReasonProgressLost && !outcome.hasAppliedWrite:
-		s.Conflicts = append(s.Conflicts, conflict)
-	case outcome.isWithheld():
-		conflict.Reason, conflict.Key = outcome.withheldReason, nil
-		s.Conflicts = append(s.Conflicts, conflict)
-	case outcome.blocksKeys() && outcome.isRewind:
-		conflict.Reason, conflict.Key = ReasonRestoreDropped, nil
-		s.Conflicts = append(s.Conflicts, conflict)
-	case outcome.blocksKeys() && outcome.hasAppliedWrite:
-		conflict.Reason = ReasonPartlyApplied
-		s.Conflicts = append(s.Conflicts, conflict)
-	case outcome.blocksKeys():
-		conflict.Reason = cmp.Or(conflict.Reason, ReasonWritesNotHeld)
-		s.Conflicts = append(s.Conflicts, conflict)
-	case outcome.hasPassed():
+// addResult counts t, or lists its conflict and adds that to earlier.
+func (s *ApplySummary) addResult(t *Transaction, result command.Result, earlier *earlierConflicts) error {
+	switch conflict, err := earlier.describeConflict(t, result); {
+	case err != nil:
+		return err
+	case conflict == nil && result.Replayed:
 		s.SkippedCount++
-	default:
+	case conflict == nil:
 		s.AppliedCount++
+	default:
+		if s.Conflicts = append(s.Conflicts, *conflict); t.withheldReason == "" || result.Replayed {
+			return earlier.addTransaction(t)
+		}
 	}
+	return nil
+}
+
+// describeConflict returns nil if t, which has result, is present or would be applied.
+func (e *earlierConflicts) describeConflict(t *Transaction, result command.Result) (*Conflict, error) {
+	isWithheld, hasEarlier := t.withheldReason != "" && !result.Replayed, len(e.keyHashes) > 0 || e.hasRewindWrite
+	if result.Status == command.StatusApplied || result.Status == command.StatusApplicable && !isWithheld && !hasEarlier {
+		return nil, nil
+	}
+	conflict, err := e.describeKeys(t, result)
+	rewinds := command.Reapplication{Requests: t.listRewindRequests()}
+	// The shard checks the request ID of the end of a revert like a client's, although no client can retry it.
+	isEndRefused := result.Status == command.StatusRefused || result.Status == command.StatusRejectionsUnknown && conflict.WriteCount == 0 ||
+		e.hasRewindWrite && !result.Replayed
+	switch {
+	case result.Status == command.StatusProgressLost: // Any other reason would state that the transaction is absent.
+		conflict.Reason, conflict.Key = ReasonProgressLost, nil
+	case isWithheld:
+		conflict.Reason, conflict.Key = t.withheldReason, nil
+	case rewinds.HasRewindRequest() && (isEndRefused || conflict.Reason != "" && (t.IsRefused || rewinds.HasRewindWrite())):
+		conflict.Reason, conflict.Key = ReasonRestoreDropped, nil
+	case conflict.Reason == "" && isConflict(result.Status):
+		return nil, fmt.Errorf("transaction=%d has the unexpected status=%d", t.Version, result.Status)
+	case conflict.Reason == "":
+		return nil, err
+	}
+	return conflict, err
+}
+
+// describeKeys returns the Conflict that the keys of t have, which lacks a Reason if there is none.
+func (e *earlierConflicts) describeKeys(t *Transaction, result command.Result) (*Conflict, error) {
+	conflict, writeIndex := &Conflict{Shard: t.Shard, Version: t.Version, Reason: reasonsByStatus[result.Status]}, 0
+	hasEarlierKey := false
+	for piece, err := range t.iteratePieces {
+		if err != nil {
+			return conflict, err
+		}
+		conflict.WriteCount += piece.CountWrites()
+		for index := 0; index < len(piece.Writes) && !hasEarlierKey; index, writeIndex = index+1, writeIndex+1 {
+			if key := piece.Writes[index].Key; e.keyHashes[xxhash.Sum64(key)] {
+				conflict.Reason, conflict.Key, hasEarlierKey = ReasonEarlierConflict, key, true
+			} else if writeIndex == result.FailedCondition && slices.Contains(reasonsWithKey, conflict.Reason) {
+				conflict.Key = key
+			}
+		}
+	}
+	return conflict, nil
+}
+
+func (e *earlierConflicts) addTransaction(t *Transaction) error {
+	if e.keyHashes == nil {
+		e.keyHashes = map[uint64]bool{}
+	}
+	e.hasRewindWrite = e.hasRewindWrite || (&command.Reapplication{Requests: t.listRewindRequests()}).HasRewindWrite()
+	for piece, err := range t.iteratePieces {
+		if err != nil {
+			return err
+		}
+		for index := range piece.Writes {
+			if write := &piece.Writes[index]; !write.IsCondition {
+				e.keyHashes[xxhash.Sum64(write.Key)] = true
+			}
+		}
+	}
+	return nil
 }

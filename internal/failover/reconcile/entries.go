@@ -120,8 +120,12 @@ func (r openReplica) applyEntries(entries []raft.Entry) error {
 func (r openReplica) replayEntry(entry *raft.Entry) error {
 	if entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
 		effect, err := r.state.ReadEffect(r.shard, entry.Index)
-		if err == nil && effect.HasWritten {
-			if !r.isCovered && entry.Index > r.commitIndex && r.partial == nil {
+		if err == nil && (effect.HasWritten || effect.Installed != nil) {
+			decidingIndex := entry.Index
+			if effect.Installed != nil {
+				decidingIndex = effect.Installed.Job.Commit.Index
+			}
+			if !r.isCovered && decidingIndex > r.commitIndex && r.partial == nil {
 				r.partial = &PartialShardError{r.shard, computeVersion(r.cursor.EntryID), ErrCommitUnproven}
 			}
 			err = r.exportEntry(entry, effect)
@@ -182,14 +186,15 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	template := Write{
 		Transaction: computeVersion(entry.GetID()), Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
 	}
-	if t.hasVersion4 { // An earlier release refuses a line with that field.
-		template.Rules.Epoch = max(t.cursor.Epoch, entry.Epoch)
-	}
+	template.Rules.Epoch = max(t.cursor.Epoch, entry.Epoch)
 	var writes []Write
 	endIndex := slices.IndexFunc(decoded.Imports, func(record command.RequestRecord) bool { return record.IsRewindEnd() })
-	switch {
-	case decoded.Reapplication != nil:
-		return t.addPart(entry.GetID(), decoded.Reapplication, template)
+	switch reapplied := decoded.Reapplication; {
+	case effect.Installed != nil:
+		return t.exportInstalledPart(effect.Installed, template)
+	case reapplied != nil && !reapplied.IsDryRun:
+		part := pendingTransaction{version: reapplied.Version, start: t.cursor, id: entry.GetID(), writes: listReappliedWrites(reapplied, template)}
+		return t.addPending(part, reapplied.Legacy == nil || reapplied.Legacy.RemainingPartCount == 0)
 	case endIndex >= 0:
 		writes = []Write{makeRequestWrite(new(command.MakeRewindEnd(decoded.Imports[endIndex].Rewind, template.Transaction)), template)}
 	default:
@@ -208,7 +213,7 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	if len(writes) == 0 {
 		return nil
 	}
-	if err := t.emitParts(); err != nil { // The old site has served clients without the remaining parts.
+	if err := t.emitPending(); err != nil { // The old site has served clients without the remaining parts.
 		return err
 	}
 	return t.emitWrites(writes, entry.GetID())

@@ -61,15 +61,15 @@ func (r openReplica) exportKeys(kind stepKind) error {
 		return err
 	}
 	r.outputError = difference.visitWrites(func(write *Write) error { return r.emitWrite(*write, end.EntryID) })
-	r.cursor, r.copied, r.parts, r.isMerged = end, nil, nil, true
+	r.cursor, r.copied, r.pending, r.mergedIndex = end, nil, nil, end.Index
 	r.trimDiverged()
 	return r.outputError
 }
 
 func (t *shardTask) findMergeStart(image *kv.Image) raft.ImageMeta {
 	start, state := t.cursor, image.GetState()
-	if t.parts != nil {
-		start = t.parts.start
+	if t.pending != nil {
+		start = t.pending.start
 	}
 	recoveries := state.Applied.Config.Recoveries
 	if start.Epoch == 0 && len(recoveries) > 0 && recoveries[len(recoveries)-1].GetLastID() == start.EntryID {

@@ -182,7 +182,7 @@ func (s *Summary) addTask(task *shardTask, isReported bool) {
 	}
 	if task.isUnavailable() {
 		s.UnavailableShards = append(s.UnavailableShards, task.shard)
-	} else if task.isMerged {
+	} else if task.mergedIndex != 0 {
 		s.MergedShards = append(s.MergedShards, task.shard)
 	}
 	if first, last := task.getDivergedVersions(); last != 0 {

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,8 +90,10 @@ type shardTask struct {
 	// earlier are the entries after the sharedIndex of laggingLog, through cursor, that copyEarlierEntries has read.
 	earlier    []raft.Entry
 	laggingLog *storedLog
-	// parts are the entries through cursor that wait for the rest of their transaction, or nil.
-	parts *reappliedParts
+	// pending has the entries through cursor that wait for the rest of their transaction, or is nil.
+	pending *pendingTransaction
+	// mergedIndex is that of the last entry in a merged transaction, or zero.
+	mergedIndex base.LogIndex
 	// commitIndex is the highest in any store.
 	commitIndex base.LogIndex
 	// next is the step to run. Its log is nil once the task has ended.
@@ -108,7 +109,6 @@ type shardTask struct {
 	// lastTransaction is the version of the last exported transaction, or zero.
 	lastTransaction base.Version
 	writeCount      int
-	isMerged        bool
 	// hasCommittedWrite is set if a store knew that an exported write had committed.
 	hasCommittedWrite bool
 }
@@ -313,9 +313,8 @@ func (t *shardTask) runSteps(store *offline.Store, storeName string) error {
 			t.failures = append(t.failures, fmt.Errorf("store %s: %w", storeName, err))
 		}
 	}
-	if t.next.log == nil && t.parts != nil && t.outputError == nil {
-		t.partial = cmp.Or(t.partial, &PartialShardError{t.shard, computeVersion(t.parts.start.EntryID), errPartsMissing})
-		return t.emitParts()
+	if t.next.log == nil && t.pending != nil && t.outputError == nil {
+		return t.finishPending()
 	}
 	return t.outputError
 }

@@ -12,16 +12,19 @@ import (
 // Transaction is a set of exported writes that is put back whole or not at all.
 type Transaction struct {
 	Shard base.ShardID
-	// Reapplication has no RemainingPartCount, IsPart, IsDryRun or IsRefused. A zero Generation is the one that the
-	// last promotion ended.
+	// Reapplication has only the fields that an export stores. A zero Generation is the one that the last promotion ended.
 	command.Reapplication
 	// Pieces, unless it is nil, replaces Writes and Requests, which are too large for memory.
 	Pieces PieceSequence
+	// RewindRequests repeats the requests of Pieces for which command.IsRewindRequestID holds.
+	RewindRequests []command.RequestRecord
 	// IsUnproven, FollowsRestore, LacksConditions and ResumedAt are the fields of Write.
 	IsUnproven, FollowsRestore, LacksConditions bool
 	ResumedAt                                   base.Version
-	// isOutdated is set, with IsUnproven, if the export builds on entries that the shard has since lost.
-	isOutdated bool
+	// isRetained is set if the shard has resumed from a log with the transaction.
+	isRetained bool
+	// withheldReason, unless it is empty, says why no run may apply the transaction now.
+	withheldReason Reason
 }
 
 // PieceSequence yields the Writes and Requests of one transaction, and stops after an error. It can be iterated
@@ -45,26 +48,62 @@ func (t *Transaction) iteratePieces(yield func(*command.Reapplication, error) bo
 // the size limit of a gRPC request.
 const maxCommandSize = command.MaxRequestSize + 240<<10
 
+// A part of a larger transaction ends once it reaches minPartSize. Each write and request ID counts as at least minPartItemSize.
+const (
+	minPartSize     = 1 << 20
+	minPartItemSize = minPartSize / 2000
+)
+
 // fitsOneCommand reports whether t is within the limits of one command.
 func (t *Transaction) fitsOneCommand() bool {
-	return t.Pieces == nil && max(t.CountWrites(), len(t.Requests)) <= command.MaxOperationCount &&
-		len(t.Writes) <= command.MaxExportedWriteCount && len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize
+	return t.Pieces == nil && max(t.CountWrites(), len(t.Requests)) <= command.MaxOperationCount && len(t.Writes) <= command.MaxExportedWriteCount &&
+		(t.estimateResidentSize() <= command.MaxRequestSize || len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize)
 }
 
-func (t *Transaction) hasCondition() bool { return t.CountWrites() < len(t.Writes) }
+// estimateResidentSize exceeds the encoded size of t.Writes and t.Requests.
+func (t *Transaction) estimateResidentSize() int {
+	size := itemOverhead * (len(t.Writes) + len(t.Requests))
+	for index := range t.Writes {
+		size += len(t.Writes[index].Key) + len(t.Writes[index].Value)
+	}
+	for index := range t.Requests {
+		size += t.Requests[index].GetSize()
+	}
+	return size
+}
 
-// visitParts divides t into commands, which visit may keep. The request IDs follow all writes, so that an interrupted
-// run leaves no request ID without its write.
-func (t *Transaction) visitParts(visit func(command.Reapplication) error) error {
-	empty := t.Reapplication
-	empty.Writes, empty.Requests = nil, nil
-	part, partSize, hasRequests := empty, 0, false
-	reserveSize := func(size int) (err error) {
-		if partSize >= command.MinPartSize {
-			err = visit(part)
-			part, partSize = empty, 0
+// makeHeader returns t without its contents.
+func (t *Transaction) makeHeader() command.Reapplication {
+	header := t.Reapplication
+	header.Writes, header.Requests = nil, nil
+	return header
+}
+
+// ReplaceContents makes pieces replace t.Writes and t.Requests, which it must include.
+func (t *Transaction) ReplaceContents(pieces PieceSequence) {
+	t.RewindRequests = t.listRewindRequests()
+	t.Writes, t.Requests, t.Pieces = nil, nil, pieces
+}
+
+func (t *Transaction) listRewindRequests() []command.RequestRecord {
+	requests := slices.Clip(t.RewindRequests)
+	for _, request := range t.Requests {
+		if command.IsRewindRequestID(request.RequestID) {
+			requests = append(requests, request)
 		}
-		partSize += max(size, command.MinPartItemSize)
+	}
+	return requests
+}
+
+// visitParts divides t, in order, into at least one part. visit may keep each.
+func (t *Transaction) visitParts(visit func(part command.Reapplication, isLast bool) error) error {
+	part, partSize := t.makeHeader(), 0
+	reserveSize := func(size int) (err error) {
+		if partSize >= minPartSize {
+			err = visit(part, false)
+			part, partSize = t.makeHeader(), 0
+		}
+		partSize += max(size, minPartItemSize)
 		return err
 	}
 	for piece, err := range t.iteratePieces {
@@ -72,15 +111,6 @@ func (t *Transaction) visitParts(visit func(command.Reapplication) error) error 
 			err = reserveSize(len(piece.Writes[index].Key) + len(piece.Writes[index].Value))
 			part.Writes = append(part.Writes, piece.Writes[index])
 		}
-		if err != nil {
-			return err
-		}
-		hasRequests = hasRequests || len(piece.Requests) > 0
-	}
-	if !hasRequests {
-		return visit(part)
-	}
-	for piece, err := range t.iteratePieces {
 		for index := 0; err == nil && index < len(piece.Requests); index++ {
 			err = reserveSize(piece.Requests[index].GetSize())
 			part.Requests = append(part.Requests, piece.Requests[index])
@@ -89,36 +119,37 @@ func (t *Transaction) visitParts(visit func(command.Reapplication) error) error 
 			return err
 		}
 	}
-	return visit(part)
+	return visit(part, true)
 }
 
-// visitWholeTransactions merges the consecutive transactions with one version. They come from overlapping exports, or
-// from several damaged stores in an export of cluster version 2.
-func visitWholeTransactions(transactions TransactionSequence, visit func(*Transaction) error) error {
-	var whole *Transaction
-	for next, err := range transactions {
-		if err == nil && whole != nil && whole.Shard == next.Shard && whole.Version == next.Version {
-			whole = mergeTransactions(*whole, *next)
-			continue
+// mergeEqualVersions merges the consecutive transactions with one version. They come from
+// overlapping exports, or from several damaged stores in an export of cluster version 2.
+func mergeEqualVersions(transactions TransactionSequence) TransactionSequence {
+	return func(yield func(*Transaction, error) bool) {
+		var whole *Transaction
+		for next, err := range transactions {
+			switch {
+			case err != nil:
+				yield(nil, err)
+				return
+			case whole != nil && whole.Shard == next.Shard && whole.Version == next.Version:
+				whole = mergeTransactions(*whole, *next)
+			case whole != nil && !yield(whole, nil):
+				return
+			default:
+				whole = next
+			}
 		}
-		if err == nil && whole != nil {
-			err = visit(whole)
+		if whole != nil {
+			yield(whole, nil)
 		}
-		if err != nil {
-			return err
-		}
-		whole = new(*next)
 	}
-	if whole == nil {
-		return nil
-	}
-	return visit(whole)
 }
 
 func mergeTransactions(first, second Transaction) *Transaction {
-	if first.IsUnproven {
+	if first.withheldReason != "" {
 		return &second
-	} else if second.IsUnproven || reflect.DeepEqual(first, second) { // Twice its size may not fit one command.
+	} else if second.withheldReason != "" || reflect.DeepEqual(first, second) { // Twice its size may not fit one command.
 		return &first
 	}
 	merged := first
@@ -127,19 +158,24 @@ func mergeTransactions(first, second Transaction) *Transaction {
 	if merged.LacksConditions = first.LacksConditions || second.LacksConditions; first.IsMerged == second.IsMerged {
 		merged.LacksConditions = first.LacksConditions && second.LacksConditions
 	}
-	merged.ComparedAt = max(first.ComparedAt, second.ComparedAt)
+	merged.ComparedAt, merged.Previous = max(first.ComparedAt, second.ComparedAt), min(first.Previous, second.Previous)
 	if first.Pieces == nil && second.Pieces == nil {
 		merged.Writes, merged.Requests = slices.Concat(first.Writes, second.Writes), slices.Concat(first.Requests, second.Requests)
 		return &merged
 	}
-	merged.Writes, merged.Requests = nil, nil
-	merged.Pieces = func(yield func(*command.Reapplication, error) bool) {
-		for piece, err := range first.iteratePieces {
-			if !yield(piece, err) || err != nil {
-				return
+	merged.ReplaceContents(concatenatePieces(&first, &second))
+	merged.RewindRequests = append(merged.RewindRequests, second.listRewindRequests()...)
+	return &merged
+}
+
+func concatenatePieces(transactions ...*Transaction) PieceSequence {
+	return func(yield func(*command.Reapplication, error) bool) {
+		for _, transaction := range transactions {
+			for piece, err := range transaction.iteratePieces {
+				if !yield(piece, err) || err != nil {
+					return
+				}
 			}
 		}
-		second.iteratePieces(yield)
 	}
-	return &merged
 }

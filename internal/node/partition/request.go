@@ -45,8 +45,8 @@ type requestQueues struct {
 	isAwaitingApply bool
 	// largeValueReader is the latest connection to get a value of largePageSize bytes, until it gets a smaller one.
 	largeValueReader command.Responder
-	// nextPartDeadline ends the nextPartTimeout, or is zero.
-	nextPartDeadline env.Instant
+	// heldWriteDeadline ends the heldWriteInterval, or is zero.
+	heldWriteDeadline env.Instant
 }
 
 // SubmitRequests starts client requests. The node keeps no reference to the slice.
@@ -195,7 +195,6 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	if err != nil {
 		return command.CodeNotLeader
 	}
-	r.trackReappliedParts(request.Command)
 	r.observeJobProposal(request.Command, index)
 	write := pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites}
 	if !r.sendsToRemoteVoter() {

@@ -77,6 +77,10 @@ func TestIndexSortsTransactionsOfAllFiles(t *testing.T) {
 		}
 		transactions, err := readTransactions(shardCount, files...)
 		require.NoError(t, err)
+		for index := range transactions {
+			require.Less(t, transactions[index].Previous, transactions[index].Version)
+			transactions[index].Previous = 0
+		}
 		require.Equal(t, expected, transactions)
 	}
 }

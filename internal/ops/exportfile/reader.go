@@ -65,7 +65,7 @@ func (r *reader) parseLines() (*reconcile.Transaction, error) {
 			return nil, err
 		}
 		if size += next.estimateSize(); size > maxResidentSize {
-			transaction.Writes, transaction.Requests, transaction.Pieces = nil, nil, r.iteratePieces(offset, r.size-offset)
+			transaction.ReplaceContents(r.iteratePieces(offset, r.size-offset))
 		}
 		if missingCount == 0 && !next.Continued {
 			return transaction, nil
@@ -124,6 +124,8 @@ func (r *reader) checkLine(l *line) error {
 	case l.Version == 0 || l.Version > l.Transaction || l.Transaction >= versionLimit:
 		return fmt.Errorf("version=%d and transaction=%d, expected 0 < version <= transaction < %d",
 			l.Version, l.Transaction, versionLimit)
+	case l.Previous >= l.Transaction:
+		return fmt.Errorf("previous=%d, expected below transaction=%d", l.Previous, l.Transaction)
 	case l.Epoch >= base.MaxEpoch:
 		return fmt.Errorf("epoch=%d, expected below %d", l.Epoch, base.MaxEpoch)
 	case l.LineCount < 1:
@@ -138,7 +140,7 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 	// Cluster version 2 exported the keys of a shard without a log in this form, and omitted the deletes.
 	lacksDeletes := l.Committed && l.Time.IsZero() && !l.Merged
 	header := command.Reapplication{
-		Version: l.Transaction, After: l.After,
+		Version: l.Transaction, After: l.After, Previous: l.Previous,
 		ReapplicationRules: command.ReapplicationRules{
 			Generation: l.Generation, IsUnconditional: l.Unconditional, IsMerged: l.Merged, ComparedAt: l.ComparedAt,
 			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged, Epoch: l.Epoch,

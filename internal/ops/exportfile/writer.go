@@ -58,6 +58,8 @@ type line struct {
 	Transaction base.Version `json:"transaction"`
 	LineCount   int          `json:"line_count"`
 	Continued   bool         `json:"continued,omitzero"`
+	// Previous is command.Reapplication.Previous.
+	Previous base.Version `json:"previous,omitzero"`
 	transactionRules
 	Origin
 }
@@ -127,11 +129,13 @@ type Writer struct {
 	pendingSize int
 	shard       base.ShardID
 	transaction base.Version
+	// lastTransactions has the last finished one of each shard.
+	lastTransactions map[base.ShardID]base.Version
 }
 
 // NewWriter returns a Writer on which the caller must call Flush.
 func NewWriter(output io.Writer, origin Origin) *Writer {
-	return &Writer{output: bufio.NewWriterSize(output, 1<<20), origin: origin}
+	return &Writer{output: bufio.NewWriterSize(output, 1<<20), origin: origin, lastTransactions: map[base.ShardID]base.Version{}}
 }
 
 // WriteDropped adds a write from reconcile.ExportWrites.
@@ -172,9 +176,15 @@ func (w *Writer) encodePending(isContinued bool) error {
 	for _, next := range w.pending {
 		next.Shard, next.Transaction, next.Origin = w.shard, w.transaction, w.origin
 		next.LineCount, next.Continued = len(w.pending), isContinued
+		if previous := w.lastTransactions[w.shard]; previous < w.transaction {
+			next.Previous = previous
+		}
 		if err := encoder.Encode(next); err != nil {
 			return err
 		}
+	}
+	if !isContinued && len(w.pending) > 0 {
+		w.lastTransactions[w.shard] = w.transaction
 	}
 	clear(w.pending)
 	w.pending, w.pendingSize = w.pending[:0], 0

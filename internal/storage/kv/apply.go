@@ -109,7 +109,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return command.Result{Status: command.StatusApplied, Version: version}, b.applyExpiration(handle, version)
 	}
 	if b.command.Reapplication != nil {
-		return b.reapplyWrites(handle, b.command.Reapplication, entry.Term)
+		return b.applyReapplication(handle, b.command.Reapplication)
 	}
 	if b.command.Imports != nil { // An import leaves the clock unchanged, so a long restore expires nothing.
 		return b.importRequests(handle, version)

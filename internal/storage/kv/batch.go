@@ -22,6 +22,8 @@ type Batch struct {
 	// entry is the command that is being applied, and epoch is its epoch.
 	entry raft.Entry
 	epoch base.Epoch
+	// reappliedReverts are those that entry has completed so far.
+	reappliedReverts []command.Rewind
 
 	// Scratch space, to apply without allocating.
 	command    command.Command

@@ -3,6 +3,7 @@ package kv
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/removal"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
@@ -13,6 +14,8 @@ type extensions struct {
 	jobs *staging.Table
 	// salvageIndex is that of the last SalvagePlan that was executed, or zero.
 	salvageIndex base.LogIndex
+	// reapplyState is nil until a promotion or a command.Reapplication.
+	reapplyState *reapply.State
 	removals     removal.State
 }
 
@@ -21,6 +24,7 @@ type extensions struct {
 const (
 	jobsTag = 3*uint64(base.MaxEpoch) + iota
 	salvageIndexTag
+	reapplyStateTag
 )
 
 func (e *extensions) appendExtensions(buffer []byte) []byte {
@@ -29,6 +33,9 @@ func (e *extensions) appendExtensions(buffer []byte) []byte {
 	}
 	if e.salvageIndex != 0 {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, salvageIndexTag), e.salvageIndex)
+	}
+	if e.reapplyState != nil {
+		buffer = e.reapplyState.AppendTo(codec.AppendUvarint(buffer, reapplyStateTag))
 	}
 	return e.removals.AppendTo(buffer)
 }
@@ -39,6 +46,9 @@ func readExtensions(reader *codec.Reader) (e extensions) {
 	}
 	if skipTag(reader, salvageIndexTag) {
 		e.salvageIndex = base.LogIndex(reader.ReadUvarint())
+	}
+	if skipTag(reader, reapplyStateTag) {
+		e.reapplyState = new(reapply.ReadState(reader))
 	}
 	e.removals = removal.ReadState(reader)
 	return e

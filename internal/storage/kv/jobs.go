@@ -66,6 +66,7 @@ func (b *Batch) applyJobCommand(handle *shardHandle, c *command.JobCommand) (res
 		}
 	}
 	handle.jobs, result, err = handle.jobs.ApplyCommand(&jobShard{batch: b, handle: handle}, c, entry)
+	b.recordReappliedReverts(handle)
 	b.epoch = entry.Epoch
 	return result, err
 }
@@ -131,10 +132,14 @@ func (s *jobShard) DeleteRecords(job *staging.Job) {
 }
 
 func (s *jobShard) GetHandler(kind command.JobKind) staging.Handler {
-	if kind == command.JobRewind {
+	switch kind {
+	case command.JobRewind:
 		return rewindHandler{s.batch, s.handle}
+	case command.JobReapplication:
+		return reapplyHandler{s.batch, s.handle}
+	default:
+		return rejectingHandler{}
 	}
-	return rejectingHandler{}
 }
 
 // rejectingHandler is the staging.Handler of a kind whose parts the store cannot install.

@@ -129,3 +129,15 @@ func (p *prefetchState) loadRequestFilters() {
 	}
 	runtime.KeepAlive(sum)
 }
+
+// prefetchPartKeys lets the lookups of the keys in the part of a job share the reads of their blocks.
+func (b *Batch) prefetchPartKeys(handle *shardHandle, keyCount int, getKey func(index int) []byte) {
+	p := &b.prefetch
+	b.knownRecords.Reset() // A validation writes nothing, so no commit would bound the cache.
+	p.keys, p.keyData = p.keys[:0], p.keyData[:0]
+	for index := range keyCount {
+		p.addKey(handle, getKey(index))
+	}
+	b.excludeAbsentKeys()
+	b.store.engine.CollectRecords(p.keys, &b.knownRecords)
+}

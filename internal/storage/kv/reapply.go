@@ -1,48 +1,17 @@
 package kv
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 )
 
-// reapplicationPeriod precedes every period of a deduplicationClock, so its kindRequest records never expire. Their
-// ID is a generation, followed by the hash of:
-//
-//   - nothing, for the position of the last Reapplication. The fingerprint holds its RemainingPartCount.
-//   - a key, for the first Reapplication with that key that had a conflict. Later writes of the key build on the one
-//     that was not applied, so they conflict too. The fingerprint holds the command.Status of the conflict.
-//   - nothing, and then a position, for the conflict of that Reapplication. The fingerprint holds its command.Status,
-//     and above that the index of its key. These records need version.V4.
-//   - nothing, and then a zero byte and a version, for a transaction of several parts. The fingerprint is the epoch of its
-//     first applied part, and the record's epoch that of the latest. These records need version.V4 too.
-//   - nothing, and then the byte 1, for the last transaction that clients were let to see in part. The fingerprint is the
-//     epoch of their first command, or zero. It needs version.V4.
-//   - nothing, and then the byte 1 and an index, for a record of a supersededList. A hash follows in each of its exemptions.
-//     They need version.V4.
-//   - nothing, and then the byte 2, while the shard has only the first writes of a revert. It is a copy of the record of the
-//     parts, which has the version of the first. It needs version.V4.
-//   - nothing, and then the byte 3, once a write has had a conflict, and the byte 4, once a write of a restore or a revert
-//     has. They need version.V4.
-//   - nothing, and then the byte 5, if the first Reapplication had HasVersion4.
-//   - a key, and then the byte 6, for an exportOverlap. The fingerprint is the version of the write. The same record for nothing
-//     is the position of the latest such write. They need version.V4.
-//   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
-//   - nothing, and then the byte 7, for the result of startExpiryTracking. The fingerprint is its version. It needs version.V4.
-//   - a key, and then the byte 8 or 9, for a delete or a condition in recordLaterAccess, and nothing, and then the byte 10,
-//     for any access. They need version.V4.
-//   - nothing, and then the byte 11 and an index, for a mergedRange. The fingerprint holds hasConflict, and above that its
-//     start. They need version.V4.
-//   - a key, and then the byte 12, for recordEarlierAbsence. It needs version.V4.
-//   - nothing, and then the byte 13, if a salvage may have dropped a record for nothing, and the byte 14, if it may have
-//     dropped any. The fingerprint is its epoch. Only a Reapplication with HasVersion4 reads them.
-//
-// The period also holds the tombstones.
+// reapplicationPeriod precedes every period of a deduplicationClock, so its kindRequest records never expire. It holds
+// each reapply.Record, the supersededLists and the tombstones.
 const reapplicationPeriod = 0
 
 // isReapplicationRecord takes the part of a kindRequest key that follows the keyspace.
@@ -54,224 +23,200 @@ func countPromotions(term base.Term) uint32 {
 	return term.GetRecoveryNumber() / base.RecoveriesPerGeneration
 }
 
-// reapplier executes one Reapplication, whose entry has term.
-type reapplier struct {
-	*command.Reapplication
+// computeEndedGeneration returns the generation that the last promotion before term ended, or zero.
+func computeEndedGeneration(term base.Term) base.Generation {
+	return base.Generation(countPromotions(term))
+}
+
+// copyReapplyState returns a value that the caller may change, and then assign to e.reapplyState.
+func (e *extensions) copyReapplyState() *reapply.State {
+	if e.reapplyState == nil {
+		return &reapply.State{}
+	}
+	return new(*e.reapplyState)
+}
+
+// updateReapplyState does nothing in a shard without a reapply.State.
+func (e *extensions) updateReapplyState(update func(*reapply.State)) {
+	if e.reapplyState != nil {
+		e.reapplyState = e.copyReapplyState()
+		update(e.reapplyState)
+	}
+}
+
+// applyReapplication executes exported as the command of b.entry.
+func (b *Batch) applyReapplication(handle *shardHandle, exported *command.Reapplication) (result command.Result, err error) {
+	if exported.Legacy != nil {
+		return b.replayReapplication(handle, exported, b.entry.Term)
+	}
+	result.Status = command.StatusDeletesUnknown // A shard keeps no evidence for an earlier generation.
+	err = (&reapplyShard{b, handle, b.entry.Term}).runTransaction(exported, func(transaction *reapply.Transaction) (err error) {
+		if exported.Action == command.ReapplyRelease {
+			if err := b.releaseLegacyHold(handle, exported.Generation); err != nil {
+				return err
+			}
+		}
+		result, err = transaction.ExecuteCommand()
+		return err
+	})
+	b.recordReappliedReverts(handle)
+	return result, err
+}
+
+// recordReappliedReverts ends an entry. During the step of a job, a change of the shard's jobs would be overwritten.
+func (b *Batch) recordReappliedReverts(handle *shardHandle) {
+	for _, original := range b.reappliedReverts {
+		b.recordReappliedRevert(handle, original)
+	}
+	b.reappliedReverts = nil
+}
+
+// reapplyShard implements reapply.Shard.
+type reapplyShard struct {
 	batch  *Batch
 	handle *shardHandle
-	term   base.Term
-	// promotionCount includes the promotion that dropped the writes, and no later one.
-	promotionCount uint32
+	// term is that of the entry that decides the transaction. For a job that is the commit.
+	term base.Term
 }
 
-// reapplyWrites returns the conflict, with the index of its write if it has one. Replayed means that the position has
-// passed, or exportOverlap.isRepeated. StatusOutOfOrder comes with the version through which the shard has processed whole transactions.
-func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplication, term base.Term) (command.Result, error) {
-	r := reapplier{exported, b, handle, term, cmp.Or(uint32(exported.Generation), countPromotions(term))}
-	last, err := r.loadRecord(nil)
-	if err != nil {
-		return command.Result{}, err
+// runTransaction calls run, unless the generation of header is not one of the last two that ended. It keeps the changes of
+// the reapply.State only if run succeeds. The first call after an upgrade converts the progress of those generations.
+func (s *reapplyShard) runTransaction(header *command.Reapplication, run func(*reapply.Transaction) error) error {
+	clock, state := &s.handle.clock, s.handle.copyReapplyState()
+	context := reapply.Context{
+		LastGeneration: computeEndedGeneration(s.term), Epoch: s.batch.epoch,
+		HasExpiredRequests: clock.hasExpiredPeriod(), HasExpiringKeys: clock.expiry.isStarted(),
 	}
-	if r.HoldAction != 0 {
-		return r.runHoldAction()
+	if clock.lastTerm != 0 {
+		context.ClientGeneration = computeEndedGeneration(clock.lastTerm) + 1
 	}
-	hasPassed := func(version base.Version, remainingPartCount uint64) bool {
-		return cmp.Or(cmp.Compare(last.result.Version, version), cmp.Compare(remainingPartCount, last.fingerprint)) >= 0
+	if err := state.ConvertLegacyProgress(s, context.LastGeneration); err != nil {
+		return err
 	}
-	if !hasPassed(r.After, 0) {
-		return command.Result{Status: command.StatusOutOfOrder, Version: computeWholePosition(last.result.Version, last.fingerprint)}, nil
+	transaction := reapply.OpenTransaction(s, context, state, header)
+	if transaction == nil {
+		return nil
 	}
-	merged, err := r.loadMergedRanges(hasPassed(r.Version, r.RemainingPartCount))
-	if err != nil || merged.isWithinConflict(r.Version) {
-		return command.Result{Status: command.StatusMergedConflict, Replayed: true}, err
+	if err := run(transaction); err != nil {
+		return err
 	}
-	conflicts := make([]requestRecord, len(r.Writes))
-	for index := range r.Writes {
-		if conflicts[index], err = r.loadRecord(r.Writes[index].Key); err != nil {
-			return command.Result{}, err
-		}
-	}
-	reverts, err := r.loadRevertRecords()
-	if err != nil {
-		return command.Result{}, err
-	}
-	overlap, err := r.loadOverlap(last.result.Version)
-	if err != nil {
-		return command.Result{}, err
-	}
-	result, err := r.findConflict(conflicts, last.result.Version, hasPassed(r.Version, r.RemainingPartCount), overlap.isRepeated)
-	if result.Status == command.StatusApplicable && !overlap.isRepeated {
-		if r.refusesRewind(&reverts) {
-			result.Status = command.StatusRefused
-		} else { // This check is the last, because the caller of a dry run may discard its conflict.
-			result = r.checkOverlap(&overlap, &reverts)
-		}
-	}
-	if err != nil || result.Replayed || r.IsDryRun {
-		result.Replayed = result.Replayed || overlap.isRepeated && result.Status == command.StatusApplicable
-		return result, err
-	}
-	var requests reappliedRequests
-	if result.Status == command.StatusApplicable {
-		if requests, err = r.planRequests(last.result.Version); err != nil {
-			return command.Result{}, err
-		}
-	}
-	if result.Status == command.StatusApplicable && r.HasVersion4 && (r.RemainingPartCount > 0 || last.result.Version == r.Version) {
-		if err := r.recordPart(); err != nil {
-			return command.Result{}, err
-		}
-	}
-	if r.HasVersion4 && last.result.Version == 0 {
-		r.saveRecord(append(r.makeRecordKey(nil), recordedPartsSuffix), 0)
-	}
-	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
-	r.recordMergedRange(merged, last.result.Version, result.Status != command.StatusApplicable)
-	r.recordRevertProgress(&reverts, result.Status == command.StatusApplicable)
-	if result.Status == command.StatusApplicable {
-		if r.recordOverlap(&overlap, last.result.Version == r.Version); overlap.isRepeated {
-			return command.Result{Status: command.StatusApplied, Version: r.Version, Replayed: true}, nil // No later export has it.
-		}
-		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites(requests)
-	}
-	for index := range r.Writes {
-		if conflicts[index].result.Version == 0 && !r.Writes[index].IsCondition {
-			r.saveRecord(r.makeRecordKey(r.Writes[index].Key), uint64(result.Status))
-		}
-	}
-	if r.HasVersion4 {
-		r.saveRecord(r.makeConflictKey(), uint64(result.FailedCondition)<<statusBitCount|uint64(result.Status))
-	}
-	return result, nil
-}
-
-func (r reapplier) performWrites(requests reappliedRequests) error {
-	for index := range r.Writes {
-		if err := r.performWrite(&r.Writes[index]); err != nil {
-			return err
-		}
-	}
-	if r.CountWrites() == 0 && len(r.Requests) > 0 && !r.isLegacy() && r.batch.epoch != 0 {
-		// The old version tells a unitBuilder that no restore has imported these request IDs.
-		r.batch.recordVersion(r.handle, r.Version)
-		r.handle.listed = listedCommand{version: r.Version}
-	}
-	for index := range r.Writes {
-		if r.Writes[index].IsCondition {
-			r.batch.recordCondition(r.handle, r.Writes[index].Key)
-		}
-	}
-	r.storeRequests(requests)
+	s.handle.reapplyState = state
 	return nil
 }
 
-func (r reapplier) performWrite(write *command.ExportedWrite) error {
-	r.recordLaterAccess(write)
-	if !write.IsCondition {
-		if r.HasVersion4 && r.LastDiverged != 0 && (write.Delete || write.Expiry.IsSet()) {
-			r.saveRecord(r.makeAbsenceKey(write.Key), 0)
+func (s *reapplyShard) makeRecordKey(id []byte) []byte {
+	return append(appendPeriodPrefix(nil, s.handle.Shard, s.handle.keyspace, reapplicationPeriod), id...)
+}
+
+func (s *reapplyShard) LoadRecord(id []byte) (reapply.Record, bool, error) {
+	stored, isFound, err := s.batch.loadRequestRecord(s.makeRecordKey(id))
+	return stored.convertToReapplyRecord(), isFound, err
+}
+
+func (r *requestRecord) convertToReapplyRecord() reapply.Record {
+	return reapply.Record{Transaction: r.result.Version, Payload: r.fingerprint, Epoch: r.epoch}
+}
+
+func (s *reapplyShard) StoreRecord(id []byte, record reapply.Record) {
+	result := command.Result{Status: command.StatusApplied, Version: record.Transaction}
+	stored := requestRecord{fingerprint: record.Payload, result: result, epoch: s.batch.epoch}
+	s.batch.writes.Set(s.makeRecordKey(id), stored.appendTo(nil), nil)
+}
+
+func (s *reapplyShard) DeleteRecord(id []byte) { s.batch.writes.Delete(s.makeRecordKey(id)) }
+
+func (s *reapplyShard) ReadVersion(key []byte) (base.Version, error) {
+	return s.batch.readVersion(s.handle, key)
+}
+
+func (s *reapplyShard) FindRequest(requestID []byte) (command.Result, bool, error) {
+	record, isFound, err := s.batch.findRequest(s.handle, requestID, xxhash.Sum64(requestID))
+	return record.result, isFound, err
+}
+
+var tombstoneKindsByEvent = [...]tombstoneKind{
+	reapply.KeyDeleted: deletedKey, reapply.KeyInCondition: conditionKey,
+	reapply.RequestRejected: rejectedRequest, reapply.WriteRejected: rejectedRequest,
+}
+
+func (s *reapplyShard) FindEvent(generation base.Generation, event reapply.Event, subject []byte) (reapply.Evidence, error) {
+	if event == reapply.WriteRejected {
+		subject = makeRejectedKeySubject(subject)
+	}
+	switch isFound, isKnown, err := s.findTombstone(tombstoneSet{tombstoneKindsByEvent[event], uint32(generation)}, subject); {
+	case isFound:
+		return reapply.EventFound, err
+	case !isKnown:
+		return reapply.EventUnknown, err
+	case event != reapply.KeyDeleted:
+		return reapply.EventAbsent, nil
+	}
+	isIncomplete, err := s.mayLackExpiryTombstones(uint32(generation))
+	if isIncomplete {
+		return reapply.EventUnknown, err
+	}
+	return reapply.EventAbsent, err
+}
+
+func (s *reapplyShard) FindIssuingGeneration(version base.Version) base.Generation {
+	return base.Generation(s.handle.countPromotionsBefore(version) + 1)
+}
+
+func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error {
+	for index := range part.Writes { // A job has validated the key in an earlier entry.
+		if _, err := s.batch.readHeader(s.handle, part.Writes[index].Key); err != nil {
+			return err
 		}
-		return r.batch.writeKey(r.handle, &write.Write, write.Version)
+	}
+	requests, err := s.planRequests(part.Requests)
+	if err != nil {
+		return err
+	}
+	if requests.rewinds, requests.firstRewindSlot, err = s.listRevertRewinds(part.Requests, firstEpoch); err != nil {
+		return err
+	}
+	for index := range part.Requests {
+		if request := &part.Requests[index]; request.IsRevertEnd() {
+			s.batch.reappliedReverts = append(s.batch.reappliedReverts, request.DecodeRevertEnd())
+		}
+	}
+	return s.storeContents(part, requests)
+}
+
+// storeContents cannot fail if the keys of part have just been read.
+func (s *reapplyShard) storeContents(part *command.Reapplication, requests reappliedRequests) error {
+	for index := range part.Writes {
+		if err := s.performWrite(&part.Writes[index]); err != nil {
+			return err
+		}
+	}
+	isVersion2 := part.Legacy != nil && part.Generation == 0
+	if part.CountWrites() == 0 && len(part.Requests) > 0 && !isVersion2 && s.batch.epoch != 0 {
+		// The old version tells a unitBuilder that no restore has imported these request IDs.
+		s.batch.recordVersion(s.handle, part.Version)
+		s.handle.listed = listedCommand{version: part.Version}
+	}
+	for index := range part.Writes {
+		if part.Writes[index].IsCondition {
+			s.batch.recordCondition(s.handle, part.Writes[index].Key)
+		}
+	}
+	s.storeRequests(part.Requests, requests)
+	return nil
+}
+
+func (s *reapplyShard) performWrite(write *command.ExportedWrite) error {
+	if !write.IsCondition {
+		return s.batch.writeKey(s.handle, &write.Write, write.Version)
 	}
 	if !write.IsAbsent {
 		return nil
 	}
-	r.recordEarlierAbsence(write)
-	current, err := r.batch.readHeader(r.handle, write.Key) // checkWrites has already read it.
+	current, err := s.batch.readHeader(s.handle, write.Key)
 	if err != nil || current.expiry.deadline == 0 {
 		return err
 	}
-	return r.batch.writeKey(r.handle, &command.Write{Key: write.Key, Delete: true}, write.Version)
-}
-
-func (r reapplier) makeRecordKey(key []byte) []byte {
-	return appendReapplicationID(appendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, reapplicationPeriod), r.promotionCount, key)
-}
-
-func (r reapplier) makeAbsenceKey(key []byte) []byte { return append(r.makeRecordKey(key), 0) }
-
-// statusBitCount is the size of a command.Status in the record of makeConflictKey.
-const statusBitCount = 8
-
-func (r reapplier) makeConflictKey() []byte {
-	return codec.AppendUvarint(codec.AppendUvarint(r.makeRecordKey(nil), r.Version), r.RemainingPartCount)
-}
-
-func appendReapplicationID(prefix []byte, promotionCount uint32, key []byte) []byte {
-	hash := sha256.Sum256(key)
-	return append(codec.AppendUvarint(prefix, promotionCount), hash[:]...)
-}
-
-// IsWithinReapplication reports whether the image is from between two parts of one transaction. It is false if a client
-// has written since, or if the position is unreadable.
-func (s *Image) IsWithinReapplication() bool {
-	for count := countPromotions(s.record.Applied.Term); count > countPromotions(s.record.clock.lastTerm); count-- {
-		if position, err := s.readPosition(count); err == nil && position.result.Version != 0 {
-			return position.fingerprint > 0
-		}
-	}
-	return false
-}
-
-// readPosition returns the zero value if there is no record.
-func (s *Image) readPosition(promotionCount uint32) (requestRecord, error) {
-	return s.readReapplicationRecord(promotionCount)
-}
-
-// readReapplicationRecord takes what follows the ID of the position.
-func (s *Image) readReapplicationRecord(promotionCount uint32, suffix ...byte) (requestRecord, error) {
-	key := appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), promotionCount, nil)
-	value, found, err := s.view.Get(append(key, suffix...), nil)
-	if !found || err != nil {
-		return requestRecord{}, err
-	}
-	return decodeRequestRecord(value)
-}
-
-// computeWholePosition returns the version through which whole transactions are processed at a position.
-func computeWholePosition(version base.Version, remainingPartCount uint64) base.Version {
-	return version - base.Version(min(remainingPartCount, 1))
-}
-
-// ReadReappliedPosition returns the version through which shard has processed the exports of generation, once it has
-// applied unapplied.
-func (s *Store) ReadReappliedPosition(shard base.ShardID, generation base.Generation, unapplied []raft.Entry) (base.Version, error) {
-	image, err := s.OpenView(shard)
-	if err != nil {
-		return 0, err
-	}
-	defer image.Close()
-	stored, err := image.readPosition(uint32(generation))
-	position := computeWholePosition(stored.result.Version, stored.fingerprint)
-	var decoded command.Command
-	for _, entry := range unapplied {
-		if entry.Kind != raft.EntryNormal || command.DecodeCommand(entry.Data, &decoded) != nil || decoded.Reapplication == nil {
-			continue
-		}
-		next := decoded.Reapplication
-		if !next.IsDryRun && next.After <= position && cmp.Or(uint32(next.Generation), countPromotions(entry.Term)) == uint32(generation) {
-			position = max(position, computeWholePosition(next.Version, next.RemainingPartCount))
-		}
-	}
-	return position, cmp.Or(err, image.record.checkReadable(base.MaxEpoch))
-}
-
-// loadRecord returns the zero value if there is no record.
-func (r reapplier) loadRecord(key []byte) (requestRecord, error) {
-	record, _, err := r.batch.loadRequestRecord(r.makeRecordKey(key))
-	return record, err
-}
-
-// loadSuffixedRecord takes what follows the ID of the position. It returns the zero value if there is no record.
-func (r reapplier) loadSuffixedRecord(suffix byte) (requestRecord, error) {
-	record, _, err := r.batch.loadRequestRecord(append(r.makeRecordKey(nil), suffix))
-	return record, err
-}
-
-func (r reapplier) saveRecord(recordKey []byte, fingerprint uint64) {
-	result := command.Result{Status: command.StatusApplied, Version: r.Version}
-	record := requestRecord{fingerprint: fingerprint, result: result, epoch: r.batch.epoch}
-	r.batch.writes.Set(recordKey, record.appendTo(nil), nil)
+	return s.batch.writeKey(s.handle, &command.Write{Key: write.Key, Delete: true}, write.Version)
 }
 
 func (b *Batch) loadRequestRecord(recordKey []byte) (record requestRecord, found bool, err error) {

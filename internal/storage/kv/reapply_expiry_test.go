@@ -26,7 +26,7 @@ func (s *promotedShard) expireHold(beforeExpiry func()) {
 
 func TestExpiredValueIsUnknownAfterVersion3Promotion(t *testing.T) {
 	for expected, marker := range map[command.Status][]byte{
-		command.StatusDeletesUnknown: command.AppendPromotionMarker(nil), command.StatusApplicable: command.AppendVersion4PromotionMarker(nil),
+		command.StatusDeletesUnknown: command.AppendVersion3PromotionMarker(nil), command.StatusApplicable: command.AppendVersion4PromotionMarker(nil),
 	} {
 		shard := newPromotedShard(t)
 		shard.expireHold(func() {
@@ -35,8 +35,8 @@ func TestExpiredValueIsUnknownAfterVersion3Promotion(t *testing.T) {
 		})
 		shard.deleteKey("unrelated", 1)
 		previewWrite := func(isUpdate bool) command.Status {
-			return shard.applyCommand(command.AppendReapplication(nil, &command.Reapplication{
-				Version: 1, IsDryRun: true, ReapplicationRules: command.ReapplicationRules{Generation: 1, HasVersion4: true},
+			return shard.applyCommand(encodeReapplication(&command.Reapplication{
+				Version: 1, IsDryRun: true, ReapplicationRules: command.ReapplicationRules{Generation: 1},
 				Writes: []command.ExportedWrite{{Write: command.Write{Key: []byte("hold")}, Version: 1, IsUpdate: isUpdate}},
 			}))
 		}

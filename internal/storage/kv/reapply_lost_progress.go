@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/reapply"
+	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
 func makePositionLossKey(promotionCount uint32, suffix ...byte) []byte {
@@ -26,14 +27,21 @@ func (m *merger) recordLostProgress(loss Loss, pending []raft.Entry) error {
 	applied := m.handle.Applied
 	result := command.Result{Status: command.StatusApplied, Version: base.ComputeVersion(applied.Term, applied.Index)}
 	record := requestRecord{fingerprint: uint64(applied.Epoch), result: result} // Without an epoch, no undo removes it.
-	for count := countPromotions(lastTerm); count > 0; count-- {
-		markPrefix := func(prefix []byte, suffix byte) {
-			if len(loss.intersectLoss(Loss{makePrefixRange(prefix)})) > 0 {
-				m.batch.writes.Set(m.handle.makeEngineKey(makePositionLossKey(count, suffix)), record.appendTo(nil), nil)
+	state := m.handle.copyReapplyState()
+	for generation := computeEndedGeneration(applied.Term); generation > 0; generation-- {
+		lost := findLostClasses(loss, generation)
+		if progress := state.FindProgress(generation); progress != nil {
+			progress.LostRecords |= lost & progress.StoredRecords
+			m.handle.reapplyState = state
+			continue
+		}
+		// Below version.V5 the progress is in records too, so any loss may include it.
+		if lost != 0 && generation <= computeEndedGeneration(lastTerm) {
+			m.batch.writes.Set(m.handle.makeEngineKey(makePositionLossKey(uint32(generation), lostConflictsSuffix)), record.appendTo(nil), nil)
+			if lost&reapply.ShardRecords != 0 {
+				m.batch.writes.Set(m.handle.makeEngineKey(makePositionLossKey(uint32(generation), lostPositionSuffix)), record.appendTo(nil), nil)
 			}
 		}
-		markPrefix(makePositionLossKey(count), lostPositionSuffix)
-		markPrefix(makeRequestLossKey(reapplicationPeriod, codec.AppendUvarint(nil, count)), lostConflictsSuffix)
 	}
 	if err := m.batch.Commit(); err != nil {
 		return err
@@ -42,8 +50,40 @@ func (m *merger) recordLostProgress(loss Loss, pending []raft.Entry) error {
 	return nil
 }
 
-// ClearLostProgress removes the marks of recordLostProgress for the last promotion, unless mayHaveProgress returns true. It calls
-// that only if there is such a mark.
+func findLostClasses(loss Loss, generation base.Generation) (lost reapply.RecordClass) {
+	isLost := func(prefix []byte) bool {
+		return len(loss.intersectLoss(Loss{makePrefixRange(makeRequestLossKey(reapplicationPeriod, prefix))})) > 0
+	}
+	if isLost(reapply.MakeShardPrefix(generation)) {
+		lost |= reapply.ShardRecords
+	}
+	if isLost(reapply.MakeGenerationPrefix(generation)) {
+		lost |= reapply.KeyRecords
+	}
+	return lost
+}
+
+// markUndecidedCommand takes a command that a salvage could not evaluate. Its records of reapplicationPeriod may exist on
+// another replica.
+func (m *merger) markUndecidedCommand(decoded *command.Command) {
+	m.handle.updateReapplyState(func(state *reapply.State) {
+		if exported := decoded.Reapplication; exported != nil && !exported.IsDryRun {
+			state.MarkUndecided(exported.Generation)
+		} else if decoded.IsSupersededRange() {
+			state.MarkStored(base.Generation(decoded.Imports[0].Fingerprint), reapply.ShardRecords)
+		}
+	})
+}
+
+// markInterruptedJob takes a command.JobReapplication that a salvage ends between two of its installations.
+func (m *merger) markInterruptedJob(job *staging.Job) {
+	if header, err := command.DecodeReapplication([]byte(job.Descriptor)); err == nil && job.Result.Status == command.StatusApplied {
+		m.handle.updateReapplyState(func(state *reapply.State) { state.MarkInterrupted(header.Generation, header.Version) })
+	}
+}
+
+// ClearLostProgress removes the marks of recordLostProgress for a last promotion below version.V5, unless mayHaveProgress returns
+// true. It calls that only if there is such a mark.
 func (p *SalvagePatch) ClearLostProgress(mayHaveProgress func() bool) {
 	count := countPromotions(p.GetPlanID().Term)
 	positionKey, conflictsKey := makePositionLossKey(count, lostPositionSuffix), makePositionLossKey(count, lostConflictsSuffix)
@@ -53,45 +93,4 @@ func (p *SalvagePatch) ClearLostProgress(mayHaveProgress func() bool) {
 	if slices.ContainsFunc(p.records, isMark) && !mayHaveProgress() {
 		p.records = slices.DeleteFunc(p.records, isMark)
 	}
-}
-
-// isProgressLost reports whether a salvage may have dropped the position, or a record of a key that decides the result of r.
-// position is the version of the last Reapplication.
-func (r reapplier) isProgressLost(position base.Version, hasPassed bool) (bool, error) {
-	if !r.HasVersion4 {
-		return false, nil
-	}
-	lostPosition, err := r.loadSuffixedRecord(lostPositionSuffix)
-	if isLost := lostPosition.result.Version != 0; isLost || err != nil {
-		return isLost, err
-	}
-	lostConflicts, err := r.loadSuffixedRecord(lostConflictsSuffix)
-	if lostConflicts.result.Version == 0 || err != nil {
-		return false, err
-	}
-	firstCommand, err := r.loadSuffixedRecord(recordedPartsSuffix)
-	switch {
-	case err != nil:
-		return false, err
-	case position != 0 && firstCommand.result.Version == 0: // Below version.V4, only the records of its keys show a conflict.
-		return true, nil
-	case hasPassed:
-		return false, nil
-	// The export of another promotion stores records of keys without a conflict. A started transaction was checked as a whole.
-	case countPromotions(r.term) > 1 && position != r.Version:
-		return true, nil
-	}
-	firstConflict, err := r.loadSuffixedRecord(firstConflictSuffix)
-	return firstConflict.result.Version != 0 && uint64(firstConflict.epoch) <= lostConflicts.fingerprint, err
-}
-
-// findLostTransaction is findPartialTransaction after a salvage of the last promotion's position, which may have been within
-// a transaction. It returns the version of the mark. A client's command must not depend on it, because version.V3 ignores the mark.
-func (r reapplier) findLostTransaction() (transaction base.Version, isHeld bool, err error) {
-	mark, err := r.loadSuffixedRecord(lostPositionSuffix)
-	if err != nil || mark.result.Version == 0 || r.hasClientCommand() || r.promotionCount != countPromotions(r.term) {
-		return 0, false, err
-	}
-	release, err := r.loadSuffixedRecord(releaseSuffix)
-	return mark.result.Version, release.result.Version != mark.result.Version, err
 }

@@ -3,7 +3,6 @@ package kv
 import (
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -24,34 +23,30 @@ type reappliedRequests struct {
 	firstRewindSlot uint32
 }
 
-// planRequests does all reads of storeRequests, because a command that fails must not have written.
-func (r reapplier) planRequests(position base.Version) (plan reappliedRequests, err error) {
-	plan.slots = make([]uint32, len(r.Requests))
-	if !r.HasVersion4 {
-		return plan, nil
-	}
+// planRequests sets the slots. It precedes all writes, because a command that fails must not have written.
+func (s *reapplyShard) planRequests(requests []command.RequestRecord) (plan reappliedRequests, err error) {
+	plan.slots = make([]uint32, len(requests))
 	plannedCounts := map[string]uint32{}
-	for index, request := range r.Requests {
-		_, freeSlot, err := r.batch.listSlots(r.handle, request.RequestID)
+	for index, request := range requests {
+		_, freeSlot, err := s.batch.listSlots(s.handle, request.RequestID)
 		if err != nil {
 			return plan, err
 		}
 		plan.slots[index] = freeSlot + plannedCounts[string(request.RequestID)]
 		plannedCounts[string(request.RequestID)]++
 	}
-	plan.rewinds, plan.firstRewindSlot, err = r.listRevertRewinds(position)
-	return plan, err
+	return plan, nil
 }
 
-func (r reapplier) storeRequests(plan reappliedRequests) {
-	r.storeRewinds(plan.rewinds, plan.firstRewindSlot)
-	for index, request := range r.Requests {
-		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: r.batch.epoch}
+func (s *reapplyShard) storeRequests(requests []command.RequestRecord, plan reappliedRequests) {
+	s.storeRewinds(plan.rewinds, plan.firstRewindSlot)
+	for index, request := range requests {
+		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: s.batch.epoch}
 		if plan.slots[index] > 0 {
 			record.annotation = reappliedAnnotation
 		}
 		slotID := makeSlotID(request.RequestID, plan.slots[index])
-		r.batch.recordRequest(r.handle, slotID, xxhash.Sum64(slotID), record)
-		r.batch.recordRewindRequest(r.handle, &request)
+		s.batch.recordRequest(s.handle, slotID, xxhash.Sum64(slotID), record)
+		s.batch.recordRewindRequest(s.handle, &request)
 	}
 }

@@ -22,21 +22,22 @@ func TestUnreadableRewindLeavesReapplicationPosition(t *testing.T) {
 	require.NoError(t, batch.Commit())
 	expectedCount := shard.countRequestRecords()
 
-	revertWrite := makeReapplication(1, string(command.MakeRewindRequestID("1")), command.ReapplicationRules{HasVersion4: true})
+	revertEnd := makeReapplication(1, string(command.MakeRewindEnd(&command.Rewind{First: 1}, 1).RequestID), command.ReapplicationRules{})
 	entry := raft.Entry{
 		Index: state.Applied.Index + 1, Term: state.Applied.Term, Kind: raft.EntryNormal, Epoch: shard.epoch,
-		Data: command.AppendReapplication(nil, revertWrite),
+		Data: encodeReapplication(revertEnd),
 	}
 	batch = shard.store.NewBatch()
 	require.ErrorIs(t, batch.Apply(0, []raft.Entry{entry}, nil), ErrCorrupt)
 	require.NoError(t, batch.Commit())
 	require.Equal(t, expectedCount, shard.countRequestRecords())
+	require.Nil(t, handle.reapplyState)
 }
 
 func TestReappliedRequestInLaterSlotDoesNotCountAsImported(t *testing.T) {
 	shard := newPromotedShard(t)
 	for version := range base.Version(2) {
-		require.Equal(t, command.StatusApplied, shard.reapplyRequest(version+1, "repeated", command.ReapplicationRules{HasVersion4: true}))
+		require.Equal(t, command.StatusApplied, shard.reapplyRequest(version+1, "repeated", command.ReapplicationRules{}))
 	}
 	view, err := shard.store.OpenView(0)
 	require.NoError(t, err)

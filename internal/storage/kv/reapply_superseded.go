@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 )
 
 // supersededList has the results of command.MakeSupersededRange for one generation, and the rewinds that followed one of
@@ -72,6 +73,9 @@ func (b *Batch) storeSupersededRange(handle *shardHandle, record *command.Reques
 	if err != nil {
 		return err
 	}
+	handle.updateReapplyState(func(state *reapply.State) {
+		state.MarkStored(base.Generation(record.Fingerprint), reapply.ShardRecords)
+	})
 	index, exemption := b.appendSupersededRecord(list, record, comparedEpoch), requestRecord{epoch: b.epoch}
 	for _, hash := range exemptHashes {
 		b.writes.Set(list.makeExemptionKey(index, hash), exemption.appendTo(nil), nil)
@@ -140,30 +144,30 @@ func (b *Batch) storeLaterRewind(handle *shardHandle, record *command.RequestRec
 	return nil
 }
 
-// checkSupersededWrites finds a write whose outcome a restore or a revert since the promotion has decided, although it
+// FindSupersededWrite finds a write whose outcome a restore or a revert since the promotion has decided, although it
 // did not have to change the key.
-func (r reapplier) checkSupersededWrites() (command.Result, error) {
-	list, err := r.batch.loadSupersededList(r.handle, r.promotionCount)
+func (s *reapplyShard) FindSupersededWrite(rules *command.ReapplicationRules, writes []command.ExportedWrite) (int, error) {
+	list, err := s.batch.loadSupersededList(s.handle, uint32(rules.Generation))
 	if err != nil {
-		return command.Result{}, err
+		return -1, err
 	}
 	rewinds := command.CollectRewinds(list.records)
 	for rangeIndex, superseded := range list.records {
-		for index := range r.Writes {
-			write := &r.Writes[index]
-			if superseded.Rewind != nil || !superseded.SupersedesWrite(write, r.Epoch) {
+		for index := range writes {
+			write := &writes[index]
+			if superseded.Rewind != nil || !superseded.SupersedesWrite(write, rules.Epoch) {
 				continue
 			}
 			// An undone restore keeps its range: the last writes of its keys are conflicts, so only earlier ones would return.
 			if superseded.IsRevertedRange() && rewinds.ComputePresence(&superseded, write.Key) == command.PresenceRemoved {
 				continue
 			}
-			if isExempt, err := r.batch.findExemption(list, rangeIndex, write.Key); !isExempt {
-				return command.Result{Status: command.StatusSuperseded, FailedCondition: index}, err
+			if isExempt, err := s.batch.findExemption(list, rangeIndex, write.Key); !isExempt {
+				return index, err
 			}
 		}
 	}
-	return command.Result{Status: command.StatusApplicable}, nil
+	return -1, nil
 }
 
 // findExemption reports whether the restore of the range at index has left key alone.

@@ -25,13 +25,13 @@ func (s *promotedShard) importMarker(marker command.RequestRecord, rewinds ...co
 
 func (s *promotedShard) previewVersion4Write(key string, startsRevert bool) command.Status {
 	exported := command.Reapplication{
-		Version: 1, IsDryRun: true, ReapplicationRules: command.ReapplicationRules{Generation: 1, HasVersion4: true},
-		Writes: []command.ExportedWrite{{Write: command.Write{Key: []byte(key)}, Version: 1}}, IsWithinRevert: startsRevert,
+		Version: 1, IsDryRun: true, ReapplicationRules: command.ReapplicationRules{Generation: 1},
+		Writes: []command.ExportedWrite{{Write: command.Write{Key: []byte(key)}, Version: 1}}, Legacy: &command.LegacyReapplication{HasVersion4: true, IsWithinRevert: startsRevert},
 	}
 	if startsRevert {
 		exported.Requests = []command.RequestRecord{{RequestID: command.MakeRewindRequestID("1")}}
 	}
-	return s.applyCommand(command.AppendReapplication(nil, &exported))
+	return s.applyCommand(encodeReapplication(&exported))
 }
 
 func TestSupersededRangeCollectsExemptions(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/removal"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
@@ -97,6 +98,7 @@ func (b *Batch) finishUndo(handle *shardHandle, target, epoch base.Epoch) {
 	start := max(handle.HistoryStart, 1)
 	handle.dropSnapshotsThrough(epoch)
 	handle.undoneTo = target
+	handle.updateReapplyState(func(state *reapply.State) { state.UndoFrom(target) })
 	if start <= target {
 		handle.preUndoStart = start
 	}

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -71,16 +70,8 @@ func (h rewindHandler) ValidatePart(job *staging.Job, data []byte) (isValid bool
 	return true, nil
 }
 
-// prefetchKeys lets the lookups of the keys of part share the reads of their blocks.
 func (h rewindHandler) prefetchKeys(part *command.RewindPart) {
-	b, p := h.batch, &h.batch.prefetch
-	b.knownRecords.Reset() // A validation writes nothing, so no commit would bound the cache.
-	p.keys, p.keyData = p.keys[:0], p.keyData[:0]
-	for index := range part.Writes {
-		p.addKey(h.handle, part.Writes[index].Key)
-	}
-	b.excludeAbsentKeys()
-	b.store.engine.CollectRecords(p.keys, &b.knownRecords)
+	h.batch.prefetchPartKeys(h.handle, len(part.Writes), func(index int) []byte { return part.Writes[index].Key })
 }
 
 func (h rewindHandler) isKeyChanged(write *command.RewindWrite, comparedEpoch base.Epoch, deletePrefix []byte) (bool, error) {
@@ -131,7 +122,7 @@ func listRewindRecords(job *staging.Job, part *command.RewindPart) []command.Req
 		records[index].IsImported = true
 	}
 	if len(part.Writes) > 0 {
-		records = append(records, command.RequestRecord{RequestID: command.MakeRewindRequestID(fmt.Sprintf("%016x", job.ID)), Result: job.Result})
+		records = append(records, command.RequestRecord{RequestID: command.MakeRewindJobRequestID(job.ID), Result: job.Result})
 	}
 	for index := range part.Rewinds {
 		records = append(records, command.RequestRecord{Result: job.Result, Rewind: &part.Rewinds[index]})

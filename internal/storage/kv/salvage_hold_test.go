@@ -13,9 +13,9 @@ import (
 
 // The target cannot read a key, and the lagging replica cannot read the position that made the shard refuse a write of it.
 func TestMergeExecutesNoHeldWrite(t *testing.T) {
-	key, rules := []byte("key"), command.ReapplicationRules{Generation: 1, HasVersion4: true}
-	part := makeReapplication(1, "part", rules)
-	part.RemainingPartCount = 1
+	key, rules := []byte("key"), command.ReapplicationRules{Generation: 1}
+	part := makeVersion4Reapplication(1, "part", rules)
+	part.Legacy.RemainingPartCount = 1
 	createKey := func(value string) []byte {
 		return command.AppendCommand(nil, &command.Command{
 			Conditions: []command.Condition{{Key: key}}, Writes: []command.Write{{Key: key, Value: []byte(value)}},
@@ -23,9 +23,9 @@ func TestMergeExecutesNoHeldWrite(t *testing.T) {
 	}
 	var entries []raft.Entry
 	for index, data := range [][]byte{
-		command.AppendReapplication(nil, part),
+		encodeReapplication(part),
 		createKey("held"),
-		command.AppendReapplication(nil, &command.Reapplication{HoldAction: command.HoldRelease, IsDryRun: true, ReapplicationRules: rules}),
+		encodeReapplication(&command.Reapplication{Legacy: &command.LegacyReapplication{HasVersion4: true, HoldAction: command.HoldRelease}, IsDryRun: true, ReapplicationRules: rules}),
 		createKey("acknowledged"),
 		new(SalvagePlan).Encode(),
 	} {
@@ -42,7 +42,7 @@ func TestMergeExecutesNoHeldWrite(t *testing.T) {
 	}
 	target := buildDamagedStore(4, func(handle *shardHandle) []byte { return handle.appendDataKey(nil, key) })
 	lagging := buildDamagedStore(1, func(handle *shardHandle) []byte {
-		return reapplier{handle: handle, promotionCount: 1}.makeRecordKey(nil)
+		return handle.makeEngineKey(makePositionLossKey(1))
 	})
 	sources := []*SalvageSource{surveyStore(t, target, entries), surveyStore(t, lagging, entries)}
 	patch, err := MergeReplicas(sources[0], sources, entries[4].Index)

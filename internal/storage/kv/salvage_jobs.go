@@ -119,6 +119,7 @@ func (m *merger) abandonJob(job staging.Job, isPending bool) error {
 		rewind := &command.Rewind{End: job.Commit.Epoch + 1, Prefix: []byte(job.Prefix), IsFinished: true, IsInexact: true}
 		if job.Kind != command.JobRewind {
 			rewind.First = job.Commit.Epoch
+			m.markInterruptedJob(&job)
 		}
 		m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{Rewind: rewind})
 	}

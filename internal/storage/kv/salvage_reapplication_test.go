@@ -9,7 +9,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
 )
@@ -20,9 +19,13 @@ func salvageAfterReapplications(t *testing.T, lostPrefix []byte, exported ...*co
 }
 
 func salvageAfterPromotions(t *testing.T, promotionCount uint32, lostPrefix []byte, exported ...*command.Reapplication) *promotedShard {
-	log := slices.Repeat([]raft.Entry{{Data: command.AppendPromotionMarker(nil)}}, int(promotionCount))
+	marker := command.AppendPromotionMarker(nil)
+	if exported[0].Legacy != nil {
+		marker = command.AppendVersion3PromotionMarker(nil)
+	}
+	log := slices.Repeat([]raft.Entry{{Data: marker}}, int(promotionCount))
 	for _, next := range exported {
-		log = append(log, raft.Entry{Data: command.AppendReapplication(nil, next)})
+		log = append(log, raft.Entry{Data: encodeReapplication(next)})
 	}
 	log = append(log, raft.Entry{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
 	for index := range log {
@@ -43,67 +46,86 @@ func salvageAfterPromotions(t *testing.T, promotionCount uint32, lostPrefix []by
 	return shard
 }
 
-// repeatPutAfterSalvage returns the status of a put that the shard had reapplied before a delete of its key.
-func repeatPutAfterSalvage(t *testing.T, hasVersion4 bool) command.Status {
-	rules := command.ReapplicationRules{IsUnconditional: true, HasVersion4: hasVersion4}
-	put, deletion := makeReapplication(1, "put", rules), makeReapplication(2, "delete", rules)
-	deletion.Writes[0].Delete = true
-	shard := salvageAfterReapplications(t, makeRequestLossKey(reapplicationPeriod, nil), put, deletion)
-	status := shard.applyCommand(command.AppendReapplication(nil, put))
-	require.Equal(t, status, shard.applyCommand(command.AppendReapplication(nil, put)))
-	return status
+// The put must not return after the delete of its key.
+func TestSalvageKeepsReappliedPosition(t *testing.T) {
+	for _, test := range []struct {
+		legacy   *command.LegacyReapplication
+		expected command.Status
+	}{
+		{nil, command.StatusApplied},
+		{&command.LegacyReapplication{}, command.StatusProgressLost},
+		{&command.LegacyReapplication{HasVersion4: true}, command.StatusProgressLost},
+	} {
+		put, deletion := makeReapplication(1, "put", unconditionalRules), makeReapplication(2, "delete", unconditionalRules)
+		put.Legacy, deletion.Legacy, deletion.Writes[0].Delete = test.legacy, test.legacy, true
+		shard := salvageAfterReapplications(t, makeRequestLossKey(reapplicationPeriod, nil), put, deletion)
+		require.Equal(t, test.expected, shard.reapplyTransaction(put))
+		require.Empty(t, shard.listUserKeys())
+		require.Equal(t, test.expected, shard.reapplyRequest(3, "next", unconditionalRules))
+	}
 }
 
-func TestReapplicationConflictsAfterSalvageOfPosition(t *testing.T) {
-	assert.Equal(t, command.StatusProgressLost, repeatPutAfterSalvage(t, true))
+func TestSalvageOfConflictRecordsMakesResultsUnknown(t *testing.T) {
+	refused := makeReapplication(1, "refused", command.ReapplicationRules{IsRefused: true})
+	shard := salvageAfterReapplications(t, makeRequestLossKey(reapplicationPeriod, nil), refused)
+	require.Equal(t, command.StatusProgressLost, shard.reapplyTransaction(refused))
+	require.Equal(t, command.StatusProgressLost, shard.reapplyRequest(2, "dependent", conditionalRules))
 }
 
-func TestKnownIssueVersion3SalvageDropsReappliedPosition(t *testing.T) {
-	status := repeatPutAfterSalvage(t, false)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, status) })
+func TestSalvageOfLaterDeleteStopsWholeTransaction(t *testing.T) {
+	lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, []byte("b")))
+	shard := salvageAfterPromotions(t, 2, lostPrefix, makeLaterTransaction(command.ExportedWrite{Write: command.Write{Key: []byte("b"), Delete: true}}))
+	require.Equal(t, command.StatusProgressLost, shard.finishJob(shard.stageTransaction("a", "b")).Status)
+	require.Empty(t, shard.listUserKeys())
 }
+
+var transactionFormats = []func(base.Version, string, command.ReapplicationRules) *command.Reapplication{makeReapplication, makeVersion4Reapplication}
 
 func TestSalvageOfConflictKeyAffectsOnlyUnprocessedTransactions(t *testing.T) {
-	rules := command.ReapplicationRules{IsUnconditional: true, HasVersion4: true}
-	first, second, third := makeReapplication(1, "first", rules), makeReapplication(2, "second", rules), makeReapplication(3, "third", rules)
-	second.Writes[0].Delete, second.FirstDiverged, second.LastDiverged = true, 2, 2 // Its key has a record even without a conflict.
-	lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, second.Writes[0].Key))
-	for hasConflict, expected := range map[bool]command.Status{true: command.StatusProgressLost, false: command.StatusApplied} {
-		second.IsRefused = hasConflict
-		shard := salvageAfterReapplications(t, lostPrefix, first, second)
-		assert.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, first)))
-		assert.Equal(t, expected, shard.applyCommand(command.AppendReapplication(nil, third)))
+	for _, makeTransaction := range transactionFormats {
+		rules := command.ReapplicationRules{IsUnconditional: true}
+		first, second, third := makeTransaction(1, "first", rules), makeTransaction(2, "second", rules), makeTransaction(3, "third", rules)
+		second.Writes[0].Delete, second.FirstDiverged, second.LastDiverged = true, 2, 2 // Its key has a record even without a conflict.
+		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, second.Writes[0].Key))
+		for hasConflict, expected := range map[bool]command.Status{true: command.StatusProgressLost, false: command.StatusApplied} {
+			second.IsRefused = hasConflict
+			shard := salvageAfterReapplications(t, lostPrefix, first, second)
+			assert.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(first)))
+			assert.Equal(t, expected, shard.applyCommand(encodeReapplication(third)))
+		}
 	}
 }
 
 func TestReapplicationConflictsAfterSalvageOfOverlap(t *testing.T) {
-	rules := command.ReapplicationRules{HasVersion4: true}
-	earlier, later := makeReapplication(1, "earlier", rules), makeReapplication(base.VersionsPerGeneration+1, "later", rules)
-	later.Generation, later.Writes[0].IsUpdate = 2, true
-	applyLaterExport := func(lostGeneration uint32) command.Status {
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, later.Writes[0].Key))
-		return salvageAfterPromotions(t, 2, lostPrefix, earlier).applyCommand(command.AppendReapplication(nil, later))
+	for _, makeTransaction := range transactionFormats {
+		rules := command.ReapplicationRules{}
+		earlier, later := makeTransaction(1, "earlier", rules), makeTransaction(base.VersionsPerGeneration+1, "later", rules)
+		later.Generation, later.Writes[0].IsUpdate = 2, true
+		applyLaterExport := func(lostGeneration uint32) command.Status {
+			lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, later.Writes[0].Key))
+			return salvageAfterPromotions(t, 2, lostPrefix, earlier).applyCommand(encodeReapplication(later))
+		}
+		require.Equal(t, command.StatusConditionFailed, applyLaterExport(1))
+		assert.Equal(t, command.StatusProgressLost, applyLaterExport(2))
 	}
-	require.Equal(t, command.StatusConditionFailed, applyLaterExport(1))
-	assert.Equal(t, command.StatusProgressLost, applyLaterExport(2))
 }
 
 func TestReapplicationConflictsAfterSalvageOfVersion3Conflict(t *testing.T) {
-	first := makeReapplication(1, "put", command.ReapplicationRules{})
+	first := makeVersion3Reapplication(1, "put", command.ReapplicationRules{})
 	first.IsRefused = true
 	repeatPut := func(lostGeneration uint32) command.Status {
 		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, first.Writes[0].Key))
-		return salvageAfterReapplications(t, lostPrefix, first).reapplyRequest(1, "put", command.ReapplicationRules{HasVersion4: true})
+		return salvageAfterReapplications(t, lostPrefix, first).reapplyRequest(1, "put", command.ReapplicationRules{})
 	}
 	require.Equal(t, command.StatusRefused, repeatPut(2))
 	assert.Equal(t, command.StatusProgressLost, repeatPut(1))
 }
 
 func TestSalvageKeepsKeysOfDryRun(t *testing.T) {
-	put := makeReapplication(1, "put", command.ReapplicationRules{HasVersion4: true})
-	log := []raft.Entry{{Data: command.AppendPromotionMarker(nil)}, {Data: command.AppendReapplication(nil, put)}}
+	put := makeVersion4Reapplication(1, "put", command.ReapplicationRules{})
+	log := []raft.Entry{{Data: command.AppendVersion3PromotionMarker(nil)}, {Data: encodeReapplication(put)}}
 	put.IsDryRun = true
-	log = append(log, raft.Entry{Data: command.AppendReapplication(nil, put)}, raft.Entry{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
+	log = append(log, raft.Entry{Data: encodeReapplication(put)}, raft.Entry{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
 	for index := range log {
 		log[index].Index, log[index].Term = base.LogIndex(index+1), base.MakeRecoveryTerm(base.RecoveriesPerGeneration)+1
 	}
@@ -118,8 +140,8 @@ func TestSalvageKeepsKeysOfDryRun(t *testing.T) {
 }
 
 func TestSalvageKeepsHoldOfPartialTransaction(t *testing.T) {
-	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
-	part.RemainingPartCount = 1
+	part := makeVersion4Reapplication(1, "first", command.ReapplicationRules{})
+	part.Legacy.RemainingPartCount = 1
 	queryHold := func(lostKey []byte) command.Status {
 		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
 		return salvageAfterReapplications(t, lostPrefix, part).runHoldAction(command.HoldQuery)
@@ -131,48 +153,36 @@ func TestSalvageKeepsHoldOfPartialTransaction(t *testing.T) {
 	assert.Equal(t, command.StatusApplicable, shard.runHoldAction(command.HoldQuery))
 }
 
-func TestKnownIssueSalvageDropsPartialEpochs(t *testing.T) {
-	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
-	part.RemainingPartCount = 1
-	findLastPartialEpoch := func(lostKey []byte) base.Epoch {
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
-		image, err := salvageAfterReapplications(t, lostPrefix, part).store.OpenView(0)
-		require.NoError(t, err)
-		defer image.Close()
-		_, highest, err := image.FindPartialEpochs(1, 20)
-		require.NoError(t, err)
-		return highest
-	}
-	require.NotZero(t, findLastPartialEpoch([]byte("other")))
-	epoch := findLastPartialEpoch(nil)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, epoch) })
-}
-
-func TestKnownIssueSalvageEndsHoldAfterSecondPromotion(t *testing.T) {
-	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
-	part.RemainingPartCount = 1
-	query := &command.Reapplication{HoldAction: command.HoldQuery, IsDryRun: true, ReapplicationRules: part.ReapplicationRules}
-	queryHold := func(lostKey []byte) command.Status {
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
-		return salvageAfterPromotions(t, 2, lostPrefix, part).applyCommand(command.AppendReapplication(nil, query))
-	}
-	require.Equal(t, command.StatusRefused, queryHold([]byte("other")))
-	status := queryHold(nil)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusRefused, status) })
-}
-
 func TestSalvageOfOtherKeysSplitsNoTransaction(t *testing.T) {
-	first := makeReapplication(base.VersionsPerGeneration+1, "first", command.ReapplicationRules{HasVersion4: true})
-	last := makeReapplication(first.Version, "last", first.ReapplicationRules)
-	first.Generation, first.RemainingPartCount, last.Generation, last.Writes[0].Key = 2, 1, 2, []byte("b")
-	query := &command.Reapplication{HoldAction: command.HoldQuery, IsDryRun: true, ReapplicationRules: first.ReapplicationRules}
+	first := makeVersion4Reapplication(base.VersionsPerGeneration+1, "first", command.ReapplicationRules{})
+	last := makeVersion4Reapplication(first.Version, "last", first.ReapplicationRules)
+	first.Generation, first.Legacy.RemainingPartCount, last.Generation, last.Writes[0].Key = 2, 1, 2, []byte("b")
+	query := &command.Reapplication{Legacy: &command.LegacyReapplication{HasVersion4: true, HoldAction: command.HoldQuery}, IsDryRun: true, ReapplicationRules: first.ReapplicationRules}
 	isCompletedOrHeld := func(lostGeneration uint32) bool {
 		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, []byte("other")))
 		shard := salvageAfterPromotions(t, 2, lostPrefix, first)
-		require.Equal(t, command.StatusRefused, shard.applyCommand(command.AppendReapplication(nil, query)))
-		return shard.applyCommand(command.AppendReapplication(nil, last)) == command.StatusApplied ||
-			shard.applyCommand(command.AppendReapplication(nil, query)) == command.StatusRefused
+		require.Equal(t, command.StatusRefused, shard.applyCommand(encodeReapplication(query)))
+		return shard.applyCommand(encodeReapplication(last)) == command.StatusApplied ||
+			shard.applyCommand(encodeReapplication(query)) == command.StatusRefused
 	}
 	require.True(t, isCompletedOrHeld(1))
 	require.True(t, isCompletedOrHeld(2))
+}
+
+func TestInterruptedLegacyTransactionStaysKnown(t *testing.T) {
+	part := makeVersion4Reapplication(stagedVersion, "a", conditionalRules)
+	part.Legacy.RemainingPartCount = 1
+	later := makeLaterTransaction(command.ExportedWrite{Write: command.Write{Key: []byte("unrelated"), Delete: true}})
+	later.Legacy = &command.LegacyReapplication{HasVersion4: true}
+	unrelatedPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 3, nil))
+	for name, shard := range map[string]*promotedShard{
+		"salvaged position":                      salvageAfterPromotions(t, 1, makePositionLossKey(1), part),
+		"salvaged position of earlier promotion": salvageAfterPromotions(t, 2, makePositionLossKey(1), part),
+		"later export":                           salvageAfterPromotions(t, 2, unrelatedPrefix, later, part),
+	} {
+		for range 2 { // The query converts the progress.
+			require.Equal(t, []base.Epoch{10, 20}, shard.findPartialEpochs(10, 20), name)
+			require.Equal(t, command.StatusInterrupted, shard.runAction(command.ReapplyQuery), name)
+		}
+	}
 }

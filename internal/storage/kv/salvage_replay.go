@@ -205,6 +205,7 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 		}
 	}
 	if decoded.Reapplication != nil || decoded.IsSupersededRange() || decoded.IsLaterRewind() {
+		m.markUndecidedCommand(decoded)
 		outputs = append(outputs, makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)))
 	}
 	m.state.markWritten(outputs, false)

@@ -13,13 +13,13 @@ import (
 func TestSplitKeyAcrossPartsOfReapplication(t *testing.T) {
 	shard := newPromotedShard(t)
 	shard.store.RaiseVersion(version.V4)
-	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.applyCommand(command.AppendVersion3PromotionMarker(nil))
 	firstEpoch := shard.epoch + 1
 	for index, side := range []string{"credit", "debit"} {
 		shard.epoch++
-		part := makeReapplication(1, side, conditionalRules)
-		part.Writes[0].Key, part.RemainingPartCount = []byte("{reapplied}"+side), uint64(1-index)
-		require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
+		part := makeVersion3Reapplication(1, side, conditionalRules)
+		part.Writes[0].Key, part.Legacy.RemainingPartCount = []byte("{reapplied}"+side), uint64(1-index)
+		require.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(part)))
 		shard.applyCommand(command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: []byte("{separate}" + side)}}}))
 	}
 	image, err := shard.store.OpenView(0)
@@ -35,12 +35,12 @@ func TestSplitKeyAcrossPartsOfReapplication(t *testing.T) {
 func TestPartialEpochsOfReapplication(t *testing.T) {
 	shard := newPromotedShard(t)
 	shard.store.RaiseVersion(version.V4)
-	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.applyCommand(command.AppendVersion3PromotionMarker(nil))
 	applyPart := func(epoch base.Epoch, transaction base.Version, remainingPartCount uint64) {
 		shard.epoch = epoch
-		part := makeReapplication(transaction, "", command.ReapplicationRules{HasVersion4: true})
-		part.Writes[0].Key, part.Requests, part.RemainingPartCount = []byte{byte(epoch)}, nil, remainingPartCount
-		require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
+		part := makeVersion4Reapplication(transaction, "", command.ReapplicationRules{})
+		part.Writes[0].Key, part.Requests, part.Legacy.RemainingPartCount = []byte{byte(epoch)}, nil, remainingPartCount
+		require.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(part)))
 	}
 	applyPart(10, 1, 2)
 	applyPart(20, 1, 1)
@@ -55,19 +55,19 @@ func TestPartialEpochsOfReapplication(t *testing.T) {
 func TestPartialEpochsOfVersion3Apply(t *testing.T) {
 	shard := newPromotedShard(t)
 	shard.store.RaiseVersion(version.V3)
-	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.applyCommand(command.AppendVersion3PromotionMarker(nil))
 	applyPart := func(epoch base.Epoch, transaction base.Version, remainingPartCount uint64, valueSize int) {
 		shard.epoch = epoch
-		part := makeReapplication(transaction, "", conditionalRules)
+		part := makeVersion3Reapplication(transaction, "", conditionalRules)
 		part.Writes[0].Key, part.Writes[0].Value = []byte{byte(epoch)}, make([]byte, valueSize)
-		part.Requests, part.RemainingPartCount = nil, remainingPartCount
-		require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
+		part.Requests, part.Legacy.RemainingPartCount = nil, remainingPartCount
+		require.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(part)))
 	}
 	applyPart(4, 1, 0, 100)
 	applyPart(7, 2, 0, 100)
-	applyPart(10, 3, 2, command.MinPartSize)
+	applyPart(10, 3, 2, minLegacyPartSize)
 	require.Equal(t, []base.Epoch{11, 15}, shard.findPartialEpochs(1, 15))
-	applyPart(20, 3, 1, command.MinPartSize)
+	applyPart(20, 3, 1, minLegacyPartSize)
 	applyPart(30, 3, 0, 100)
 	require.Equal(t, []base.Epoch{11, 30}, shard.findPartialEpochs(1, 35))
 
@@ -76,7 +76,7 @@ func TestPartialEpochsOfVersion3Apply(t *testing.T) {
 	require.NoError(t, batch.Commit())
 	require.Equal(t, []base.Epoch{25, 30}, shard.findPartialEpochs(25, 35))
 
-	applyPart(40, 4, 1, command.MinPartSize)
+	applyPart(40, 4, 1, minLegacyPartSize)
 	shard.epoch = 50
 	require.Equal(t, command.StatusApplied, shard.putOtherKey())
 	require.Equal(t, []base.Epoch{41, 50}, shard.findPartialEpochs(41, 60))
@@ -91,8 +91,8 @@ func TestVersion4ApplyMarksNoEarlierSnapshot(t *testing.T) {
 	batch.ExpireHistory(0, 5)
 	require.NoError(t, batch.Commit())
 	shard.epoch = 10
-	whole := makeReapplication(1, "id", command.ReapplicationRules{IsUnconditional: true, HasVersion4: true})
-	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, whole)))
+	whole := makeVersion4Reapplication(1, "id", command.ReapplicationRules{IsUnconditional: true})
+	require.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(whole)))
 	require.Equal(t, []base.Epoch{0, 0}, shard.findPartialEpochs(5, 15))
 }
 

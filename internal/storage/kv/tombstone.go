@@ -72,8 +72,13 @@ func isTombstoneFrom(key []byte, generation base.Generation) bool {
 // promotion may still have an export to apply.
 func (b *Batch) applyPromotionMarker(handle *shardHandle, term base.Term) {
 	promotionCount := countPromotions(term)
+	_, hasRunningJob := handle.jobs.FindRunningJob() // Its validation must find what it would have found at its commit.
+	if b.command.StartsProgress {
+		handle.reapplyState = handle.copyReapplyState()
+		handle.reapplyState.StartProgress(base.Generation(promotionCount))
+	}
 	for _, kind := range tombstoneKinds {
-		if promotionCount > 2 {
+		if promotionCount > 2 && !hasRunningJob {
 			oldest, previous := tombstoneSet{kind, 0}, tombstoneSet{kind, promotionCount - 1}
 			b.writes.DeleteRange(oldest.appendHeaderKey(nil, handle), previous.appendHeaderKey(nil, handle))
 		}
@@ -220,21 +225,16 @@ func (b *Batch) recordRejection(handle *shardHandle) error {
 // from a key.
 func makeRejectedKeySubject(key []byte) []byte { return append([]byte{0}, key...) }
 
-// findTombstone searches the generations since the export's for a tombstone of subject. Unless isKnown is set, one of
-// their sets is incomplete.
-func (r reapplier) findTombstone(kind tombstoneKind, subject []byte) (isFound, isKnown bool, err error) {
-	for set := (tombstoneSet{kind, r.promotionCount}); set.promotionCount <= countPromotions(r.term); set.promotionCount++ {
-		if _, isComplete, err := r.batch.loadTombstoneHeader(r.handle, set); err != nil || !isComplete {
+// findTombstone searches first and the later sets of its kind for a tombstone of subject. Unless isKnown is set, one of
+// them is incomplete.
+func (s *reapplyShard) findTombstone(first tombstoneSet, subject []byte) (isFound, isKnown bool, err error) {
+	for set := first; set.promotionCount <= countPromotions(s.term); set.promotionCount++ {
+		if _, isComplete, err := s.batch.loadTombstoneHeader(s.handle, set); err != nil || !isComplete {
 			return false, false, err
 		}
-		if _, isFound, err := r.batch.loadRequestRecord(set.appendKey(nil, r.handle, subject)); err != nil || isFound {
+		if _, isFound, err := s.batch.loadRequestRecord(set.appendKey(nil, s.handle, subject)); err != nil || isFound {
 			return isFound, isFound, err
 		}
 	}
-	// Without HasVersion4, the result must equal that of an earlier binary. The sender then requires held writes.
-	if kind != deletedKey || !r.HasVersion4 {
-		return false, true, nil
-	}
-	isIncomplete, err := r.mayLackExpiryTombstones()
-	return false, !isIncomplete, err
+	return false, true, nil
 }

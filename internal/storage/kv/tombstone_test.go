@@ -18,13 +18,17 @@ type promotedShard struct {
 	store          *Store
 	promotionCount uint32
 	epoch          base.Epoch
+	// legacy selects the format of reapplyTransaction.
+	legacy *command.LegacyReapplication
 }
 
 func newPromotedShard(t *testing.T) *promotedShard {
 	return &promotedShard{t: t, store: buildStore(t, newTestEngine(), Options{}, 0, nil), promotionCount: 1, epoch: 1}
 }
 
-func (s *promotedShard) applyCommand(data []byte) command.Status {
+func (s *promotedShard) applyCommand(data []byte) command.Status { return s.applyEntry(data).Status }
+
+func (s *promotedShard) applyEntry(data []byte) command.Result {
 	state, _ := s.store.GetShardState(0)
 	entry := raft.Entry{
 		Index: state.Applied.Index + 1, Term: base.MakeRecoveryTerm(s.promotionCount*base.RecoveriesPerGeneration) + 1,
@@ -33,7 +37,7 @@ func (s *promotedShard) applyCommand(data []byte) command.Status {
 	batch, results := s.store.NewBatch(), make([]command.Result, 1)
 	require.NoError(s.t, batch.Apply(0, []raft.Entry{entry}, results))
 	require.NoError(s.t, batch.Commit())
-	return results[0].Status
+	return results[0]
 }
 
 func (s *promotedShard) deleteKey(key string, deleteCount int) {
@@ -44,8 +48,9 @@ func (s *promotedShard) deleteKey(key string, deleteCount int) {
 }
 
 func (s *promotedShard) previewReapplication(key string) command.Status {
-	return s.applyCommand(command.AppendReapplication(nil, &command.Reapplication{
+	return s.applyCommand(encodeReapplication(&command.Reapplication{
 		Version: 1, IsDryRun: true, Writes: []command.ExportedWrite{{Write: command.Write{Key: []byte(key)}, Version: 1}},
+		ReapplicationRules: command.ReapplicationRules{Generation: base.Generation(s.promotionCount)},
 	}))
 }
 
@@ -97,7 +102,7 @@ func TestReplayedRejectionHasTombstone(t *testing.T) {
 	shard.promotionCount = 0
 	shard.applyCommand(rejected)
 	shard.promotionCount = 1
-	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.applyCommand(command.AppendVersion3PromotionMarker(nil))
 	recordCount := shard.countRequestRecords()
 	require.Equal(t, command.StatusConditionFailed, shard.applyCommand(rejected))
 	require.Equal(t, recordCount+2, shard.countRequestRecords(), "one tombstone for the request ID, and one for the key")

@@ -6,18 +6,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli"
-	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
-	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/ops/failoverclient"
-	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 // fileWithSyncError stands for a file whose writeback fails.
@@ -46,31 +40,4 @@ func TestExportIsSyncedBeforeItIsRecorded(t *testing.T) {
 	require.Empty(t, f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.Promotion != nil }).Promotion.ExportedStores)
 	require.Zero(t, cli.RunCommand(f.Context, arguments, nil, file, &stderr), &stderr)
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.GetExportedStores()) > 0 })
-}
-
-func TestResumeWritesRefusesPartOfTransaction(t *testing.T) {
-	f := startFixture(t)
-	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
-	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
-	f.RunCommand("dr", "promote", "--hold-writes")
-	endpoints, err := f.Cluster.LoadEndpoints()
-	require.NoError(t, err)
-	reapplier, err := failoverclient.NewCoordinator(f.Context, endpoints, "test").NewReapplier(2, retry.MakeWaitFunc(f.Context, 100*time.Millisecond, time.Minute))
-	require.NoError(t, err)
-	part := command.Reapplication{Version: 1 << 30, ReapplicationRules: command.ReapplicationRules{Generation: 1, HasVersion4: true}}
-	sendPart := func(remainingPartCount uint64) {
-		part.RemainingPartCount = remainingPartCount
-		require.NoError(t, reapplier.RunQueues([]*failover.ReapplicationQueue{{Shard: 1, Commands: []command.Reapplication{part}}}))
-	}
-	sendPart(1)
-	f.RequireRefusal(1, "writes stay held: 1", "dr", "resume-writes")
-	sendPart(0)
-	f.RunCommand("dr", "resume-writes")
-	part.Version++ // This transaction starts after the check of that command.
-	sendPart(1)
-	f.RequireRefusal(1, "writes stay held: 1", "dr", "resume-writes")
-	f.RunCommand("dr", "resume-writes", "--confirm-data-loss", devcluster.ClusterName)
-	f.RunCommand("dr", "resume-writes")
-	sendPart(0)
-	f.writeKeys("a/", 1, "new")
 }

@@ -11,8 +11,8 @@ import (
 
 func init() { scripts["repeated-resumption"] = (*scenario).repeatResumptionWithoutMajority }
 
-func TestRepeatedResumptionReportsNoHeldWrites(t *testing.T) {
-	assert.Equal(t, 1, runChild(t, 1, "-script=repeated-resumption").Counts["refusal: repeated resumption"])
+func TestRepeatedResumptionNeedsNoShardLeader(t *testing.T) {
+	assert.Equal(t, 1, runChild(t, 1, "-script=repeated-resumption").Counts["repeated resumption"])
 }
 
 func (s *scenario) repeatResumptionWithoutMajority() {
@@ -30,5 +30,6 @@ func (s *scenario) repeatResumptionWithoutMajority() {
 	for _, p := range secondaryNodes[1:] {
 		p.Start()
 	}
-	s.checkRefusal("repeated resumption", result, "writes are already resumed")
+	s.requireSuccess(result, nil)
+	s.counts["repeated resumption"]++
 }

@@ -10,19 +10,19 @@ import (
 	"github.com/puvela/twinkv/test/sim"
 )
 
-func TestApplyAfterSalvageOfItsPosition(t *testing.T) {
-	for script, expectedCount := range map[string]int{"salvage-before-apply": 0, "salvage-between-applies": 3} {
+func TestApplyPositionSurvivesSalvage(t *testing.T) {
+	for _, script := range []string{"salvage-before-apply", "salvage-between-applies"} {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			counts := runChild(t, 1, "-script="+script).Counts
-			assert.Equal(t, expectedCount, counts["conflict progress_lost"])
+			assert.Zero(t, counts["conflict progress_lost"])
 			assert.Zero(t, counts["existing key hold"])
 			assert.Equal(t, 1, counts["existing key balance"])
 		})
 	}
 }
 
-// applyAfterSalvage applies three dropped transactions after a salvage of the range that has their shard's position.
+// applyAfterSalvage applies three dropped transactions after a salvage of the request IDs of their shard.
 func (s *scenario) applyAfterSalvage(hasEarlierApply bool) {
 	o := &outage{scenario: s, primarySite: s.getPrimarySite()}
 	o.blockNodes(s.GetSite(0), s.GetSite(1))

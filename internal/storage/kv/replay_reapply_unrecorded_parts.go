@@ -4,7 +4,12 @@ import (
 	"cmp"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// A part ended once it reached minLegacyPartSize. Each write and request ID counted as at least minLegacyItemSize.
+const (
+	minLegacyPartSize = 1 << 20
+	minLegacyItemSize = minLegacyPartSize / 1000
 )
 
 // visitUnrecordedPartialEpochs visits the ranges of snapshot epochs, including all from first on, that may have only some parts
@@ -31,22 +36,22 @@ func (s *Image) visitUnrecordedPartialEpochs(promotionCount uint32, first base.E
 func (s *Image) visitLargeReapplications(position requestRecord, visit func(start, end base.Epoch)) (readErr error) {
 	size, start := 0, max(s.record.HistoryStart, 1)
 	if start > s.record.RecoveredEpoch+1 { // The history of the first parts may have expired.
-		size = command.MinPartSize
+		size = minLegacyPartSize
 	}
 	end := position.epoch + 1
 	if position.fingerprint > 0 { // The next change ends the partial snapshots of an abandoned transaction.
 		end = base.MaxEpoch
 	}
 	err := pastReader{s.view, &s.record, end}.scanChanges(start, end, func(c change) {
-		if size >= command.MinPartSize && (c.isReapplied || c.epoch > position.epoch) {
+		if size >= minLegacyPartSize && (c.isReapplied || c.epoch > position.epoch) {
 			visit(start, c.epoch)
 		}
 		if start = c.epoch + 1; !c.isReapplied {
 			size = 0
-		} else if size < command.MinPartSize && readErr == nil {
+		} else if size < minLegacyPartSize && readErr == nil {
 			var value storedValue
 			value, readErr = pastReader{s.view, &s.record, start}.getValue(c.key)
-			size += max(len(c.key)+len(value.body), command.MinPartItemSize)
+			size += max(len(c.key)+len(value.body), minLegacyItemSize)
 		}
 	})
 	return cmp.Or(err, readErr)

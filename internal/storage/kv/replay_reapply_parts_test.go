@@ -4,29 +4,27 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // newPartlyAppliedShard applies the first of two parts in epoch 1.
 func newPartlyAppliedShard(t *testing.T) *promotedShard {
 	shard := newPromotedShard(t)
 	shard.store.RaiseVersion(version.V4)
-	shard.applyCommand(command.AppendPromotionMarker(nil))
-	part := makeReapplication(1, "first", command.ReapplicationRules{HasVersion4: true})
-	part.RemainingPartCount = 1
-	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
+	shard.applyCommand(command.AppendVersion3PromotionMarker(nil))
+	part := makeVersion4Reapplication(1, "first", command.ReapplicationRules{})
+	part.Legacy.RemainingPartCount = 1
+	require.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(part)))
 	return shard
 }
 
 func (s *promotedShard) runHoldAction(action command.HoldAction) command.Status {
-	rules := command.ReapplicationRules{Generation: base.Generation(s.promotionCount), HasVersion4: true}
-	return s.applyCommand(command.AppendReapplication(nil, &command.Reapplication{HoldAction: action, IsDryRun: true, ReapplicationRules: rules}))
+	rules := command.ReapplicationRules{Generation: base.Generation(s.promotionCount)}
+	return s.applyCommand(encodeReapplication(&command.Reapplication{Legacy: &command.LegacyReapplication{HasVersion4: true, HoldAction: action}, IsDryRun: true, ReapplicationRules: rules}))
 }
 
 func (s *promotedShard) putOtherKey() command.Status {
@@ -38,8 +36,8 @@ func TestShardRefusesClientsUntilLastPart(t *testing.T) {
 	require.Equal(t, command.StatusWritesHeld, shard.putOtherKey())
 	require.Equal(t, command.StatusRefused, shard.runHoldAction(command.HoldQuery))
 	require.Equal(t, command.StatusWritesHeld, shard.putOtherKey())
-	last := makeReapplication(1, "last", command.ReapplicationRules{HasVersion4: true})
-	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, last)))
+	last := makeVersion4Reapplication(1, "last", command.ReapplicationRules{})
+	require.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(last)))
 	require.Equal(t, command.StatusApplicable, shard.runHoldAction(command.HoldQuery))
 	require.Equal(t, command.StatusApplied, shard.putOtherKey())
 }
@@ -66,36 +64,27 @@ func TestAbandonedApplyIsPartialUntilFirstClientWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueVersion3ShardServesClientsBetweenParts(t *testing.T) {
-	shard := newPromotedShard(t)
-	part := makeReapplication(1, "first", conditionalRules)
-	part.RemainingPartCount = 1
-	require.Equal(t, command.StatusApplied, shard.applyCommand(command.AppendReapplication(nil, part)))
-	status := shard.putOtherKey()
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusWritesHeld, status) })
-}
-
 func (s *promotedShard) applyRevertWrite(transaction base.Version, isLast bool) command.Status {
-	write := makeReapplication(transaction, fmt.Sprint("key", transaction), command.ReapplicationRules{HasVersion4: true})
+	write := makeVersion4Reapplication(transaction, fmt.Sprint("key", transaction), command.ReapplicationRules{})
 	write.Requests = []command.RequestRecord{{
 		RequestID: command.MakeRewindRequestID(fmt.Sprint(transaction)), Result: command.Result{Status: command.StatusApplied, Version: transaction},
 	}}
-	write.IsWithinRevert = !isLast
-	return s.applyCommand(command.AppendReapplication(nil, write))
+	write.Legacy.IsWithinRevert = !isLast
+	return s.applyCommand(encodeReapplication(write))
 }
 
 func TestShardStartsNoRevertThatCanConflict(t *testing.T) {
 	for name, prepareShard := range map[string]func(*promotedShard){
 		"client": func(shard *promotedShard) { require.Equal(t, command.StatusApplied, shard.putOtherKey()) },
 		"conflict": func(shard *promotedShard) {
-			refused := makeReapplication(2, "refused", command.ReapplicationRules{HasVersion4: true, IsRefused: true})
-			require.Equal(t, command.StatusRefused, shard.applyCommand(command.AppendReapplication(nil, refused)))
+			refused := makeVersion4Reapplication(2, "refused", command.ReapplicationRules{IsRefused: true})
+			require.Equal(t, command.StatusRefused, shard.applyCommand(encodeReapplication(refused)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shard := newPromotedShard(t)
 			shard.store.RaiseVersion(version.V4)
-			shard.applyCommand(command.AppendPromotionMarker(nil))
+			shard.applyCommand(command.AppendVersion3PromotionMarker(nil))
 			prepareShard(shard)
 			require.Equal(t, command.StatusRefused, shard.applyRevertWrite(3, false))
 			require.Equal(t, command.StatusRefused, shard.applyRevertWrite(4, true))
@@ -107,7 +96,7 @@ func TestShardStartsNoRevertThatCanConflict(t *testing.T) {
 func TestShardRefusesClientsUntilLastWriteOfRevert(t *testing.T) {
 	shard := newPromotedShard(t)
 	shard.store.RaiseVersion(version.V4)
-	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.applyCommand(command.AppendVersion3PromotionMarker(nil))
 	applyWrite := func(transaction base.Version, isLast bool) (partialEpochs []base.Epoch) {
 		require.Equal(t, command.StatusApplied, shard.applyRevertWrite(transaction, isLast))
 		image, err := shard.store.OpenView(0)

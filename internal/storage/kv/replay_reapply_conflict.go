@@ -128,7 +128,7 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 		// Every version since the promotion is above the exported ones. An overlapping export has stored an equal one.
 		isChanged := current > max(write.Version, r.LastDiverged)
 		if r.isLegacy() {
-			isChanged = current >= write.Version || r.IsPart && r.hasClientCommand()
+			isChanged = current >= write.Version || r.NeedsUnchangedShard && r.hasClientCommand()
 		}
 		isKnown := true
 		if err == nil && !isChanged && current == 0 && r.hasClientCommand() {
@@ -198,7 +198,7 @@ func (r reapplier) isDiverged(write *command.ExportedWrite, current, retainedAtt
 // checkShard returns the conflicts that concern no single key.
 func (r reapplier) checkShard(position base.Version) (command.Status, error) {
 	hasMoved := r.ComparedAt != 0 && position > r.ComparedAt && position != r.Version
-	if hasMoved || (r.IsPart || r.ComparedAt != 0) && r.hasClientCommand() {
+	if hasMoved || (r.NeedsUnchangedShard || r.ComparedAt != 0) && r.hasClientCommand() {
 		return command.StatusShardChanged, nil
 	}
 	if r.IsRefused {
@@ -215,4 +215,52 @@ func (r reapplier) checkShard(position base.Version) (command.Status, error) {
 		return command.StatusRejectionsUnknown, err
 	}
 	return command.StatusApplicable, nil
+}
+
+// findTombstone is that method of reapplyShard for the generation of r.
+func (r reapplier) findTombstone(kind tombstoneKind, subject []byte) (isFound, isKnown bool, err error) {
+	isFound, isKnown, err = r.reapplyShard.findTombstone(tombstoneSet{kind, r.promotionCount}, subject)
+	if isFound || !isKnown || kind != deletedKey || !r.HasVersion4 {
+		return isFound, isKnown, err
+	}
+	isIncomplete, err := r.mayLackExpiryTombstones(r.promotionCount)
+	return false, !isIncomplete, err
+}
+
+func (r reapplier) checkSupersededWrites() (command.Result, error) {
+	index, err := r.FindSupersededWrite(&r.ReapplicationRules, r.Writes)
+	if index >= 0 {
+		return command.Result{Status: command.StatusSuperseded, FailedCondition: index}, err
+	}
+	return command.Result{Status: command.StatusApplicable}, err
+}
+
+// isProgressLost reports whether a salvage may have dropped the position, or a record of a key that decides the result of r.
+// position is the version of the last Reapplication.
+func (r reapplier) isProgressLost(position base.Version, hasPassed bool) (bool, error) {
+	if !r.HasVersion4 {
+		return false, nil
+	}
+	lostPosition, err := r.loadSuffixedRecord(lostPositionSuffix)
+	if isLost := lostPosition.result.Version != 0; isLost || err != nil {
+		return isLost, err
+	}
+	lostConflicts, err := r.loadSuffixedRecord(lostConflictsSuffix)
+	if lostConflicts.result.Version == 0 || err != nil {
+		return false, err
+	}
+	firstCommand, err := r.loadSuffixedRecord(recordedPartsSuffix)
+	switch {
+	case err != nil:
+		return false, err
+	case position != 0 && firstCommand.result.Version == 0: // Below version.V4, only the records of its keys show a conflict.
+		return true, nil
+	case hasPassed:
+		return false, nil
+	// The export of another promotion stores records of keys without a conflict. A started transaction was checked as a whole.
+	case countPromotions(r.term) > 1 && position != r.Version:
+		return true, nil
+	}
+	firstConflict, err := r.loadSuffixedRecord(firstConflictSuffix)
+	return firstConflict.result.Version != 0 && uint64(firstConflict.epoch) <= lostConflicts.fingerprint, err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 )
 
 // These follow the ID of a position in the records that reapplicationPeriod describes.
@@ -85,11 +86,32 @@ func (r reapplier) runHoldAction() (command.Result, error) {
 	return command.Result{Status: command.StatusApplicable}, nil
 }
 
+// findLostTransaction is findPartialTransaction after a salvage of the last promotion's position, which may have been within
+// a transaction. It returns the version of the mark. A client's command must not depend on it, because version.V3 ignores the mark.
+func (r reapplier) findLostTransaction() (transaction base.Version, isHeld bool, err error) {
+	mark, err := r.loadSuffixedRecord(lostPositionSuffix)
+	if err != nil || mark.result.Version == 0 || r.hasClientCommand() || r.promotionCount != countPromotions(r.term) {
+		return 0, false, err
+	}
+	release, err := r.loadSuffixedRecord(releaseSuffix)
+	return mark.result.Version, release.result.Version != mark.result.Version, err
+}
+
+// releaseLegacyHold ends any refusal of clients by checkPartialTransaction.
+func (b *Batch) releaseLegacyHold(handle *shardHandle, generation base.Generation) error {
+	r := reapplier{reapplyShard: &reapplyShard{b, handle, b.entry.Term}, promotionCount: uint32(generation)}
+	transaction, isHeld, err := r.findPartialTransaction()
+	if isHeld && err == nil {
+		r.saveRelease(transaction, 0)
+	}
+	return err
+}
+
 // checkPartialTransaction precedes a client's command, and reads only until the first one since a promotion has executed.
 // That one ends the partial epochs of an unfinished transaction.
 func (b *Batch) checkPartialTransaction(handle *shardHandle, term base.Term) (isHeld bool, _ error) {
 	for count := countPromotions(term); count > countPromotions(handle.clock.lastTerm); count-- {
-		r := reapplier{batch: b, handle: handle, term: term, promotionCount: count}
+		r := reapplier{reapplyShard: &reapplyShard{b, handle, term}, promotionCount: count}
 		if transaction, isHeld, err := r.findPartialTransaction(); isHeld || err != nil {
 			return isHeld, err
 		} else if transaction != 0 {
@@ -104,13 +126,14 @@ func (b *Batch) checkPartialTransaction(handle *shardHandle, term base.Term) (is
 }
 
 // FindPartialEpochs returns the lowest and the highest of the snapshot epochs from first to last that have only some parts
-// of a reapplied transaction. Both are zero if there is none.
+// of a transaction that was reapplied below version.V5. Both are zero if there is none.
 func (s *Image) FindPartialEpochs(first, last base.Epoch) (lowest, highest base.Epoch, err error) {
 	addEpochs := func(start, end base.Epoch) {
 		if start, end = max(start, first), min(end, last); start <= end {
 			lowest, highest = min(cmp.Or(lowest, start), start), max(highest, end)
 		}
 	}
+	err = s.visitInterruptedEpochs(addEpochs)
 	for count := countPromotions(s.record.Applied.Term); count > 0 && err == nil; count-- {
 		if err = s.visitUnrecordedPartialEpochs(count, first, addEpochs); err != nil {
 			break
@@ -138,4 +161,32 @@ func (s *Image) FindPartialEpochs(first, last base.Epoch) (lowest, highest base.
 		})
 	}
 	return lowest, highest, s.damage.observeError(s.record.Shard, err)
+}
+
+// visitInterruptedEpochs visits all epochs after the last part of an unfinished transaction, unless a client has written since.
+func (s *Image) visitInterruptedEpochs(visit func(start, end base.Epoch)) error {
+	last, clientPromotionCount := computeEndedGeneration(s.record.Applied.Term), computeEndedGeneration(s.record.clock.lastTerm)
+	if last == clientPromotionCount {
+		return nil
+	}
+	state := s.record.copyReapplyState()
+	err := state.ConvertLegacyProgress(imageRecords{s}, last)
+	for generation := last; generation > clientPromotionCount; generation-- {
+		if progress := state.FindProgress(generation); progress != nil && progress.Legacy.Interruption != reapply.InterruptionNone {
+			visit(progress.LastEpoch+1, base.MaxEpoch)
+		}
+	}
+	return err
+}
+
+// imageRecords implements reapply.RecordReader.
+type imageRecords struct{ image *Image }
+
+func (r imageRecords) LoadRecord(id []byte) (reapply.Record, bool, error) {
+	value, isFound, err := r.image.view.Get(r.image.record.makeEngineKey(makeRequestLossKey(reapplicationPeriod, id)), nil)
+	if !isFound || err != nil {
+		return reapply.Record{}, false, err
+	}
+	stored, err := decodeRequestRecord(value)
+	return stored.convertToReapplyRecord(), true, err
 }

@@ -1,0 +1,222 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// maxWindowSize bounds the commands in memory, except for the last one. Each key and request ID counts for
+// itemOverhead more than its bytes.
+const (
+	maxWindowSize = 32 << 20
+	itemOverhead  = 256
+)
+
+// ErrCommandsLost ends a run whose earlier commands a shard no longer has.
+var ErrCommandsLost = errors.New("a recovery or another run has discarded commands of this run; run it again")
+
+// applyWindow collects the commands of consecutive transactions, and sends them together.
+type applyWindow struct {
+	reapplier *failover.Reapplier
+	summary   *ApplySummary
+	isDryRun  bool
+	// removalPath is where the last promotion stored the writes that it removed.
+	removalPath string
+
+	groups []*shardGroup
+	size   int
+}
+
+// shardGroup is the part of one shard in an applyWindow. The fields after handlers also cover the earlier windows.
+type shardGroup struct {
+	queue failover.ReapplicationQueue
+	// handlers is parallel to queue.Commands.
+	handlers []resultHandler
+	outline  *exportOutline
+	// lastVersion is that of the latest transaction, and removalVersion that of the last removed one if this run has it.
+	lastVersion, removalVersion base.Version
+	// decidedVersion is that of the latest transaction that the shard was asked to decide.
+	decidedVersion base.Version
+	conflicts      earlierConflicts
+	// previewedKeys is used only by a dry run.
+	previewedKeys previewedKeys
+	// revertMembers wait for the end of their revertRange.
+	revertMembers []*Transaction
+}
+
+type resultHandler func(command.Result) error
+
+// selectGroup returns the last group, which it first adds unless that is of the shard of outline.
+func (w *applyWindow) selectGroup(outline *exportOutline) *shardGroup {
+	if len(w.groups) == 0 || w.groups[len(w.groups)-1].outline != outline {
+		w.groups = append(w.groups, &shardGroup{queue: failover.ReapplicationQueue{Shard: outline.shard}, outline: outline, previewedKeys: previewedKeys{}})
+	}
+	return w.groups[len(w.groups)-1]
+}
+
+// addTransaction modifies and keeps t.
+func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) error {
+	switch {
+	case outline == nil:
+		return fmt.Errorf("shard=%d has been added to an export during the run", t.Shard)
+	case t.isRetained:
+		w.summary.SkippedCount++
+		return nil
+	case t.withheldReason == ReasonShardUnavailable: // It has no leader to ask.
+		return w.summary.addResult(t, command.Result{}, &earlierConflicts{})
+	}
+	group := w.selectGroup(outline)
+	outline.reviseWithheldReason(t)
+	if t.After == group.lastVersion {
+		group.removalVersion = group.lastVersion
+	}
+	if w.isDryRun && t.After == group.removalVersion { // A dry run passes no position.
+		t.After = 0
+	}
+	// The dry run of a withheld transaction tells whether an earlier run has applied it.
+	group.lastVersion, t.IsDryRun = t.Version, w.isDryRun || t.withheldReason != ""
+	outline.reverts.setRules(t)
+	if end := outline.findRevertEnd(t); end != 0 {
+		return w.addRevertMember(group, t, end)
+	}
+	return w.queueTransaction(group, t, func(result command.Result) error { return w.summary.addResult(t, result, &group.conflicts) })
+}
+
+// queueTransaction takes the last group. It calls handle once the result is known, at the latest in sendCommands.
+func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle resultHandler) error {
+	removedVersion := t.After
+	checkResult := func(result command.Result) error {
+		switch {
+		case result.Status != command.StatusOutOfOrder:
+			return handle(result)
+		case result.Version < removedVersion:
+			return fmt.Errorf("%w: %s", ErrRemovalFirst, w.removalPath)
+		default:
+			return ErrCommandsLost
+		}
+	}
+	if !t.IsDryRun { // A shard that has lost the previous transaction must not pass its position.
+		t.After = max(t.After, group.decidedVersion)
+	}
+	if !t.IsDryRun && !t.IsTentative {
+		group.decidedVersion = t.Version
+	}
+	switch {
+	case t.fitsOneCommand():
+		return w.queueReapplication(group, t, t.Reapplication, checkResult)
+	case t.IsDryRun || t.Version <= group.outline.progress.Position:
+		return w.queueDryRuns(group, t, checkResult)
+	default:
+		return w.queueJob(group, t, checkResult)
+	}
+}
+
+// queueReapplication takes the whole of t, or a part of its dry run.
+func (w *applyWindow) queueReapplication(group *shardGroup, t *Transaction, next command.Reapplication, handle resultHandler) error {
+	if next.IsDryRun { // No check reads a value, so the log need not store them. A ttl would start the shard's expiry clock.
+		next.Writes = slices.Clone(next.Writes)
+		for index := range next.Writes {
+			next.Writes[index].Value, next.Writes[index].Expiry = nil, command.Expiry{}
+		}
+	}
+	if w.isDryRun && t.withheldReason == "" {
+		group.previewedKeys.markWrites(&next)
+	}
+	w.size += itemOverhead * (len(next.Writes) + len(next.Requests))
+	if next.IsDryRun && next.FirstWriteIndex == 0 { // handle retains the values.
+		w.size += t.estimateResidentSize()
+	}
+	return w.queueCommand(group, command.AppendReapplication(nil, &next), handle)
+}
+
+// queueDryRuns checks each part of a large transaction by itself, which locks no shard.
+func (w *applyWindow) queueDryRuns(group *shardGroup, t *Transaction, handle resultHandler) error {
+	combined, writeCount := command.Result{Status: command.StatusApplied, Replayed: true}, 0
+	return t.visitParts(func(part command.Reapplication, isLast bool) error {
+		part.IsDryRun, part.FirstWriteIndex, writeCount = true, writeCount, writeCount+len(part.Writes)
+		return w.queueReapplication(group, t, part, func(result command.Result) error {
+			isReplayed := combined.Replayed && (result.Replayed || part.CountWrites() == 0 && part.FirstWriteIndex > 0)
+			if !isConflict(combined.Status) {
+				combined = result
+			}
+			if combined.Replayed = isReplayed; !isLast {
+				return nil
+			}
+			return handle(combined)
+		})
+	})
+}
+
+// queueJob stages the parts of a large transaction, and commits them. The shard then needs no further command.
+func (w *applyWindow) queueJob(group *shardGroup, t *Transaction, handle resultHandler) error {
+	header := t.makeHeader()
+	writer := command.JobWriter{ID: w.reapplier.MakeJobID()}
+	queueStaging := func(next *command.JobCommand) error {
+		return w.queueCommand(group, command.AppendJobCommand(nil, next), func(result command.Result) error {
+			if result.Status == command.StatusJobUnknown || result.Status == command.StatusOutOfOrder {
+				return ErrCommandsLost
+			}
+			return nil
+		})
+	}
+	begin := &command.JobCommand{Operation: command.JobBegin, ID: writer.ID, Kind: command.JobReapplication, Descriptor: command.AppendReapplication(nil, &header)}
+	if err := queueStaging(begin); err != nil {
+		return err
+	}
+	err := t.visitParts(func(part command.Reapplication, _ bool) error {
+		contents := command.Reapplication{Version: part.Version, Writes: part.Writes, Requests: part.Requests}
+		return queueStaging(writer.MakeStage(command.AppendReapplication(nil, &contents), contents.HasExpiry()))
+	})
+	if err != nil {
+		return err
+	}
+	return w.queueCommand(group, command.AppendJobCommand(nil, writer.MakeCommit()), func(result command.Result) error {
+		// Each poll of a job is a repetition, so the status tells that the transaction was already present.
+		switch result.Replayed = result.Status == command.StatusApplicable; result.Status {
+		case command.StatusJobUnknown, command.StatusJobMalformed:
+			return ErrCommandsLost
+		case command.StatusApplicable:
+			result.Status = command.StatusApplied
+		}
+		return handle(result)
+	})
+}
+
+func (w *applyWindow) queueCommand(group *shardGroup, data []byte, handle resultHandler) error {
+	group.queue.Commands, group.handlers = append(group.queue.Commands, data), append(group.handlers, handle)
+	if w.size += itemOverhead + len(data); w.size < maxWindowSize {
+		return nil
+	}
+	return w.sendCommands()
+}
+
+// sendCommands empties the window. The last shard keeps its group, because it may have more transactions.
+func (w *applyWindow) sendCommands() error {
+	var queues []*failover.ReapplicationQueue
+	for _, group := range w.groups {
+		queues = append(queues, &group.queue)
+	}
+	err := w.reapplier.RunQueues(queues)
+	for _, group := range w.groups {
+		err = cmp.Or(err, group.handleResults())
+	}
+	w.groups, w.size = slices.Delete(w.groups, 0, max(len(w.groups)-1, 0)), 0
+	return err
+}
+
+func (g *shardGroup) handleResults() error {
+	handlers, results := g.handlers, g.queue.Results
+	g.handlers, g.queue = nil, failover.ReapplicationQueue{Shard: g.queue.Shard}
+	for index, result := range results {
+		if err := handlers[index](result); err != nil {
+			return fmt.Errorf("shard=%d: %w", g.queue.Shard, err)
+		}
+	}
+	return nil
+}

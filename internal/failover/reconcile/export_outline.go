@@ -1,0 +1,79 @@
+package reconcile
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// exportOutline is what a run knows about the exports of one shard before it changes any.
+type exportOutline struct {
+	shard base.ShardID
+	// needsProgress is set if a transaction is large, or concerns an earlier release or promotion. Only then are progress,
+	// and otherProgress for the exports of the other of the last two promotions, read from the shard.
+	needsProgress           bool
+	progress, otherProgress failover.ReappliedProgress
+	reverts                 revertIndex
+	conditions              missingConditions
+	// isOnlyUncommitted is set if promotion.mayRepeatEarlierExport is, and the report does not list the shard.
+	isOnlyUncommitted bool
+}
+
+// exportOutlines is indexed by shard. The element of a shard without a transaction is nil.
+type exportOutlines []*exportOutline
+
+// outlineExports reads all transactions once, and changes no key.
+func outlineExports(transactions TransactionSequence, reapplier *failover.Reapplier, promoted *promotion) (exportOutlines, error) {
+	outlines, generation := make(exportOutlines, len(promoted.affectedShards)), promoted.endedGeneration
+	for next, err := range transactions {
+		if err != nil {
+			return nil, err
+		}
+		if generation = next.Generation; outlines[next.Shard] == nil {
+			outlines[next.Shard] = &exportOutline{shard: next.Shard}
+		}
+		if err := outlines[next.Shard].addTransaction(next, promoted); err != nil {
+			return nil, err
+		}
+	}
+	otherGeneration := promoted.endedGeneration
+	if generation == otherGeneration {
+		otherGeneration--
+	}
+	return outlines, outlines.readProgress(reapplier, generation, otherGeneration)
+}
+
+func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) error {
+	if t.isRetained || t.withheldReason != "" && t.withheldReason != ReasonLaterPromotion {
+		return nil
+	}
+	isEarlierExport := t.Generation != promoted.endedGeneration
+	if t.withheldReason == "" {
+		o.conditions.addTransaction(t, isEarlierExport)
+	}
+	o.isOnlyUncommitted = promoted.mayRepeatEarlierExport && !isEarlierExport && promoted.affectedShards[t.Shard] == nil
+	o.needsProgress = o.needsProgress || isEarlierExport || o.isOnlyUncommitted || o.conditions.lastVersion != 0 || !t.fitsOneCommand()
+	err := o.reverts.addTransaction(t)
+	o.needsProgress = o.needsProgress || len(o.reverts.ranges) > 0
+	return err
+}
+
+func (outlines exportOutlines) readProgress(reapplier *failover.Reapplier, generation, otherGeneration base.Generation) error {
+	var shards []base.ShardID
+	for _, outline := range outlines {
+		if outline != nil && outline.needsProgress {
+			shards = append(shards, outline.shard)
+		}
+	}
+	results, err := reapplier.ReadProgress(shards, generation)
+	for index, progress := range results {
+		outlines[shards[index]].progress = progress
+	}
+	if err != nil || otherGeneration == 0 {
+		return err
+	}
+	results, err = reapplier.ReadProgress(shards, otherGeneration)
+	for index, progress := range results {
+		outlines[shards[index]].otherProgress = progress
+	}
+	return err
+}

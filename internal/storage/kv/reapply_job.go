@@ -1,0 +1,67 @@
+package kv
+
+import (
+	"errors"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/reapply"
+	"github.com/puvela/twinkv/internal/storage/staging"
+)
+
+// reapplyHandler implements staging.Handler for a command.JobReapplication. The job's State is a reapply.Verdict. Its Result has
+// command.StatusApplicable for a transaction that was already present.
+type reapplyHandler struct {
+	batch  *Batch
+	handle *shardHandle
+}
+
+// reapplyStep has the decoded inputs of one step.
+type reapplyStep struct {
+	header, part *command.Reapplication
+	verdict      reapply.Verdict
+}
+
+func decodeReapplyStep(job *staging.Job, data []byte) (reapplyStep, error) {
+	header, headerError := command.DecodeReapplication([]byte(job.Descriptor))
+	part, partError := command.DecodeReapplication(data)
+	verdict, verdictError := reapply.DecodeVerdict([]byte(job.State))
+	return reapplyStep{header, part, verdict}, errors.Join(headerError, partError, verdictError)
+}
+
+func (h reapplyHandler) runStep(job *staging.Job, step reapplyStep, run func(*reapply.Transaction) error) error {
+	h.batch.prefetchPartKeys(h.handle, len(step.part.Writes), func(index int) []byte { return step.part.Writes[index].Key })
+	return (&reapplyShard{h.batch, h.handle, job.Commit.Term}).runTransaction(step.header, func(transaction *reapply.Transaction) error {
+		transaction.Verdict = step.verdict
+		return run(transaction)
+	})
+}
+
+func (h reapplyHandler) ValidatePart(job *staging.Job, data []byte) (isValid bool, _ error) {
+	job.Result = command.Result{Status: command.StatusJobMalformed}
+	step, err := decodeReapplyStep(job, data)
+	if err != nil {
+		return false, nil //nolint:nilerr // The job's result reports it.
+	}
+	err = h.runStep(job, step, func(transaction *reapply.Transaction) error {
+		result, isFinal, err := transaction.ValidatePart(step.part, job.IsAtLastPart())
+		if !isFinal {
+			result = transaction.GetResult()
+		}
+		if result.Status == command.StatusApplied && result.Replayed {
+			result.Status = command.StatusApplicable
+		}
+		job.Result, job.State, isValid = result, string(transaction.Verdict.Encode()), !isFinal
+		return err
+	})
+	return isValid, err
+}
+
+func (h reapplyHandler) InstallPart(job *staging.Job, data []byte) error {
+	step, err := decodeReapplyStep(job, data)
+	if err != nil {
+		return err
+	}
+	return h.runStep(job, step, func(transaction *reapply.Transaction) error {
+		return transaction.InstallPart(step.part, job.IsAtLastPart())
+	})
+}

@@ -1,0 +1,225 @@
+package reapply
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// conflictRules are in the order of their precedence. Each takes one part of a transaction, and only reads.
+var conflictRules = [...]func(*Transaction, *command.Reapplication) (conflict, error){
+	(*Transaction).checkLostRecords,
+	(*Transaction).checkEarlierConflicts,
+	(*Transaction).checkRequests,
+	(*Transaction).checkKeys,
+	(*Transaction).checkSupersededWrites,
+	(*Transaction).checkShard,
+	(*Transaction).checkClientConditions,
+	(*Transaction).checkRejectedWrites,
+	(*Transaction).checkRewind,
+	(*Transaction).checkOverlaps,
+}
+
+// historyRuleCount is the number of the first conflictRules that also apply to a transaction which is already present.
+const historyRuleCount = 2
+
+// findConflict validates one part of t. It returns the first of conflictRules that part violates, if any.
+func (t *Transaction) findConflict(part *command.Reapplication) (found conflict, ruleIndex int, err error) {
+	for ruleIndex, check := range conflictRules {
+		if found, err := check(t, part); found.isSet() || err != nil {
+			return found, ruleIndex, err
+		}
+	}
+	return conflict{}, 0, nil
+}
+
+// checkEachWrite returns the first status of check that is not zero.
+func checkEachWrite(part *command.Reapplication, check func(*command.ExportedWrite) (command.Status, error)) (conflict, error) {
+	for index := range part.Writes {
+		if status, err := check(&part.Writes[index]); status != 0 || err != nil {
+			return conflict{status, index}, err
+		}
+	}
+	return conflict{}, nil
+}
+
+// selectStatus returns status if isConflict is set, and otherwise zero.
+func selectStatus(isConflict bool, status command.Status) command.Status {
+	if isConflict {
+		return status
+	}
+	return 0
+}
+
+// findClientEvent needs no record if no client has written since the promotion.
+func (t *Transaction) findClientEvent(event Event, subject []byte) (Evidence, error) {
+	if !t.hasClientCommand() {
+		return EventAbsent, nil
+	}
+	return t.shard.FindEvent(t.header.Generation, event, subject)
+}
+
+func (t *Transaction) checkLostRecords(*command.Reapplication) (conflict, error) {
+	return conflict{status: selectStatus(t.progress.LostRecords != 0, command.StatusProgressLost)}, nil
+}
+
+// checkEarlierConflicts finds a key whose exported value builds on a write that was not installed.
+func (t *Transaction) checkEarlierConflicts(part *command.Reapplication) (conflict, error) {
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		earlier, err := t.records.loadKeyConflict(write.Key)
+		return selectStatus(earlier.transaction <= t.header.Version, earlier.status), err
+	})
+}
+
+// checkRequests finds a request that a client has retried since the promotion.
+func (t *Transaction) checkRequests(part *command.Reapplication) (conflict, error) {
+	for index := 0; index < len(part.Requests) && t.hasClientCommand(); index++ {
+		request := &part.Requests[index]
+		first, isRemembered, err := t.shard.FindRequest(request.RequestID)
+		if err != nil {
+			return conflict{}, err
+		}
+		// A retry since the promotion has a higher version. Any other success is the old site's, and was retained or put back.
+		isOriginal := first.Status == command.StatusApplied && first.Version != 0 && first.Version <= request.Result.Version
+		rejection, err := t.findClientEvent(RequestRejected, request.RequestID)
+		if isRemembered && !isOriginal || rejection == EventFound || err != nil {
+			return conflict{status: command.StatusRequestIDReused}, err
+		}
+	}
+	return conflict{}, nil
+}
+
+// checkKeys finds a written or required key that is not in the state from which the old site continued.
+func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
+	retainedAttempt, err := t.findRetainedAttempt(part)
+	if err != nil {
+		return conflict{}, err
+	}
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		current, err := t.shard.ReadVersion(write.Key)
+		switch {
+		case err != nil:
+			return 0, err
+		case current == 0:
+			return t.checkAbsentKey(write, retainedAttempt != 0)
+		// Every version since the promotion is above the exported ones. An overlapping export has stored an equal one.
+		case current > max(write.Version, t.header.LastDiverged):
+			return command.StatusConditionFailed, nil
+		}
+		// Replacing the value of a retained entry that the old site discarded would leave its transaction in part.
+		isDiscarded := t.mayDiverge(write) && current >= t.header.FirstDiverged && current <= t.header.LastDiverged &&
+			current != write.Version && current != retainedAttempt
+		return selectStatus(current > write.Version || isDiscarded, command.StatusDiverged), nil
+	})
+}
+
+// mayDiverge reports whether write may have been computed without a retained entry that changed its key.
+func (t *Transaction) mayDiverge(write *command.ExportedWrite) bool {
+	return t.header.LastDiverged != 0 && !t.header.IsUnconditional && !write.IsRewritten
+}
+
+// findRetainedAttempt returns the version of a successful attempt of the same request among the diverged entries, or zero.
+func (t *Transaction) findRetainedAttempt(part *command.Reapplication) (base.Version, error) {
+	if t.header.LastDiverged == 0 || len(part.Requests) == 0 {
+		return 0, nil
+	}
+	first, _, err := t.shard.FindRequest(part.Requests[len(part.Requests)-1].RequestID)
+	if first.Status != command.StatusApplied {
+		return 0, err
+	}
+	return first.Version, err
+}
+
+func (t *Transaction) checkAbsentKey(write *command.ExportedWrite, hasRetainedAttempt bool) (command.Status, error) {
+	byClient, err := t.findClientDelete(write)
+	if err != nil {
+		return 0, err
+	}
+	switch byExport, err := t.findExportedDelete(write); {
+	case err != nil:
+		return 0, err
+	case max(byClient, byExport) == EventFound:
+		return command.StatusConditionFailed, nil
+	case max(byClient, byExport) == EventUnknown:
+		return command.StatusDeletesUnknown, nil
+	case !t.mayDiverge(write) || hasRetainedAttempt || !write.Delete && !write.IsUpdate:
+		return 0, nil
+	}
+	isReapplied, err := t.records.findReappliedAbsence(write.Key) // Otherwise a retained entry may have deleted the key.
+	return selectStatus(!isReapplied, command.StatusDiverged), err
+}
+
+// findClientDelete takes a write whose key is absent. If its required value has expired, a client's transaction may rely
+// on that, which only the records of conditions rule out.
+func (t *Transaction) findClientDelete(write *command.ExportedWrite) (Evidence, error) {
+	deletion, err := t.findClientEvent(KeyDeleted, write.Key)
+	if deletion != EventAbsent || err != nil || !t.requiresValue(write) || !t.context.HasExpiringKeys {
+		return deletion, err
+	}
+	conditions, err := t.findClientEvent(KeyInCondition, nil)
+	return min(conditions, EventUnknown), err
+}
+
+// requiresValue reports whether write is known to depend on a value of its key. Every write of a merged transaction may.
+func (t *Transaction) requiresValue(write *command.ExportedWrite) bool {
+	return write.IsUpdate && !t.header.IsMerged
+}
+
+func (t *Transaction) checkSupersededWrites(part *command.Reapplication) (conflict, error) {
+	if !t.records.hasRecords(ShardRecords) {
+		return conflict{}, nil
+	}
+	index, err := t.shard.FindSupersededWrite(&t.header.ReapplicationRules, part.Writes)
+	return conflict{selectStatus(index >= 0, command.StatusSuperseded), index}, err
+}
+
+// checkShard finds the conflicts that concern no single key or request.
+func (t *Transaction) checkShard(part *command.Reapplication) (conflict, error) {
+	header := t.header
+	hasMoved := header.ComparedAt != 0 && t.progress.Position > header.ComparedAt && !t.completesInterruption()
+	if hasMoved || (header.NeedsUnchangedShard || header.ComparedAt != 0) && t.hasClientCommand() {
+		return conflict{status: command.StatusShardChanged}, nil
+	}
+	if header.IsRefused {
+		return conflict{status: command.StatusRefused}, nil
+	}
+	// The export of an earlier promotion always needs the rejections. Without them that promotion was below cluster
+	// version 3, and the export does not say whether it builds on removed writes.
+	mayBeRejected := len(part.Requests) > 0 && !header.IsUnconditional && t.hasClientCommand() && t.context.HasExpiredRequests
+	if !mayBeRejected && !t.isEarlierExport() {
+		return conflict{}, nil
+	}
+	rejections, err := t.shard.FindEvent(header.Generation, RequestRejected, nil)
+	return conflict{status: selectStatus(rejections == EventUnknown, command.StatusRejectionsUnknown)}, err
+}
+
+// checkClientConditions finds a write that would falsify, in retrospect, the condition of a client's transaction. Without
+// a record of that, t counts as following that transaction, which its own unchanged conditions allow.
+func (t *Transaction) checkClientConditions(part *command.Reapplication) (conflict, error) {
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		if write.IsCondition {
+			return 0, nil
+		}
+		if isFound, err := t.findLaterMark(write.Key, markLaterCondition); isFound || err != nil {
+			return command.StatusKeyInCondition, err
+		}
+		condition, err := t.findClientEvent(KeyInCondition, write.Key)
+		return selectStatus(condition == EventFound, command.StatusKeyInCondition), err
+	})
+}
+
+// checkRejectedWrites recognizes a rejected retry by its keys, because a merged transaction may lack its request ID.
+func (t *Transaction) checkRejectedWrites(part *command.Reapplication) (conflict, error) {
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		if write.IsCondition || !t.header.IsMerged {
+			return 0, nil
+		}
+		rejection, err := t.findClientEvent(WriteRejected, write.Key)
+		return selectStatus(rejection != EventAbsent, command.StatusRejectionsUnknown), err
+	})
+}
+
+// checkRewind refuses a revert that can build on a restore or a revert which had a conflict. It would let the retries of
+// present writes execute again.
+func (t *Transaction) checkRewind(part *command.Reapplication) (conflict, error) {
+	return conflict{status: selectStatus(t.progress.HasRewindConflict && part.HasRewindRequest(), command.StatusRefused)}, nil
+}

@@ -1,0 +1,19 @@
+// Package reapply decides whether a shard takes back a transaction that a promotion dropped, and records that decision.
+//
+// A Transaction validates all its parts, installs each, and then finishes. A small one does that within one log entry.
+// A large one is a job of package staging, which locks the shard and makes the same calls in one entry for each part.
+// Transaction.findConflict has every rule.
+//
+// Guarantees:
+//   - All writes and request IDs of a transaction are installed, with their original versions, or none.
+//   - A shard decides the transactions of one generation in the order of their versions, and each only once. A repetition
+//     returns the first decision.
+//   - A transaction is installed only if the shard can prove that nothing since the promotion contradicts it. Missing
+//     evidence is a conflict.
+//   - A conflict extends to the later transactions that use one of its written keys.
+//   - A transaction that is in the exports of two consecutive promotions is executed once, in either order.
+//
+// The State is part of the shard's record and of the header of its image, so damage cannot remove it separately. The facts
+// about single keys and transactions are records beside the keys (records.go). The State tells which of those exist, and
+// whether a salvage has dropped any.
+package reapply
