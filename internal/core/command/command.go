@@ -47,10 +47,10 @@ type Command struct {
 	IsPromotionMarker bool
 	// TracksConditions is set in such a marker from version.V4 on. The shard then remembers the keys of conditions too.
 	TracksConditions bool
-	// ReplayOnly, unless it is nil, wraps the command of a client, and the other fields are empty.
-	ReplayOnly *ReplayOnly
 	// StartsProgress is set in such a marker from version.V5 on. The shard's record then has the progress of the exports.
 	StartsProgress bool
+	// ReplayOnly, unless it is nil, wraps the command of a client, and the other fields are empty.
+	ReplayOnly *ReplayOnly
 	// Stamp is set in a log entry with an Expiry or with IsExpiration.
 	Stamp Stamp
 	// IsExpiration advances the shard's expiry clock and removes DueKeys. All other fields but Stamp are empty.
@@ -152,11 +152,11 @@ const (
 	StatusJobRunning
 	// StatusJobMalformed means that a part of a job is invalid for its JobKind, and nothing was written.
 	StatusJobMalformed
+	// StatusInterrupted means that a cluster version below 5 has left only the first parts of a reapplied transaction.
+	StatusInterrupted
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64
-	// StatusInterrupted means that a cluster version below 5 has left only the first parts of a reapplied transaction.
-	StatusInterrupted
 )
 
 // Result is what applying a Command returns.
