@@ -1,0 +1,219 @@
+package losses
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/losses/lossespb"
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+const (
+	fencedStore       = 1<<16 + 1
+	fencedFingerprint = fencedStore<<32 + 7
+	exportChecksum    = 100
+)
+
+type transition func(Ledger) (Ledger, error)
+
+func makePromotionEvent(generation uint32) *twinkvv1.AuditEvent {
+	return &twinkvv1.AuditEvent{Generation: generation, CurrentStores: []uint32{fencedStore + (generation-1)*uint32(base.StoreSerialGap)}}
+}
+
+func promoteTo(generation uint32, verdict Verdict) transition {
+	return func(l Ledger) (Ledger, error) {
+		return l.AddPromotion(makePromotionEvent(generation)).SetVerdict(generation, verdict), nil
+	}
+}
+
+// exportWith records a complete export, after modify has changed it.
+func exportWith(modify func(*twinkvv1.RecordExportRequest)) transition {
+	description := &twinkvv1.RecordExportRequest{
+		Generation: 2, Revision: 1, Checksum: exportChecksum, WriteCount: 10, Complete: true, StoreFingerprints: []uint64{fencedFingerprint},
+	}
+	modify(description)
+	return func(l Ledger) (Ledger, error) { return l.AddExport(description) }
+}
+
+func applyFiles(conflictCount uint64, removalConflictCount *uint64, checksums ...uint64) transition {
+	return func(l Ledger) (Ledger, error) {
+		return l.AddApply(&twinkvv1.RecordApplyRequest{Generation: 2, Checksums: checksums, ConflictCount: conflictCount, RemovalConflictCount: removalConflictCount})
+	}
+}
+
+func acceptLoss(id string) transition {
+	return func(l Ledger) (Ledger, error) {
+		next, _, err := l.AcceptLoss(id, &twinkvv1.LossAcceptance{Reason: "the disks are destroyed"})
+		return next, err
+	}
+}
+
+func forceShards(l Ledger) (Ledger, error) {
+	return l.AddRecovery(lossespb.Cause_CAUSE_RECOVER, &twinkvv1.AuditEvent{Generation: 2, StateId: 10, CurrentStores: []uint32{fencedStore + 2000}}), nil
+}
+
+func returnOtherCopy(l Ledger) (Ledger, error) {
+	return l.AddReturnedStore(2, fencedFingerprint+1), nil
+}
+
+// runTransitions also checks that none of them modifies its argument.
+func runTransitions(t *testing.T, transitions ...transition) (l Ledger) {
+	for _, apply := range transitions {
+		before := proto.CloneOf(l.Encode())
+		next, err := apply(l)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(before, l.Encode()))
+		l = next
+	}
+	return l
+}
+
+func joinStates(l Ledger) string {
+	var states []string
+	for _, missing := range l.ListMissingWrites() {
+		states = append(states, missing.State)
+	}
+	return strings.Join(states, " ")
+}
+
+var (
+	promoteSafely       = promoteTo(2, Verdict{Revision: 1})
+	promoteWithLoss     = promoteTo(2, Verdict{Revision: 1, MayHaveDroppedWrites: true})
+	promoteConsistently = promoteTo(2, Verdict{Revision: 1, MayHaveDroppedWrites: true, RemovalPath: "removed.jsonl"})
+	amendVerdict        = promoteTo(2, Verdict{Revision: 2, MayHaveDroppedWrites: true})
+	exportAll           = exportWith(func(*twinkvv1.RecordExportRequest) {})
+	exportSomeDisks     = exportWith(func(r *twinkvv1.RecordExportRequest) { r.Complete = false })
+	applyExport         = applyFiles(0, nil, exportChecksum)
+)
+
+func exportOtherCopy(writeCount uint64) transition {
+	return exportWith(func(r *twinkvv1.RecordExportRequest) {
+		r.Checksum, r.WriteCount, r.StoreFingerprints = exportChecksum+1, writeCount, []uint64{fencedFingerprint + 1}
+	})
+}
+
+func TestStatesAndPurge(t *testing.T) {
+	exportAmended := exportWith(func(r *twinkvv1.RecordExportRequest) { r.Revision, r.MayHaveDroppedWrites = 2, true })
+	exportNothing := exportWith(func(r *twinkvv1.RecordExportRequest) { r.Checksum, r.WriteCount = 0, 0 })
+	applyOtherCopy := applyFiles(0, nil, exportChecksum+1)
+	for name, test := range map[string]struct {
+		expectedStates string
+		transitions    []transition
+	}{
+		"no verdict":               {"unknown", []transition{promoteTo(2, Verdict{})}},
+		"no data loss":             {"none", []transition{promoteSafely, exportAll}},
+		"amended verdict":          {"not-exported", []transition{promoteSafely, amendVerdict}},
+		"amending export":          {"exported", []transition{promoteSafely, exportAmended, promoteSafely}},
+		"export without apply":     {"exported", []transition{promoteWithLoss, exportAll}},
+		"apply":                    {"applied", []transition{promoteWithLoss, exportAll, applyExport}},
+		"apply of split file":      {"applied", []transition{promoteWithLoss, exportAll, applyFiles(0, nil, 1, exportChecksum-1)}},
+		"apply of other file":      {"exported", []transition{promoteWithLoss, exportAll, applyOtherCopy}},
+		"conflict":                 {"in-conflict", []transition{promoteWithLoss, exportAll, applyFiles(1, nil, exportChecksum)}},
+		"empty export":             {"none", []transition{promoteWithLoss, exportNothing}},
+		"some disks":               {"partly-exported", []transition{promoteWithLoss, exportSomeDisks, applyExport}},
+		"other disks add nothing":  {"applied", []transition{promoteWithLoss, exportSomeDisks, applyExport, exportAll}},
+		"amendment after apply":    {"partly-exported", []transition{promoteWithLoss, exportAll, applyExport, amendVerdict}},
+		"export after amendment":   {"applied", []transition{promoteWithLoss, exportAll, applyExport, amendVerdict, exportAmended}},
+		"other copy returns":       {"partly-exported", []transition{promoteWithLoss, exportAll, applyExport, returnOtherCopy}},
+		"later copy is exported":   {"exported", []transition{promoteWithLoss, exportAll, applyExport, returnOtherCopy, exportOtherCopy(11)}},
+		"older copy is applied":    {"exported", []transition{promoteWithLoss, exportAll, returnOtherCopy, exportOtherCopy(9), applyOtherCopy}},
+		"unapplied removal":        {"exported", []transition{promoteConsistently, exportNothing}},
+		"only removal is applied":  {"not-exported", []transition{promoteConsistently, applyFiles(0, new(uint64), 5)}},
+		"conflict of removal":      {"in-conflict", []transition{promoteConsistently, exportAll, applyFiles(0, new(uint64(1)), 5), applyExport}},
+		"both files":               {"applied", []transition{promoteConsistently, exportAll, applyFiles(0, new(uint64), 5, exportChecksum)}},
+		"acceptance":               {"accepted", []transition{promoteWithLoss, exportAll, acceptLoss(""), exportAll, promoteWithLoss}},
+		"disks after acceptance":   {"exported", []transition{promoteWithLoss, acceptLoss(""), exportAll}},
+		"amended after acceptance": {"not-exported", []transition{promoteWithLoss, acceptLoss(""), amendVerdict}},
+		"selective acceptance":     {"not-exported accepted", []transition{promoteWithLoss, forceShards, forceShards, acceptLoss("recover-2.1")}},
+		"recovery after accepted":  {"none accepted not-exported", []transition{promoteSafely, forceShards, acceptLoss(""), forceShards}},
+		"second promotion":         {"applied none", []transition{promoteWithLoss, exportAll, applyExport, promoteTo(3, Verdict{Revision: 1})}},
+		"apply may be dropped":     {"applied not-exported", []transition{promoteWithLoss, exportAll, applyExport, forceShards}},
+		"forgotten promotion":      {"unknown none", []transition{promoteTo(3, Verdict{Revision: 1})}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := runTransitions(t, test.transitions...)
+			require.Equal(t, test.expectedStates, joinStates(l))
+			err := l.CheckPurge(&twinkvv1.CheckPurgeRequest{Generation: 1, Store: fencedStore, Fingerprint: fencedFingerprint})
+			if open := ListOpen(&twinkvv1.Status{MissingWrites: l.ListMissingWrites()}); len(open) > 0 {
+				require.ErrorContains(t, err, "it predates "+open[0].Id)
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestPurgeKeepsStoresThatClosedPromotionDoesNotCover(t *testing.T) {
+	l := runTransitions(t, promoteWithLoss, exportAll, applyExport)
+	require.ErrorContains(t, l.CheckPurge(&twinkvv1.CheckPurgeRequest{Generation: 1, Store: fencedStore, Fingerprint: fencedFingerprint + 1}), "this copy")
+	require.ErrorContains(t, l.CheckPurge(&twinkvv1.CheckPurgeRequest{Generation: 1, Store: fencedStore + 1}), "not its node's store")
+	require.ErrorContains(t, l.CheckPurge(&twinkvv1.CheckPurgeRequest{}), "not its node's store")
+}
+
+func TestPurgeAfterForcedRecovery(t *testing.T) {
+	l := runTransitions(t, promoteWithLoss, forceShards)
+	require.Error(t, l.CheckPurge(&twinkvv1.CheckPurgeRequest{Generation: 2, Store: fencedStore + 1999, StateId: 13}), "it was retired")
+	require.Error(t, l.CheckPurge(&twinkvv1.CheckPurgeRequest{Generation: 2, Store: fencedStore + 2000, StateId: 10}))
+	require.NoError(t, l.CheckPurge(&twinkvv1.CheckPurgeRequest{Generation: 2, Store: fencedStore + 2000, StateId: 13}))
+}
+
+func TestMergeTakesRecoveriesButNoProgress(t *testing.T) {
+	l := runTransitions(t, promoteWithLoss, exportAll).Merge(runTransitions(t, promoteWithLoss, exportAll, applyExport, forceShards))
+	require.Equal(t, "exported not-exported", joinStates(l))
+	l = runTransitions(t, promoteSafely, forceShards, acceptLoss("")).Merge(runTransitions(t, promoteSafely, forceShards, forceShards))
+	require.Equal(t, "none not-exported", joinStates(l))
+}
+
+func TestConvertedHistoryIsUnknown(t *testing.T) {
+	convertHistory := func(Ledger) (Ledger, error) {
+		return ConvertHistory(LegacyHistory{Generation: 2, Recoveries: []*twinkvv1.AuditEvent{{Generation: 1, StateId: 4}}, TrimmedStateID: 2}), nil
+	}
+	require.Equal(t, "unknown unknown", joinStates(runTransitions(t, convertHistory, promoteWithLoss)))
+	require.Equal(t, "unknown none", joinStates(runTransitions(t, convertHistory, promoteSafely)))
+	l := runTransitions(t, convertHistory, promoteWithLoss, exportAll, applyExport, acceptLoss(""))
+	require.Equal(t, "accepted applied", joinStates(l))
+	require.ErrorContains(t, l.CheckPurge(&twinkvv1.CheckPurgeRequest{Generation: 1, StateId: 2}), "are not recorded")
+}
+
+func TestRemovedWritesAreReleasedOnlyIfNoRecoveryCanNeedThem(t *testing.T) {
+	isReleased := func(transitions ...transition) bool {
+		l := runTransitions(t, append([]transition{promoteConsistently}, transitions...)...)
+		return AreRemovedWritesReleased(&twinkvv1.Status{MissingWrites: l.ListMissingWrites()}, 2)
+	}
+	require.False(t, AreRemovedWritesReleased(nil, 2))
+	require.False(t, isReleased(exportAll, applyExport))
+	require.False(t, isReleased(applyFiles(0, new(uint64(1)))))
+	require.False(t, isReleased(applyFiles(0, new(uint64)), forceShards))
+	require.True(t, isReleased(applyFiles(0, new(uint64))))
+	require.True(t, isReleased(acceptLoss("")))
+}
+
+func TestExportsAreBounded(t *testing.T) {
+	transitions := []transition{promoteWithLoss, exportAll, applyExport}
+	for checksum := range uint64(2 * maxExportCount) {
+		transitions = append(transitions, exportWith(func(r *twinkvv1.RecordExportRequest) { r.Checksum, r.Complete = checksum, false }))
+	}
+	l := runTransitions(t, transitions...)
+	require.Len(t, l.entries[0].Exports, maxExportCount)
+	require.Equal(t, "applied", joinStates(l))
+}
+
+func TestChecksumDependsOnlyOnLines(t *testing.T) {
+	computeSum := func(reader io.Reader) uint64 {
+		var checksum Checksum
+		_, err := io.Copy(&checksum, reader)
+		require.NoError(t, err)
+		return checksum.GetSum()
+	}
+	sum := computeSum(strings.NewReader("first\nsecond\n"))
+	require.Equal(t, sum, computeSum(iotest.OneByteReader(strings.NewReader("second\n\nfirst"))))
+	require.Equal(t, sum, computeSum(strings.NewReader("first\n"))+computeSum(strings.NewReader("second\n")))
+	require.NotEqual(t, sum, computeSum(strings.NewReader("firstsecond\n")))
+	require.Zero(t, computeSum(strings.NewReader("")))
+}

@@ -1,0 +1,117 @@
+// Package nextstep holds the order of docs/operating/runbook-primary-loss.md, from the fence until no write is missing.
+// The advice of the status, the dashboard and the commands all print the result of ListSteps.
+package nextstep
+
+import (
+	"slices"
+	"strings"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/losses"
+)
+
+// Action is the words of a command after `twinkv`, without its operands.
+type Action string
+
+// The actions.
+const (
+	DryRun       Action = "dr promote --dry-run"
+	Export       Action = "dr reconcile"
+	Apply        Action = "dr reconcile apply"
+	ResumeWrites Action = "dr resume-writes"
+	Rejoin       Action = "dr rejoin"
+	AcceptLoss   Action = "dr accept-loss"
+)
+
+// Step is a command that the operator can run next.
+type Step struct {
+	Action Action
+	// Description says when and why, in the imperative and in lower case.
+	Description string
+	// Missing is the recovery that Export, Apply and AcceptLoss concern.
+	Missing *twinkvv1.MissingWrites
+}
+
+// ListSteps returns the next step of a recovery, followed by its alternatives, or nil if none is known. The first step
+// preserves the most data. status may be nil.
+func ListSteps(status *twinkvv1.Status) []Step {
+	switch {
+	case status.GetFenced():
+		return []Step{{Action: DryRun, Description: "see what a promotion may lose, and choose its kind"}}
+	case status == nil, status.Stale:
+		return nil
+	}
+	if names := status.Promotion.GetUnexportedNodes(); len(names) > 0 {
+		description := "stop " + strings.Join(names, ", ") + ", and export the dropped writes from all old disks"
+		return []Step{{Export, description, &twinkvv1.MissingWrites{Generation: status.Generation}}}
+	}
+	open := losses.ListOpen(status)
+	for _, missing := range slices.Backward(open) { // The export of the last promotion must be applied first.
+		if len(listRestoringSteps(status, missing)) > 0 {
+			return ListStepsFor(status, missing)
+		}
+	}
+	if len(open) > 0 {
+		return ListStepsFor(status, open[0])
+	}
+	return listServiceSteps(status)
+}
+
+// ListStepsFor is ListSteps for one open element of status.MissingWrites.
+func ListStepsFor(status *twinkvv1.Status, missing *twinkvv1.MissingWrites) []Step {
+	steps, serviceSteps := listRestoringSteps(status, missing), listServiceSteps(status)
+	switch {
+	case len(steps) == 0 && missing.GetConflictCount() > 0:
+		return append(serviceSteps, Step{AcceptLoss, "once the application has resolved the listed conflicts, record that", missing})
+	case len(steps) == 0:
+		return append(serviceSteps, Step{AcceptLoss, "once the application has accounted for the writes that " + missing.Id + " may have dropped, accept their loss", missing})
+	case steps[len(steps)-1].Action == Apply: // Nothing is gained by postponing it.
+		return steps
+	}
+	for _, step := range serviceSteps {
+		step.Description = "if those disks are not available yet, " + step.Description
+		steps = append(steps, step)
+	}
+	return append(steps, Step{AcceptLoss, "if no further disk is readable, accept the loss", missing})
+}
+
+// listRestoringSteps returns the commands that can still put writes of missing back.
+func listRestoringSteps(status *twinkvv1.Status, missing *twinkvv1.MissingWrites) (steps []Step) {
+	if missing.Cause != losses.CausePromotion {
+		return nil
+	}
+	applyDescription := "apply the exported writes"
+	if losses.State(missing.State).LacksExport() && missing.Generation == status.Generation {
+		steps = append(steps, Step{Export, "export the dropped writes from the disks of all stopped nodes of the old site", missing})
+		applyDescription = "if no further disk is available, " + applyDescription
+	}
+	if (missing.HasUnappliedExport || missing.UnappliedRemovalPath != "") && missing.Generation+1 >= status.Generation {
+		steps = append(steps, Step{Apply, applyDescription, missing})
+	}
+	return steps
+}
+
+// listServiceSteps returns at most one step towards a cluster that accepts writes in both sites.
+func listServiceSteps(status *twinkvv1.Status) []Step {
+	switch {
+	case status.Settings.GetWritesHeld():
+		return []Step{{Action: ResumeWrites, Description: "let clients write"}}
+	case status.AwaitingRejoin:
+		return []Step{{Action: Rejoin, Description: "start the nodes and controllers of site " + status.SecondarySite + ", and let it rejoin"}}
+	default:
+		return nil
+	}
+}
+
+// FormatAdvice returns one sentence for each of steps, with its command in backticks.
+func FormatAdvice(steps []Step) string {
+	sentences := make([]string, len(steps))
+	for index, step := range steps {
+		sentence := step.Description + ": `twinkv " + string(step.Action) + "`."
+		if index > 0 {
+			sentence = "or " + sentence
+		}
+		sentences[index] = strings.ToUpper(sentence[:1]) + sentence[1:]
+	}
+	return strings.Join(sentences, " ")
+}
