@@ -20,12 +20,29 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
-// Unchanged children stay in the document, so that a poll takes away no focus, selection or tap.
+// The status puts commands in backticks.
+export const createText = (text) => text.split("`").map((part, index) => index % 2 === 1 ? createElement("code", {}, part) : part).filter(Boolean);
+
+// Existing elements are updated instead of replaced, so that a poll takes away no focus, selection or tap.
 export function setChildren(id, ...children) {
-  const element = findElement(id);
-  const replacement = element.cloneNode();
-  replacement.append(...children);
-  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
+  updateChildren(findElement(id), createElement("div", {}, ...children));
+}
+
+function updateChildren(element, expected) {
+  const children = [...expected.childNodes];
+  while (element.childNodes.length > children.length) element.lastChild.remove();
+  children.forEach((child, index) => index < element.childNodes.length ? updateNode(element.childNodes[index], child) : element.append(child));
+}
+
+function updateNode(node, expected) {
+  if (node.isEqualNode(expected)) return;
+  if (node.nodeName !== expected.nodeName || node.nodeType !== Node.ELEMENT_NODE || expected.hasAttribute("style")) {
+    node.replaceWith(expected); // The content security policy forbids copying a style attribute.
+    return;
+  }
+  for (const name of node.getAttributeNames().filter((name) => !expected.hasAttribute(name))) node.removeAttribute(name);
+  for (const { name, value } of expected.attributes) node.setAttribute(name, value);
+  updateChildren(node, expected);
 }
 
 export function setFigures(id, figures) {

@@ -1,6 +1,6 @@
 // The mode timeline, catch-up progress and the shards that are furthest behind.
 
-import { MODE_TONES, createElement, createRow, findElement, formatBytes, formatCount, formatDuration, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
+import { MODE_TONES, createElement, createRow, createText, findElement, formatBytes, formatCount, formatDuration, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
 
 const MAX_LAGGING_ROW_COUNT = 5;
 
@@ -21,7 +21,7 @@ export function renderTimeline({ history, observed_at: observedAt }) {
     createElement("li", { "data-tone": MODE_TONES[change.mode] },
       createElement("strong", {}, change.mode),
       createElement("small", {}, `state ${change.state_id} · ${formatTime(change.time)}`),
-      createElement("p", {}, change.cause))));
+      createElement("p", {}, ...createText(change.cause)))));
 }
 
 function describeCatchUp(status, catchUp) {

@@ -1,6 +1,6 @@
 // The headline, both sites and the link.
 
-import { createElement, findElement, formatBytes, formatCount, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
+import { createElement, createText, findElement, formatBytes, formatCount, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
 
 const HEALTH_TONES = { up: "good", joining: "warning", down: "bad", unreachable: "bad", "one-way": "bad", "disk-stalled": "bad", "network-stalled": "bad" };
 const SEVERITY_TONES = { ok: "good", warning: "warning", critical: "bad" };
@@ -13,8 +13,8 @@ let selectedNodeName;
 function renderHeadline({ severity, headline, advice }, reasons = []) {
   findElement("summary").dataset.tone = SEVERITY_TONES[severity] ?? "unknown";
   setChildren("headline", headline);
-  setChildren("advice", advice);
-  setChildren("reasons", ...reasons.map((reason) => createElement("li", {}, reason)));
+  setChildren("advice", ...createText(advice));
+  setChildren("reasons", ...reasons.map((reason) => createElement("li", {}, ...createText(reason))));
 }
 
 // lastStatus is undefined if the serving node has never answered.
@@ -47,15 +47,31 @@ function describeGuard({ stale, settings, arbiter_health: arbiterHealth, sync_pr
 }
 
 // The verdict is about a past event. Only the headline says whether the data is safe now.
-function renderPromotion(promotion) {
+function renderPromotion({ promotion, stale, missing_writes: recoveries }) {
   findElement("promotion").hidden = !promotion;
   if (!promotion) return;
   const mayHaveLostWrites = promotion.verdict !== "no-data-loss";
-  findElement("promotion").dataset.tone = mayHaveLostWrites ? "bad" : "unknown";
+  const isClosed = !stale && recoveries.length > 0 && !recoveries.some((missing) => missing.open);
+  findElement("promotion").dataset.tone = mayHaveLostWrites && !isClosed ? "bad" : "unknown";
   setChildren("promotion",
     createElement("h3", {}, `Promotion of ${formatTime(promotion.promoted_at)}: ${promotion.amended ? "amended to " : ""}${promotion.verdict}`),
     ...(mayHaveLostWrites ? [createElement("p", {}, promotion.summary)] : []),
     createElement("small", {}, `Basis: ${promotion.basis}. The verdict covers no failure after that time.`));
+}
+
+function createRecovery({ id, time, state, open: isOpen, summary, exported_write_count: exportedCount, acceptance }) {
+  const details = [
+    time && formatTime(time), exportedCount > 0 && `${formatNoun(exportedCount, "write")} exported from the old disks`,
+    acceptance && `accepted at ${formatTime(acceptance.time)} by ${acceptance.actor}: ${acceptance.reason}`,
+  ];
+  return createElement("li", { "data-tone": isOpen ? "bad" : "unknown" },
+    createElement("strong", {}, `${id}: ${state}`), createElement("small", {}, details.filter(Boolean).join(" · ")),
+    createElement("p", {}, ...createText(summary)));
+}
+
+function renderMissingWrites(recoveries) {
+  findElement("missing-writes").hidden = recoveries.length === 0;
+  setChildren("recoveries", ...recoveries.toReversed().toSorted((a, b) => b.open - a.open).map(createRecovery));
 }
 
 export function renderSummary(status) {
@@ -64,7 +80,8 @@ export function renderSummary(status) {
   const observed = status.observed_at ? `, observed at ${formatTime(status.observed_at)}` : "";
   setChildren("source", `${status.stale ? "Last knowledge of" : "Reported by"} ${status.source}${observed}`);
   setChildren("other-dashboards");
-  renderPromotion(status.promotion);
+  renderPromotion(status);
+  renderMissingWrites(status.missing_writes);
   renderHeadline(status, [...status.degraded_reasons, status.operation, status.waiting_for && `waiting for ${status.waiting_for}`, ...status.notices].filter(Boolean));
   setFigures("summary-figures", {
     Mode: status.stale ? "unknown" : status.mode,
@@ -86,7 +103,7 @@ export function renderSites(status) {
   renderSite("primary-site", nodes, status.primary_site, "primary", status.stale);
   renderSite("secondary-site", nodes, status.secondary_site, "secondary", status.stale);
   renderLink(status);
-  setChildren("node-detail", ...nodes.filter((node) => node.name === selectedNodeName).map(describeNode));
+  setChildren("node-detail", ...nodes.filter((node) => node.name === selectedNodeName).map(describeNode).flatMap(createText));
   findElement("sites").onclick = ({ target }) => {
     selectedNodeName = target.dataset.name ?? selectedNodeName;
     renderSites(status);
