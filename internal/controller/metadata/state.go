@@ -13,6 +13,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
@@ -45,6 +46,8 @@ type State struct {
 	deltas []topologyDelta
 	// fullUpdate caches the encoded Topology.
 	fullUpdate *controlpb.TopologyUpdate
+	// legacyLosses caches the result of GetLosses while no ledger is stored.
+	legacyLosses *losses.Ledger
 }
 
 // topologyDelta is what one topology version changed.
@@ -80,7 +83,7 @@ func (s *State) Encode() *controlpb.ClusterState {
 		Layouts: s.GetTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
 		Audit: stored.Audit, Promotion: stored.Promotion, FormerLayouts: stored.FormerLayouts, PromotionUnixNs: stored.PromotionUnixNs,
-		PromotionPlan: stored.PromotionPlan,
+		PromotionPlan: stored.PromotionPlan, Losses: stored.Losses,
 	}
 }
 
@@ -200,6 +203,7 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 	if change.Promotion != nil && !slices.Equal(s.countForcedRecoveries(), s.Topology.ForcedRecoveries) {
 		delta.changesNodes = true
 	}
+	s.Stored.Losses = cmp.Or(change.Losses, s.Stored.Losses)
 	if len(change.PromotionPlan) > 0 {
 		s.Stored.PromotionPlan = change.PromotionPlan
 	}
@@ -220,14 +224,14 @@ func (s *State) appendAudit(events []*twinkvv1.AuditEvent) {
 	audit := append(s.Stored.Audit, events...)
 	slices.SortStableFunc(audit, func(a, b *twinkvv1.AuditEvent) int { return cmp.Compare(a.Generation, b.Generation) })
 	trimmedCount := max(0, len(audit)-MaxAuditCount)
-	for _, event := range slices.Backward(audit[:trimmedCount]) { // `node purge` depends on the last loss event.
-		if controlpb.IsLossEvent(event) && !slices.ContainsFunc(audit[trimmedCount:], controlpb.IsLossEvent) {
+	for _, event := range slices.Backward(audit[:trimmedCount]) { // GetLosses depends on the last loss event.
+		if s.Stored.Losses == nil && controlpb.IsLossEvent(event) && !slices.ContainsFunc(audit[trimmedCount:], controlpb.IsLossEvent) {
 			trimmedCount--
 			audit[trimmedCount] = event
 			break
 		}
 	}
-	s.Stored.Audit = audit[trimmedCount:]
+	s.Stored.Audit, s.legacyLosses = audit[trimmedCount:], nil
 }
 
 // GetTopologyUpdate returns what takes a node from baseVersion to the current topology.

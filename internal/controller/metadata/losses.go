@@ -1,0 +1,33 @@
+package metadata
+
+import (
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
+)
+
+// GetLosses returns the ledger of missing writes. Until one is stored, it is derived from the audit log.
+func (s *State) GetLosses() losses.Ledger {
+	if s.Stored.Losses != nil {
+		return losses.Decode(s.Stored.Losses)
+	}
+	if s.legacyLosses == nil {
+		s.legacyLosses = new(convertAudit(s.Stored.Generation, s.Stored.Audit))
+	}
+	return *s.legacyLosses
+}
+
+func convertAudit(generation uint32, audit []*twinkvv1.AuditEvent) losses.Ledger {
+	history := losses.LegacyHistory{Generation: generation}
+	if len(audit) >= MaxAuditCount {
+		history.TrimmedStateID = audit[0].StateId
+	}
+	for _, event := range audit {
+		if event.Kind == controlpb.EventPromotion {
+			history.Promotions = append(history.Promotions, event)
+		} else if controlpb.IsLossEvent(event) {
+			history.Recoveries = append(history.Recoveries, event)
+		}
+	}
+	return losses.ConvertHistory(history)
+}
