@@ -64,6 +64,7 @@ func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*failover.Coo
 	}
 	coordinator := failoverclient.NewCoordinator(command.Context(), endpoints, cmp.Or(f.operator, describeLocalUser()))
 	coordinator.ProbeTimeout, f.hasCoordinator = f.probeTimeout, true
+	coordinator.CheckClusterVersion = f.checkClusterVersion
 	return coordinator, nil
 }
 

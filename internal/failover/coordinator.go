@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
@@ -50,6 +51,8 @@ type Coordinator struct {
 	ConfirmNoPromotion string
 	// ProbeTimeout is the silence after which a node counts as absent.
 	ProbeTimeout time.Duration
+	// CheckClusterVersion, unless it is nil, can refuse a procedure after its first probe.
+	CheckClusterVersion func(version.Version) error
 }
 
 // nodeResponse is a node with its latest response.
@@ -134,6 +137,11 @@ func (c *Coordinator) probeCluster() (*clusterView, error) {
 	}
 	if view.Topology == nil {
 		return nil, errors.Join(fmt.Errorf("%w (endpoint count=%d)", ErrUnreachable, len(c.Seeds)), lastError)
+	}
+	if c.CheckClusterVersion != nil {
+		if err := c.CheckClusterVersion(view.ClusterVersion); err != nil {
+			return nil, err
+		}
 	}
 	c.separateRolledBackNodes(view)
 	return view, nil

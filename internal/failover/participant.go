@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/node/agent"
 )
@@ -30,6 +32,8 @@ type Host interface {
 	IsRolledBack(witness base.Witness) bool
 	SaveRecord(key string, value []byte, done func())
 	LoadRecord(key string) []byte
+	// RaiseVersion sets the lowest version of the node's later log batches and frames.
+	RaiseVersion(next version.Version)
 	// Fence stops the node's part in its generation at once. It calls done when that and all logs are
 	// durable, and no log can change any more.
 	Fence(done func())
@@ -236,7 +240,7 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 		done(nil)
 		return
 	}
-	if err := checkRecipient(state, request); err != nil {
+	if err := cmp.Or(checkRecipient(state, request), checkStepVersion(state, request)); err != nil {
 		done(err)
 		return
 	}
@@ -351,6 +355,7 @@ func (p *Participant) acceptProposal(state *failoverpb.NodeState, proposal *fail
 		done(fmt.Errorf("ballot=%d is not the promised ballot=%d: another promotion is running",
 			proposal.Ballot, p.record.PromisedBallot))
 	} else {
+		p.host.RaiseVersion(version.Latest) // No earlier binary may open the plan.
 		proposal = p.addCertificates(proposal)
 		p.proposal = proposal
 		p.host.SaveRecord(proposalKey, controlpb.Marshal(proposal), func() { done(nil) })
@@ -374,6 +379,7 @@ func (p *Participant) activateProposal(state *failoverpb.NodeState, proposal *fa
 		done(err)
 		return
 	}
+	p.raiseToPlanVersion(plan)
 	// Every ballot from the chosen one onward has the same plan.
 	if p.proposal.Generation != proposal.GetGeneration() || p.proposal.Ballot < proposal.Ballot {
 		p.proposal = proposal

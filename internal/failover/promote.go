@@ -198,6 +198,9 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 		return nil, fmt.Errorf("%w: no node of site %s holds a fence against generation %d",
 			ErrNotFenced, view.SiteNames[view.getSecondarySite()], view.Generation)
 	}
+	if err := checkSurvivorBinaries(survivors); err != nil {
+		return nil, err
+	}
 	proposal := &failoverpb.Proposal{Generation: uint32(view.Generation + 1)}
 	for _, node := range survivors {
 		proposal.Ballot = max(proposal.Ballot, node.State.PromisedBallot+1)
@@ -283,7 +286,7 @@ func (c *Coordinator) buildPlan(
 	facts.damagedShards = survey.listDamagedShards()
 	next := &topology.Topology{
 		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: facts.site,
-		ClusterVersion: view.ClusterVersion, StateIDGaps: view.StateIDGaps,
+		ClusterVersion: version.Latest, StateIDGaps: view.StateIDGaps,
 		SiteNames: view.SiteNames, Nodes: slices.Clone(view.Nodes), Layouts: make([]topology.Layout, view.shardCount),
 	}
 	var choices []Choice
@@ -310,7 +313,7 @@ func (c *Coordinator) buildPlan(
 	report.ClusterName, report.PromotedSite, report.Generation = view.name, view.SiteNames[facts.site], uint32(next.Generation)
 	// highestUsed bounds every state ID of the old generation, so none of them is reused (I5).
 	firstStateID := (bounds.highestUsed + 1).GetNextAsync()
-	if bounds.isHighestUsedEstimated && view.ClusterVersion >= version.V4 { // An earlier binary would list each ID of the gap.
+	if bounds.isHighestUsedEstimated {
 		next.StateIDGaps, firstStateID = view.StateIDGaps.SkipStateIDs(firstStateID)
 	}
 	report.StateId, report.SkippedStateIds = uint64(firstStateID), controlpb.EncodeStateIDGaps(next.StateIDGaps)

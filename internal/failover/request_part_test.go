@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -37,13 +38,16 @@ func newLimitedNode(t *testing.T) (*limitedNode, *Coordinator, *clusterView) {
 }
 
 func (n *limitedNode) DescribeNode() *failoverpb.NodeState {
-	cluster := &topology.Topology{ClusterID: 1, Generation: 1, Nodes: []topology.Node{{ID: 3, Role: topology.RoleStorage, StoreSerial: 1}}}
+	cluster := &topology.Topology{
+		ClusterID: 1, Generation: 1, ClusterVersion: version.Latest, Nodes: []topology.Node{{ID: 3, Role: topology.RoleStorage, StoreSerial: 1}},
+	}
 	return &failoverpb.NodeState{
 		ClusterId: 1, Generation: 1, Store: uint32(makeReplica(3).GetStore()), Admitted: true, DiskCurrent: true, Fenced: n.isFenced,
 		Membership: failoverpb.EncodeMembership(cluster, config.MaxShardCount, topology.Settings{}),
 	}
 }
 
+func (n *limitedNode) RaiseVersion(version.Version)               {}
 func (n *limitedNode) LoadRecord(string) []byte                   { return nil }
 func (n *limitedNode) SaveRecord(_ string, _ []byte, done func()) { done() }
 func (n *limitedNode) IsRolledBack(base.Witness) bool             { return false }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/node/agent"
@@ -49,6 +50,8 @@ func (n *Node) SubmitRecovery(request *failoverpb.Request, done func(failover.Re
 
 func (h *recoveryHost) LoadRecord(key string) []byte { return h.log.LoadRecord(key) }
 
+func (h *recoveryHost) RaiseVersion(next version.Version) { h.log.RaiseVersion(next) }
+
 func (h *recoveryHost) SaveRecord(key string, value []byte, done func()) {
 	h.log.SaveRecord(key, value, done)
 }
@@ -62,6 +65,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		Admitted: n.isAdmitted, DiskCurrent: n.IsDiskVerified(), Fenced: n.savedIdentity.Fenced,
 		ControlledLocally: n.agent.IsControlledLocally(), RemoteStateId: uint64(n.remoteStateID),
 		ConsentedSyncId: uint64(n.agent.GetConsentedSyncID()), CompleteBarrierId: uint64(n.agent.GetCompleteBarrierID()),
+		MaxClusterVersion: uint32(n.options.Versions.Max),
 	}
 	if lease := n.agent.GetLease(); lease.StateID != 0 {
 		state.Lease = &failoverpb.Lease{
