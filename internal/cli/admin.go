@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,17 +20,22 @@ import (
 // adminTimeout bounds one call of the Admin service, which a running node answers within MaxAdminOperationTime.
 const adminTimeout = timing.MaxAdminOperationTime + 5*time.Second
 
-// unknownOutcomeText is in the error of an action whose response is lost. A node that loses it uses the same words.
-const unknownOutcomeText = "may still take effect"
+// errUnknownOutcome is wrapped by the error of an action whose response is lost.
+var errUnknownOutcome = errors.New("may still take effect")
 
-func hasUnknownOutcome(err error) bool {
-	return err != nil && strings.Contains(err.Error(), unknownOutcomeText)
-}
+func hasUnknownOutcome(err error) bool { return errors.Is(err, errUnknownOutcome) }
+
+// adminError is a gRPC status error that prints only its message.
+type adminError struct{ cause error }
+
+func (e adminError) Error() string { return status.Convert(e.cause).Message() }
+
+func (e adminError) Unwrap() error { return e.cause }
 
 // keepUnknownOutcome returns retryError, which also says if the attempt with earlierError may still take effect.
 func keepUnknownOutcome(earlierError, retryError error) error {
 	if retryError != nil && hasUnknownOutcome(earlierError) && !hasUnknownOutcome(retryError) {
-		return fmt.Errorf("%w; an earlier attempt %s", retryError, unknownOutcomeText)
+		return fmt.Errorf("%w; an earlier attempt %w", retryError, errUnknownOutcome)
 	}
 	return retryError
 }
@@ -76,7 +80,7 @@ func callAdminWithContext[T any](ctx context.Context, globals *globalFlags, call
 	if result, err = call(ctx, twinkvv1.NewAdminClient(connection)); err == nil {
 		return result, nil
 	}
-	code, cause := status.Code(err), errors.New(status.Convert(err).Message())
+	code, cause := status.Code(err), error(adminError{err})
 	if code == codes.InvalidArgument || code == codes.NotFound {
 		return result, attachExitCode(exitUsage, cause)
 	}
@@ -84,8 +88,8 @@ func callAdminWithContext[T any](ctx context.Context, globals *globalFlags, call
 		return result, cause
 	}
 	_, isAction := any(result).(*twinkvv1.OperationResponse)
-	if isAction && (code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled) && !hasUnknownOutcome(cause) {
-		cause = fmt.Errorf("%w; the action %s", cause, unknownOutcomeText)
+	if isAction && (code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled) {
+		cause = fmt.Errorf("%w; the action %w", cause, errUnknownOutcome)
 	}
 	if code == codes.Unavailable {
 		return result, attachExitCode(exitUnreachable, cause)

@@ -78,7 +78,7 @@ func TestTemporaryRefusalHasKnownOutcome(t *testing.T) {
 	arguments := []string{"dr", "readmit", "west-1", "--endpoints", serveAdmin(t, &refusingAdmin{})}
 	assert.Equal(t, exitFailure, RunCommand(t.Context(), arguments, nil, io.Discard, &stderr))
 	assert.Contains(t, stderr.String(), "second attempt")
-	assert.NotContains(t, stderr.String(), unknownOutcomeText)
+	assert.NotContains(t, stderr.String(), errUnknownOutcome.Error())
 }
 
 func TestFailedRetryKeepsUnknownOutcome(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -55,11 +54,11 @@ func startSwitchover(globals *globalFlags, command *cobra.Command, site string, 
 		response, refusal = callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return admin.Switchover(ctx, &twinkvv1.SwitchoverRequest{Site: site})
 		})
-		if refusal == nil || !mayWait || !strings.HasPrefix(refusal.Error(), controlpb.SwitchoverRefusalPrefix) {
+		if refusal == nil || !mayWait || controlpb.GetRefusalReason(refusal) != controlpb.RefusalSwitchoverBlocked {
 			return true, refusal
 		}
 		if err := waitForStatus(globals, command, switchoverReadyCondition); err != nil {
-			return false, fmt.Errorf("%s%w", controlpb.SwitchoverRefusalPrefix, err)
+			return false, fmt.Errorf("cannot switch over: %w", err)
 		}
 		return false, nil
 	})

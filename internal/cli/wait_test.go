@@ -13,8 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -118,7 +116,7 @@ func (a *rebalancingAdmin) GetStatus(context.Context, *twinkvv1.GetStatusRequest
 
 func (a *rebalancingAdmin) Switchover(context.Context, *twinkvv1.SwitchoverRequest) (*twinkvv1.OperationResponse, error) {
 	if a.remainingCount.Load() > 0 {
-		return nil, status.Error(codes.FailedPrecondition, controlpb.SwitchoverRefusalPrefix+"replicas are moving: rebalancing")
+		return nil, controlpb.NewSwitchoverRefusal("replicas are moving: rebalancing")
 	}
 	return &twinkvv1.OperationResponse{Changed: !a.isSwitched.Swap(true)}, nil
 }

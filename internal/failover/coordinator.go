@@ -273,7 +273,7 @@ func (c *Coordinator) runStep(
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
 		}
 		if reply.Err != nil {
-			failures = append(failures, fmt.Errorf("node %s: %w", nodes[i].Name, reply.Err))
+			failures = append(failures, nodeError{name: nodes[i].Name, cause: reply.Err})
 		} else {
 			succeeded = append(succeeded, answered)
 		}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -158,7 +157,7 @@ func (f *fenceParticipants) reserveRevision(revision uint32) error {
 	f.runStep(&failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}})
 	reserved := f.nodes
 	f.nodes = slices.DeleteFunc(targets, func(node nodeResponse) bool {
-		return !containsNode(reserved, node.ID) && !strings.Contains(f.failures.Error(), "node "+node.Name+": "+revisionConflictPrefix)
+		return !containsNode(reserved, node.ID) && !errors.Is(f.failures, nodeError{name: node.Name, cause: ErrRevisionReserved})
 	})
 	return f.view.checkMajority(reserved, f.failures)
 }

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -36,14 +37,14 @@ func (f *fenceParticipants) storeObservation(probedAt time.Time) {
 	f.runStep(&failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}})
 }
 
-// revisionConflictPrefix starts the refusal of a reserved revision, which reaches the Coordinator as text.
-const revisionConflictPrefix = "another fence is running: "
+// ErrRevisionReserved refuses a fence revision that another run has reserved. A Caller must preserve it.
+var ErrRevisionReserved = errors.New("another fence is running")
 
 // mergeObservation keeps the highest state ID and fence revision, and the latest time, of the node's generation.
 func (p *Participant) mergeObservation(state *failoverpb.NodeState, received *failoverpb.PrimaryObservation, done func(error)) {
 	stored := state.PrimaryObservation
 	if revision := received.GetFenceRevision(); revision != 0 && revision <= stored.GetFenceRevision() {
-		done(fmt.Errorf(revisionConflictPrefix+"revision=%d is not above the reserved revision=%d", revision, stored.FenceRevision))
+		done(fmt.Errorf("%w: revision=%d is not above the reserved revision=%d", ErrRevisionReserved, revision, stored.FenceRevision))
 		return
 	}
 	merged := &failoverpb.PrimaryObservation{

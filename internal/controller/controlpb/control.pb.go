@@ -1752,8 +1752,9 @@ type AdminResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A gRPC status code and its message.
-	Code     uint32     `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
-	Message  string     `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Code    uint32 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// With a code, the first detail of the status.
 	Response *anypb.Any `protobuf:"bytes,4,opt,name=response,proto3" json:"response,omitempty"`
 	// The term of the leader that has decided an operation, or zero.
 	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`

@@ -1,21 +1,50 @@
 package controlpb
 
 import (
-	"strings"
-
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
-const refusalPrefix = "refused: "
+// RefusalReason tells a command why an action changed nothing. It travels as the ErrorInfo of the gRPC status.
+type RefusalReason string
 
-// NewTemporaryRefusal returns the error of an action that changed nothing, and may succeed when repeated. Its code is
-// Unavailable, on which the commands of every release repeat an action.
+const (
+	// RefusalTemporary means that the action may succeed when repeated.
+	RefusalTemporary RefusalReason = "TEMPORARY"
+	// RefusalSwitchoverBlocked means that FindSwitchoverBlocker has found a cause.
+	RefusalSwitchoverBlocked RefusalReason = "SWITCHOVER_BLOCKED"
+)
+
+func newRefusal(reason RefusalReason, refusal *status.Status) error {
+	detailed, err := refusal.WithDetails(&errdetails.ErrorInfo{Domain: "twinkv", Reason: string(reason)})
+	if err != nil {
+		invariants.Failf("attach reason=%s to a status: %v", reason, err)
+	}
+	return detailed.Err()
+}
+
+// NewTemporaryRefusal returns an error with RefusalTemporary.
 func NewTemporaryRefusal(format string, arguments ...any) error {
-	return status.Errorf(codes.Unavailable, refusalPrefix+format, arguments...)
+	return newRefusal(RefusalTemporary, status.Newf(codes.Unavailable, "refused: "+format, arguments...))
+}
+
+// NewSwitchoverRefusal returns an error with RefusalSwitchoverBlocked.
+func NewSwitchoverRefusal(blocker string) error {
+	return newRefusal(RefusalSwitchoverBlocked, status.New(codes.FailedPrecondition, "cannot switch over: "+blocker))
+}
+
+// GetRefusalReason returns "" unless err wraps a refusal of this package.
+func GetRefusalReason(err error) RefusalReason {
+	for _, detail := range status.Convert(err).Details() {
+		if info, isInfo := detail.(*errdetails.ErrorInfo); isInfo {
+			return RefusalReason(info.Reason)
+		}
+	}
+	return ""
 }
 
 // IsTemporaryRefusal distinguishes a result of NewTemporaryRefusal from a lost response.
-func IsTemporaryRefusal(err error) bool {
-	return status.Code(err) == codes.Unavailable && strings.HasPrefix(status.Convert(err).Message(), refusalPrefix)
-}
+func IsTemporaryRefusal(err error) bool { return GetRefusalReason(err) == RefusalTemporary }

@@ -7,9 +7,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 )
 
-// SwitchoverRefusalPrefix precedes the result of FindSwitchoverBlocker in the error of a refused switchover.
-const SwitchoverRefusalPrefix = "cannot switch over: "
-
 // FindSwitchoverBlocker returns why a switchover cannot start in status, or "". isTransient is set if the cluster
 // normally removes that cause by itself, as it does in the moments after a rejoin.
 func FindSwitchoverBlocker(status *twinkvv1.Status) (blocker string, isTransient bool) {

@@ -65,7 +65,7 @@ func (l *Leader) startSwitchover(siteName string) (*controlpb.Change, string, er
 		return nil, siteName + " is already the primary site", nil
 	}
 	if blocker, _ := controlpb.FindSwitchoverBlocker(l.buildStatus()); blocker != "" {
-		return nil, "", status.Error(codes.FailedPrecondition, controlpb.SwitchoverRefusalPrefix+blocker)
+		return nil, "", controlpb.NewSwitchoverRefusal(blocker)
 	}
 	if err := l.checkReplicationPaths(target); err != nil {
 		return nil, "", err
@@ -75,7 +75,7 @@ func (l *Leader) startSwitchover(siteName string) (*controlpb.Change, string, er
 }
 
 // checkReplicationPaths refuses a switchover if the reports of a node pass while it cannot replicate, because its shards could
-// not settle. The status does not show that cause, so the error lacks controlpb.SwitchoverRefusalPrefix.
+// not settle. The status does not show that cause, so the error lacks controlpb.RefusalSwitchoverBlocked.
 func (l *Leader) checkReplicationPaths(target base.SiteID) error {
 	for node, s := range l.iterateStorageNodes {
 		if s.isolatedSince != 0 && s.contact.GetInstant().Sub(s.isolatedSince) >= timing.DegradedAfter {

@@ -114,7 +114,7 @@ func (a *Agent) receiveAdminResponse(message *controlpb.AdminResponse, isSenderF
 	}
 	a.calls = slices.Delete(a.calls, index, index+1)
 	if message.Code != 0 {
-		call.done(nil, status.Error(codes.Code(message.Code), message.Message))
+		call.done(nil, message.DecodeError())
 		return
 	}
 	response, err := cmp.Or(call.provisional, message.Response).UnmarshalNew()
@@ -138,7 +138,7 @@ func (a *Agent) answerLocally(request proto.Message) (proto.Message, error) {
 		return &twinkvv1.ListShardsResponse{Stale: true}, nil
 	default:
 		return nil, status.Error(codes.Unavailable,
-			"no controller leader answered; an action may still take effect, and is safe to repeat")
+			"no controller leader answered; an action is safe to repeat")
 	}
 }
 

@@ -64,6 +64,9 @@ func (c grpcCaller) callNode(ctx context.Context, address string, request *failo
 	if status.Code(err) == codes.PermissionDenied {
 		return failover.Reply{Err: fmt.Errorf("%w: %s", failover.ErrForbidden, status.Convert(err).Message())}
 	}
+	if status.Code(err) == codes.Aborted {
+		return failover.Reply{Err: failover.ErrRevisionReserved}
+	}
 	if status.Code(err) == codes.DeadlineExceeded {
 		return failover.Reply{Err: fmt.Errorf("no answer before the timeout, so the node's disk, process or network may be stalled: %s",
 			status.Convert(err).Message())}

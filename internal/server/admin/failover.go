@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"google.golang.org/grpc/codes"
@@ -36,6 +37,9 @@ func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Reque
 	reply, err := awaitResult(ctx, s.thread, func(done func(failover.Reply)) { s.node.SubmitRecovery(request, done) })
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	if errors.Is(reply.Err, failover.ErrRevisionReserved) {
+		return nil, status.Error(codes.Aborted, reply.Err.Error())
 	}
 	if reply.Err != nil {
 		return nil, status.Error(codes.FailedPrecondition, reply.Err.Error())
