@@ -2,6 +2,7 @@ package removal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -25,7 +26,7 @@ import (
 )
 
 const (
-	shardCount = 16
+	defaultShardCount = 16
 	// maxPendingSize bounds the values that the load has in flight, and maxWriterCount their number.
 	maxPendingSize = 4 << 20
 	maxWriterCount = 512
@@ -38,6 +39,8 @@ const (
 // workload writes keyCount keys of one shard, each with a request of its own.
 type workload struct {
 	keyCount, valueSize int
+	// shardCount is defaultShardCount if it is zero. Each other shard gets one write.
+	shardCount int
 	// hasOldValues writes the keys before the snapshot too. With deletesKeys, the removed writes are deletes.
 	hasOldValues, deletesKeys bool
 }
@@ -54,13 +57,13 @@ type fixture struct {
 }
 
 func prepareRemoval(tb testing.TB, load workload) *fixture {
-	f := &fixture{workload: load, exportDirectory: tb.TempDir()}
+	f, shardCount := &fixture{workload: load, exportDirectory: tb.TempDir()}, cmp.Or(load.shardCount, defaultShardCount)
 	f.Fixture = e2e.Start(tb, devcluster.Options{NodeCount: 8, ShardCount: shardCount, CacheSize: 64 << 20})
 	f.WaitUntilSettled()
 	f.RunCommand("settings", "set", "--link-mbit", "100000")
 	f.Context, f.store = tb.Context(), f.ConnectClient()
 	keys := make([]string, shardCount)
-	for tag := 0; slices.Contains(keys, ""); tag++ {
+	for tag := 0; tag%shardCount != 0 || slices.Contains(keys, ""); tag++ {
 		key := fmt.Sprintf("{%d}", tag)
 		keys[f.store.ComputeShard([]byte(key))] = key
 	}
@@ -79,9 +82,7 @@ func prepareRemoval(tb testing.TB, load workload) *fixture {
 		return err == nil && complete.GetTime().After(snapshot.GetTime())
 	})
 	require.NoError(tb, f.Cluster.CutLink(f.Context, link.Cut{Nodes: cutNodes}))
-	for _, key := range f.otherKeys {
-		require.NoError(tb, f.commitWithRetries(client.NewPut([]byte(key), nil)))
-	}
+	f.writeOtherShards()
 	if f.deletesKeys {
 		f.writeKeys(nil)
 	} else {
@@ -136,6 +137,15 @@ func (f *fixture) writeKeys(value []byte) {
 			transaction = client.NewDelete(key)
 		}
 		writers.Go(func() error { return f.commitWithRetries(transaction) })
+	}
+	require.NoError(f.T, writers.Wait())
+}
+
+func (f *fixture) writeOtherShards() {
+	var writers errgroup.Group
+	writers.SetLimit(maxWriterCount)
+	for _, key := range f.otherKeys {
+		writers.Go(func() error { return f.commitWithRetries(client.NewPut([]byte(key), nil)) })
 	}
 	require.NoError(f.T, writers.Wait())
 }
@@ -249,9 +259,15 @@ func measureRemoval(b *testing.B, load workload) {
 	b.ReportMetric(f.readNodePeakMiB(), "node-before-MiB")
 	dryRunDuration, dryRunPeak := f.runPromotion("--dry-run")
 	stopProbes, start := f.probeOtherShards(), time.Now()
-	_, peak := f.runPromotion()
-	require.NoError(b, f.commitWithRetries(client.NewDelete([]byte(f.prefix))))
-	duration := time.Since(start)
+	var duration time.Duration
+	var probe errgroup.Group
+	probe.Go(func() error {
+		defer func() { duration = time.Since(start) }()
+		return f.commitWithRetries(client.NewDelete([]byte(f.prefix)))
+	})
+	commandDuration, peak := f.runPromotion()
+	require.NoError(b, probe.Wait())
+	b.ReportMetric(commandDuration.Seconds(), "command-s")
 	f.waitForReplicas()
 	b.ReportMetric(stopProbes().Seconds(), "other-shards-stall-s")
 	b.ReportMetric(f.readNodePeakMiB(), "node-MiB")
@@ -263,4 +279,23 @@ func measureRemoval(b *testing.B, load workload) {
 	} else {
 		f.requireValues(0, 'o')
 	}
+}
+
+// BenchmarkManyShards needs -benchtime 1x. Most shards have one removed write.
+func BenchmarkManyShards(b *testing.B) {
+	f := prepareRemoval(b, workload{keyCount: 1, valueSize: 100, shardCount: 20_000})
+	start := time.Now()
+	commandDuration, peak := f.runPromotion()
+	f.writeOtherShards()
+	b.ReportMetric(time.Since(start).Seconds(), "all-shards-stall-s")
+	b.ReportMetric(commandDuration.Seconds(), "command-s")
+	b.ReportMetric(peak, "command-MiB")
+	b.ReportMetric(f.readNodePeakMiB(), "node-MiB")
+	report := e2e.RunJSON[struct {
+		Removal struct {
+			ShardCount float64 `json:"shard_count"`
+		} `json:"removal"`
+	}](f.Fixture, "dr", "report")
+	b.ReportMetric(report.Removal.ShardCount, "affected-shards")
+	f.requireValues(0, 'o')
 }
