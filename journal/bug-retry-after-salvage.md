@@ -20,5 +20,4 @@ expires keys. The leader stamps an entry every 5 s meanwhile, so they also end i
 **Cost.** A new ID in a lost range is refused too (`TestKnownIssueSalvageRefusesNewRequestIDs`). That can be every ID of the shard. The 11 minutes count from the salvage,
 because only a wall clock knows the time since the last write of a stopped shard. The record needs cluster version 4.
 
-No fix can accept such an ID. Take two shards that have applied the same write, one with the ID `lost-1` and one with `lost-2`. Once that block is unreadable and the log is
-truncated, nothing records which it was. `lost-2` is new in the first and a retry in the second, so both must refuse it.
+[No fix can accept such an ID](limit-new-request-id-after-salvage.md).

@@ -12,7 +12,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -66,9 +65,6 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 	}}
 	coordinator.RecordSkippedRemoval = failoverclient.NewCoordinator(ctx, endpoints, describeLocalUser()).RecordSkippedRemoval
 	coordinator.MayHaveReapplied = func() bool { return globals.mayHaveReapplied(command) }
-	if version.Version(status.ClusterVersion) < version.V4 {
-		coordinator.MaxLostRequestsEnd, coordinator.FetchRequestImportTime = time.Now(), globals.makeImportTimeFetcher(command)
-	}
 	namesByID := map[base.NodeID]string{}
 	for _, node := range status.Nodes {
 		if node.Role != "storage" || node.State == "removed" || node.Health != "up" {

@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // The retained writes are consistent (I12) if none of them was sent after a missing write had been acknowledged or
@@ -51,6 +52,9 @@ func (c *Coordinator) planConsistency(
 	// Without the consent, syncID is only an upper bound, and no proof of the order need exist for it.
 	if facts.mayLackConsent && (err == nil || errors.Is(err, ErrUnprovenOrder)) {
 		err = errUnknownFloor
+	}
+	if err == nil && view.ClusterVersion < version.V4 {
+		err = errVersion3History
 	}
 	if err == nil {
 		removals, err = c.surveyRemovals(view, survivors, removals, report.Removal, options)

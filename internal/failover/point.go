@@ -41,6 +41,8 @@ var (
 		"start the missing nodes, or pass --confirm-disks-intact after a reboot", ErrBelowFloor)
 	// ErrIncompleteShard means that a shard has no data, or no history back to the point.
 	ErrIncompleteShard = fmt.Errorf("%w: a shard is incomplete", ErrInconsistent)
+	// errVersion3History means that an export of the removed writes could put back parts of a restore or a revert.
+	errVersion3History = fmt.Errorf("%w: the history of a cluster version below 4 does not identify restores and reverts", ErrInconsistent)
 	// ErrInconsistentPlan means that it is too late for a consistent promotion.
 	ErrInconsistentPlan = fmt.Errorf("%w: an earlier run has chosen a plan that is not proven consistent, and a plan never changes", ErrInconsistent)
 )

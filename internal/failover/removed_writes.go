@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
@@ -139,7 +140,8 @@ type removedWritesCopier struct {
 	// holders has the nodes that store the writes of each shard that is not copied yet.
 	holders map[uint32][]nodeResponse
 	// lastVersions has the last removed version of each affected shard. It is empty without a plan.
-	lastVersions map[uint32]base.Version
+	lastVersions    map[uint32]base.Version
+	hasVersion3Plan bool
 	// progress rises while a removal applies steps.
 	progress uint64
 }
@@ -169,6 +171,7 @@ func (r *removedWritesCopier) locateShards(plan *failoverpb.Plan) (err error) {
 		}
 	}
 	r.lastVersions = listLastRemovedVersions(plan)
+	r.hasVersion3Plan = plan != nil && version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) < version.V4
 	for shard := range uint32(r.view.shardCount) {
 		switch {
 		case len(r.holders[shard]) > 0 || isUnaffected[shard] || plan != nil && r.lastVersions[shard] == 0:
@@ -280,7 +283,9 @@ func (r *removedWritesCopier) copyParts(node nodeResponse, shard uint32, part *f
 			if err != nil {
 				return 0, err
 			}
-			setLastVersion(piece, r.lastVersions[shard])
+			if r.hasVersion3Plan {
+				convertVersion3Piece(piece, r.lastVersions[shard])
+			}
 			if end = piece.Version; end >= limit {
 				return end, nil
 			}
@@ -298,9 +303,10 @@ func (r *removedWritesCopier) copyParts(node nodeResponse, shard uint32, part *f
 	}
 }
 
-// setLastVersion completes a piece of a promotion below version.V4, whose shard does not know lastVersion.
-func setLastVersion(piece *command.Reapplication, lastVersion base.Version) {
-	piece.Version = cmp.Or(piece.Version, lastVersion)
+// convertVersion3Piece takes a piece of a removal that version.V3 has left held. Its shard knows neither lastVersion nor
+// the conditions.
+func convertVersion3Piece(piece *command.Reapplication, lastVersion base.Version) {
+	piece.Version, piece.Epoch = cmp.Or(piece.Version, lastVersion), 0
 	for index := range piece.Writes {
 		piece.Writes[index].Version = cmp.Or(piece.Writes[index].Version, lastVersion)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -83,7 +84,9 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 	n.partition, err = partition.Open(partition.Dependencies{
 		Environment: n.environment, Log: n.log, Store: n.store, Alarms: &n.alarms, Logger: n.logger,
 		Stop: n.stopForStorageError, FlushStore: n.maintenance.FlushPromptly, Scheduler: &n.scheduler,
-		IsRemovalReleased: func(generation base.Generation) bool { return false },
+		IsRemovalReleased: func(generation base.Generation) bool {
+			return losses.AreRemovedWritesReleased(n.agent.GetLeaderSummary(), uint32(generation))
+		},
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
 		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize, Basis: n.options.Basis,

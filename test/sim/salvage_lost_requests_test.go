@@ -47,21 +47,3 @@ func TestLostRequestIDsEndByElapsedTime(t *testing.T) {
 		require.Equal(t, command.StatusApplied, later.Response.Result.Status)
 	})
 }
-
-func TestSalvageRefusesRequestIDsThatCanBeRetried(t *testing.T) {
-	t.Parallel()
-	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
-		c.damageRequestIDs()
-		c.RunFor(5 * time.Second)
-		findRefusal := func(delay time.Duration) error {
-			coordinator := c.NewSalvageCoordinator()
-			coordinator.MaxLostRequestsEnd = c.GetWallTime().Add(delay)
-			losses, err := coordinator.FindLosses(c.FindLeader(0).Spec.ID)
-			require.NoError(t, err)
-			require.Len(t, losses, 1)
-			return losses[0].Refusal
-		}
-		require.ErrorContains(t, findRefusal(19*time.Minute), "upgrade finalize")
-		require.NoError(t, findRefusal(20*time.Minute))
-	})
-}

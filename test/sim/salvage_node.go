@@ -24,7 +24,6 @@ func (c *Cluster) NewSalvageCoordinator() *salvage.Coordinator {
 		return nil
 	}}
 	coordinator.RecordSkippedRemoval = c.NewCoordinator(nil).RecordSkippedRemoval
-	coordinator.FetchRequestImportTime = fetchNoImportTime
 	for _, p := range c.GetNodes() {
 		if p.GetNode() != nil {
 			coordinator.Nodes[p.Spec.ID] = salvageNode{p}

@@ -96,7 +96,7 @@ func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle
 		case result.Status != command.StatusOutOfOrder:
 			return handle(result)
 		case result.Version < removedVersion:
-			return fmt.Errorf("%w: %s", ErrRemovalFirst, w.removalPath)
+			return fmt.Errorf("%w: %s; if that file is lost, run 'twinkv dr reconcile removed'", ErrRemovalFirst, w.removalPath)
 		default:
 			return ErrCommandsLost
 		}

@@ -87,14 +87,12 @@ func (d *Damage) searchAuxiliaryDamage() {
 	}, m.stop)
 }
 
-// isEntryInapplicable reports whether the replica has stopped at an entry that it cannot apply even if all its records
-// are readable: a salvage plan, or a removal whose history is gone.
+// isEntryInapplicable reports whether the replica cannot continue even if all its records are readable: it has stopped at
+// a salvage plan, or lacks the history for its removal.
 func (d *Damage) isEntryInapplicable() bool {
-	state, _ := d.manager.store.GetShardState(d.shard)
-	removals, _ := d.manager.store.GetRemovalState(d.shard)
-	return d.hasApplyFailed && slices.ContainsFunc(d.group.GetUnappliedEntries(d.group.GetCommitIndex()), func(entry raft.Entry) bool {
-		return entry.Kind == raft.EntrySalvage || kv.NeedsHistory(entry) && removals.IsRunning() && removals.Target < state.HistoryStart
-	})
+	isPlan := func(entry raft.Entry) bool { return entry.Kind == raft.EntrySalvage }
+	return d.manager.store.LacksRemovalHistory(d.shard) ||
+		d.hasApplyFailed && slices.ContainsFunc(d.group.GetUnappliedEntries(d.group.GetCommitIndex()), isPlan)
 }
 
 // canFinishLocally reports whether the replica may drop found, and then counts as intact.

@@ -177,6 +177,9 @@ func (m *Manager) IsSource(r Replica, member raft.Member) bool {
 func (m *Manager) FinishRepair(r Replica) {
 	if state, _ := m.store.GetShardState(r.GetShard()); state.Fault != kv.FaultNone {
 		m.MarkDamaged(r) // A part of the image was staged in a range that has been discarded.
+	} else if r.GetDamage() != nil && m.store.LacksRemovalHistory(r.GetShard()) {
+		r.SetDamage(nil) // The source lacks it too. If this replica counted as intact, the two would copy each other forever.
+		m.MarkDamaged(r)
 	} else if r.GetDamage() != nil {
 		r.SetDamage(nil)
 		m.counts.RepairedReplicaCount++

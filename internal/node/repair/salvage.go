@@ -53,8 +53,8 @@ func (m *Manager) checkSalvage(shard base.ShardID) error {
 	if d == nil || !d.replica.GetStatus().IsLeader || !m.host.IsServing() {
 		return fmt.Errorf("this node does not lead a damaged replica of shard=%d", shard)
 	}
-	if clusterVersion := m.host.GetClusterVersion(); clusterVersion < version.V3 {
-		return version.MakeFeatureError("a salvage", clusterVersion, version.V3)
+	if clusterVersion := m.host.GetClusterVersion(); clusterVersion < version.Latest {
+		return version.MakeFeatureError("a salvage", clusterVersion, version.Latest)
 	}
 	for _, member := range d.group.GetConfig().Members {
 		progress, _ := d.group.GetProgress(member.ID)

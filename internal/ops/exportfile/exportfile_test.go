@@ -16,7 +16,7 @@ import (
 
 var (
 	testOrigin  = Origin{ClusterID: formatClusterID(7), Generation: 1}
-	testRules   = command.ReapplicationRules{Generation: testOrigin.Generation}
+	testRules   = command.ReapplicationRules{Epoch: 4, Generation: testOrigin.Generation}
 	testRemoval = command.Reapplication{
 		Version: 9, ReapplicationRules: testRules,
 		Writes: []command.ExportedWrite{

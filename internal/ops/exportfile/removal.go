@@ -44,8 +44,8 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 	if len(lines) == 0 { // The shard must still pass this position before it accepts its dropped writes.
 		lines = append(lines, line{Version: removed.Version})
 	}
-	for index := range lines {
-		lines[index].ListsConditions, lines[index].Epoch = true, removed.Epoch
+	for index := range lines { // A history without epochs has no conditions.
+		lines[index].ListsConditions, lines[index].Epoch = removed.Epoch != 0 || len(removed.Writes) == 0, removed.Epoch
 	}
 	return w.addLines(shard, removed.Version, lines...)
 }

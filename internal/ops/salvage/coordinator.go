@@ -54,11 +54,6 @@ type Coordinator struct {
 	RecordSkippedRemoval func(base.ShardID) error
 	// MayHaveReapplied, unless it is nil, returns false only if no `dr reconcile apply` has started since the last promotion.
 	MayHaveReapplied func() bool
-	// MaxLostRequestsEnd, unless it is zero, refuses a shard that would lose a request ID which clients may retry after that time.
-	// It is the current time below version.V4, where a shard cannot fail such a retry.
-	MaxLostRequestsEnd time.Time
-	// FetchRequestImportTime returns the time of the last event with controlpb.IsRequestImportEvent, or zero.
-	FetchRequestImportTime func() (time.Time, error)
 }
 
 // ShardLoss is what the salvage of one shard would lose.
@@ -179,26 +174,7 @@ func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err er
 	if size := len(plan.Encode()); size > command.MaxRequestSize {
 		return plan, fmt.Errorf("the list of lost records has %d bytes, and the limit is %d", size, command.MaxRequestSize)
 	}
-	return plan, cmp.Or(err, c.checkLostRequests(plan.Loss, replicas))
-}
-
-func (c *Coordinator) checkLostRequests(loss kv.Loss, replicas []*replica) error {
-	if c.MaxLostRequestsEnd.IsZero() {
-		return nil
-	}
-	var ends []time.Time
-	for _, r := range replicas {
-		end, err := r.ComputeLostRequestsEnd(loss, c.FetchRequestImportTime)
-		if err != nil {
-			return err
-		}
-		ends = append(ends, end)
-	}
-	if end := slices.MaxFunc(ends, time.Time.Compare); end.After(c.MaxLostRequestsEnd) {
-		return fmt.Errorf("a retry with a lost request ID would apply again: run 'twinkv upgrade finalize', or send the shard no write until %s",
-			end.UTC().Format(time.RFC3339))
-	}
-	return nil
+	return plan, err
 }
 
 // getFinalIndex orders the replicas that will receive a plan by the index at which they will stop. Records can be

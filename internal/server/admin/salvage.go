@@ -90,9 +90,6 @@ func (s *salvageService) SurveyReplica(request *adminpb.SurveyReplicaRequest, st
 	if err != nil || survey == nil {
 		return err
 	}
-	if rpc.GetCallerVersion(stream.Context()) < version.V4 { // An earlier release cannot decode them.
-		survey.SharingShards = nil
-	}
 	return sendParts(stream, survey.Encode())
 }
 
@@ -132,9 +129,9 @@ func (s *salvageService) ListChangedKeys(request *adminpb.ListChangedKeysRequest
 	})
 }
 
-// checkSalvageCaller refuses, at any cluster version, a command that would drop request IDs which clients may still retry.
+// checkSalvageCaller refuses a command whose merge would drop the jobs and the removed writes of the shard.
 func checkSalvageCaller(ctx context.Context) error {
-	if rpc.GetCallerVersion(ctx) < version.V4 {
+	if rpc.GetCallerVersion(ctx) < version.Latest {
 		return status.Error(codes.PermissionDenied, "a command of an earlier release may drop no records; run it again with the binary of the nodes")
 	}
 	return nil

@@ -30,6 +30,12 @@ func IsPlanningFailure(err error) bool {
 	return errors.Is(err, ErrRemovalNotReady) || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrHistoryExpired) || errors.Is(err, ErrShardNotFound)
 }
 
+// LacksRemovalHistory reports whether shard has a running removal, and not the history to plan it.
+func (s *Store) LacksRemovalHistory(shard base.ShardID) bool {
+	record := s.getCommitted(shard)
+	return record.removals.IsRunning() && record.removals.Target < record.HistoryStart
+}
+
 // RemovalPlanner computes the remaining steps of a running removal, from a view of the shard. It needs no feedback from
 // their application. Its methods are safe on any one goroutine at a time.
 type RemovalPlanner struct {

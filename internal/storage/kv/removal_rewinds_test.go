@@ -3,19 +3,17 @@ package kv
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // listRemovedRequests removes a revert of two commands, a payment that follows it in the same epoch, and then one command
 // for each of laterMinuteCount minutes. It returns the request IDs of each unit that has any.
-func listRemovedRequests(t *testing.T, clusterVersion version.Version, laterMinuteCount int) (units [][]string) {
+func listRemovedRequests(t *testing.T, laterMinuteCount int) (units [][]string) {
 	var entries []raft.Entry
 	addEntry := func(minute int, data []byte) {
 		entries = append(entries, raft.Entry{
@@ -33,9 +31,12 @@ func listRemovedRequests(t *testing.T, clusterVersion version.Version, laterMinu
 	for minute := range laterMinuteCount {
 		addPut(minute+1, "clock", nil)
 	}
-	store := buildStore(t, newTestEngine(), Options{}, 0, nil)
-	store.RaiseVersion(clusterVersion)
-	page, err := openRemoval(t, store, entries, 2).ReadPage(1 << 20)
+	store := buildVersionedStore(t, version.Latest, entries)
+	startRemoval(t, entries, 2).completeRemoval(store)
+	view, err := store.OpenView(0)
+	require.NoError(t, err)
+	defer view.Close()
+	page, err := view.ReadRemovedPart(2, 0)
 	require.NoError(t, err)
 	for _, piece := range page.Pieces {
 		var requestIDs []string
@@ -52,12 +53,6 @@ func listRemovedRequests(t *testing.T, clusterVersion version.Version, laterMinu
 const removedRevertEndID = "twinkv-rewind-revert-end-0000000000000001"
 
 func TestRemovalIdentifiesRevertAfterRequestIDsExpire(t *testing.T) {
-	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID, "payment"}}, listRemovedRequests(t, version.V4, 1))
-	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID}}, listRemovedRequests(t, version.V4, 40))
-}
-
-func TestKnownIssueVersion3RemovalForgetsOldRevert(t *testing.T) {
-	require.NotEmpty(t, listRemovedRequests(t, version.V3, 1))
-	units := listRemovedRequests(t, version.V3, 40)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, units) })
+	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID, "payment"}}, listRemovedRequests(t, 1))
+	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID}}, listRemovedRequests(t, 40))
 }
