@@ -29,6 +29,16 @@ A test's storage node now has a cache of 32 MiB instead of 256, and its ballast 
 The first run had a load average of over 100 from other work. One test failed through that load: the server cut off the heap profile of
 `TestStalledAndCanceledCallsReleaseMemoryAndFiles`. With stacks of four frames, that test takes 6 s instead of 36.
 
+These runs of d6f02f6f alternated on an idle machine with 32 cores. The 11 min 47 s above are from a shared one.
+
+| Real-time processes | First run | Later runs |
+|---|---|---|
+| 18, which is kept | 218 s, with an empty build cache | 115 s, 120 s |
+| 26 | 172 s, with only the dependencies cached | 112 s, 115 s |
+
+The run is now CPU-bound, at 54 core-minutes, so more clusters gain little. In the first run with 26, `TestSimultaneousDialsConverge` counted a
+third connection. The cause is not established. Its package now runs after the two queues, without their load.
+
 `TestChainsStayPrefixesWithClockSkew` is the slowest test on an empty build cache, because it patches the package `time` and so recompiles everything.
 
 ## Mutations

@@ -1,7 +1,8 @@
-// Command runner runs each test of the module in a process of its own, so that all packages share two queues.
+// Command runner runs each test of the module in a process of its own, so that all packages share the same queues.
 //
 // Tests with real timeouts mostly wait. They run at normal priority, in a limited number of processes. The other tests
 // are CPU-bound, and fill every core at a lower priority. Each queue starts with the tests that took longest.
+// The few tests that need idle cores run afterwards.
 package main
 
 import (
@@ -68,11 +69,12 @@ func runTests(ctx context.Context, o options, results *report) error {
 		return err
 	}
 	results.expectJobs(jobs)
+	realTime, cpuBound, exclusive := makeQueues(jobs, runtime.GOMAXPROCS(0))
 	var queues sync.WaitGroup
-	for _, current := range makeQueues(jobs, runtime.GOMAXPROCS(0)) {
-		queues.Go(func() { current.runJobs(ctx, o, results) })
-	}
+	queues.Go(func() { realTime.runJobs(ctx, o, results) })
+	queues.Go(func() { cpuBound.runJobs(ctx, o, results) })
 	queues.Wait()
+	exclusive.runJobs(ctx, o, results)
 	err = errors.Join(ctx.Err(), results.summarizeFailures())
 	if o.savesDurations && ctx.Err() == nil {
 		return errors.Join(err, saveDurations(results.finished))

@@ -65,7 +65,9 @@ func TestQueuesStartWithLongestJobs(t *testing.T) {
 	realTime, cpuBound := &testPackage{importPath: "example/client"}, &testPackage{importPath: "example/test/sim"}
 	jobs := []job{{cpuBound, "TestUnlisted"}, {cpuBound, "TestSlow"}, {realTime, "TestSlow"}, {cpuBound, "TestSlowest"}}
 	require.NoError(t, sortLongestFirst(jobs, []byte(`{"sim.TestSlow": 10, "sim.TestSlowest": 20, "sim.TestDeleted": 30}`)))
-	queues := makeQueues(jobs, 2)
-	require.Equal(t, []job{{realTime, "TestSlow"}}, queues[0].jobs)
-	require.Equal(t, []job{{cpuBound, "TestSlowest"}, {cpuBound, "TestSlow"}, {cpuBound, "TestUnlisted"}}, queues[1].jobs)
+	exclusiveJob := job{&testPackage{importPath: "example" + exclusivePackage}, "TestDial"}
+	realTimeQueue, cpuBoundQueue, exclusiveQueue := makeQueues(append(jobs, exclusiveJob), 2)
+	require.Equal(t, []job{exclusiveJob}, exclusiveQueue.jobs)
+	require.Equal(t, []job{{realTime, "TestSlow"}}, realTimeQueue.jobs)
+	require.Equal(t, []job{{cpuBound, "TestSlowest"}, {cpuBound, "TestSlow"}, {cpuBound, "TestUnlisted"}}, cpuBoundQueue.jobs)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // outputTimeout bounds the wait for a child process that outlives its test, and holds the test's stdout open.
 const outputTimeout = time.Minute
+
+// exclusivePackage needs idle cores, because its tests count connections that depend on the timing of threads.
+const exclusivePackage = "/internal/net/transport"
 
 type queue struct {
 	jobs         []job
@@ -23,19 +27,23 @@ type queue struct {
 	commandPrefix []string
 }
 
-func makeQueues(jobs []job, coreCount int) []queue {
-	realTime := queue{processCount: 2 + coreCount/2, subtestCount: 2 + coreCount/8}
-	cpuBound := queue{processCount: coreCount, subtestCount: min(coreCount, 4)}
+func makeQueues(jobs []job, coreCount int) (realTime, cpuBound, exclusive queue) {
+	realTime = queue{processCount: 2 + coreCount/2, subtestCount: 2 + coreCount/8}
+	exclusive = realTime
+	cpuBound = queue{processCount: coreCount, subtestCount: min(coreCount, 4)}
 	// With more processors, the idle threads of each process would spin and collect garbage on cores that others need.
 	cpuBound.commandPrefix = []string{"nice", "env", fmt.Sprint("GOMAXPROCS=", cpuBound.subtestCount)}
 	for _, current := range jobs {
-		if current.isRealTime() {
+		switch {
+		case strings.HasSuffix(current.importPath, exclusivePackage):
+			exclusive.jobs = append(exclusive.jobs, current)
+		case current.isRealTime():
 			realTime.jobs = append(realTime.jobs, current)
-		} else {
+		default:
 			cpuBound.jobs = append(cpuBound.jobs, current)
 		}
 	}
-	return []queue{realTime, cpuBound}
+	return realTime, cpuBound, exclusive
 }
 
 func (q queue) runJobs(ctx context.Context, o options, results *report) {
