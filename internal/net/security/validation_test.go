@@ -61,7 +61,7 @@ func TestExpiryCoversEveryAuthority(t *testing.T) {
 		require.NoError(t, err)
 		leaf, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
 		require.NoError(t, err)
-		expiry := time.Now().Add(time.Hour).Truncate(time.Second)
+		expiry := time.Now().Add(30 * time.Minute).Truncate(time.Second)
 		makeAuthority := func(name string) *x509.Certificate {
 			template := *authority.Leaf
 			template.RawSubject, template.Subject.CommonName, template.MaxPathLen, template.MaxPathLenZero = nil, name, 1, false
