@@ -235,9 +235,6 @@ func (g *globalFlags) resolveBackupCluster(command *cobra.Command) (backup.Clust
 			err = g.recordAuditEvent(ctx, request)
 			return getExitCode(err) == exitUnreachable, err
 		},
-		WatchRecoveries: func(retryTimeout time.Duration, write func() error) error {
-			return g.watchRecoveries(command, retryTimeout, write)
-		},
 	}, err
 }
 

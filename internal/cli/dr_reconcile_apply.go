@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
@@ -96,7 +97,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 			})
 		}
 		options.WaitForRetry = makeLeaderWait(command.Context())
-		var summary *reconcile.ApplySummary
+		summary := &reconcile.ApplySummary{}
 		applyTransactions := func() (err error) {
 			summary, err = reconcile.ApplyTransactions(coordinator, plan, transactions, options)
 			return err
@@ -104,13 +105,18 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		if options.DryRun {
 			err = applyTransactions()
 		} else {
-			err = globals.watchRecoveries(command, bulkRetryTimeout, applyTransactions)
+			err = globals.watchRecoveries(command, bulkRetryTimeout, func(watcher *backup.LossWatcher) error {
+				if err := watcher.AddShards(command.Context(), index.ListShards()); err != nil {
+					return err
+				}
+				return applyTransactions()
+			})
 		}
 		if errors.Is(err, reconcile.ErrConditionsMissing) {
 			err = fmt.Errorf("%w\nIf an earlier release wrote the file, export the disks again. Otherwise pass --ignore-missing-conditions, "+
 				"which can restore a transaction whose condition no longer holds", err)
 		}
-		if errors.Is(err, errRecoveredDuringCommand) {
+		if errors.Is(err, backup.ErrRecovered) {
 			err = fmt.Errorf("%w: run it again", err)
 		}
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {

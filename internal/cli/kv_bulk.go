@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/internal/ops/bulk"
 	"github.com/puvela/twinkv/internal/ops/retry"
@@ -49,6 +50,8 @@ func newKeyExportCommand(globals *globalFlags) *cobra.Command {
 	runWithView, options := addReadFlags(newClientSession(globals, command)), addScanFlags(command)
 	isLive := command.Flags().Bool("live", false, "read the current values instead of a snapshot")
 	command.MarkFlagsMutuallyExclusive("live", "snapshot", "as-of")
+	var allowsPartialTransactions bool
+	addPartialTransactionsFlag(command, &allowsPartialTransactions)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		options.Prefix = []byte(append(arguments, "")[0])
 		return runWithView(func(ctx context.Context, view *client.Client) error {
@@ -72,6 +75,11 @@ func newKeyExportCommand(globals *globalFlags) *cobra.Command {
 				return fmt.Errorf("keep the snapshot beyond history_retention: %w", err)
 			}
 			defer releaseHold()
+			if !allowsPartialTransactions {
+				if err := backup.CheckSnapshot(ctx, cluster, view.GetSnapshot(), options.Prefix, bulkRetryTimeout); err != nil {
+					return explainPartialTransactions(err)
+				}
+			}
 			return exportKeys(ctx, command, view, *options)
 		})
 	}
@@ -160,12 +168,16 @@ func newKeyImportCommand(globals *globalFlags) *cobra.Command {
 			if err := checkRegularFile(command, input); err != nil {
 				return newUsageError("%w; nothing was imported", err)
 			}
+			if _, _, err := globals.fetchStatus(ctx); errors.As(err, new(*version.FeatureError)) { // An import needs no controller.
+				return err
+			}
 			var summary bulk.Summary
-			err := globals.watchRecoveries(command, 0, func() (err error) {
+			err := globals.watchRecoveries(command, bulkRetryTimeout, func(watcher *backup.LossWatcher) (err error) {
+				options.PrepareShards = watcher.AddShards
 				summary, err = bulk.Import(ctx, selectView(connected), input, options)
 				return err
 			})
-			if errors.Is(err, errRecoveredDuringCommand) {
+			if errors.Is(err, backup.ErrRecovered) {
 				err = fmt.Errorf("%w: import all lines again", err)
 			}
 			return printImportResult(session, summary, err)

@@ -4,15 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/ops/backup"
-	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 func init() { registerCommand(newRestoreCommand) }
@@ -52,7 +47,7 @@ func newRestoreCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		cluster, err := globals.connectRewoundCluster(command, options.RetryTimeout, false)
+		cluster, err := globals.connectFinalizedCluster(command)
 		if err != nil {
 			return err
 		}
@@ -71,28 +66,12 @@ func addPartialTransactionsFlag(command *cobra.Command, isAllowed *bool) {
 		"accept a result that may have some writes of a transaction without the others")
 }
 
-// connectRewoundCluster is connectBackupCluster for a restore or a revert. The records that they write depend on the cluster
-// version, which a stale status lacks. Unless isDryRun is set, it therefore waits up to retryTimeout for a controller leader.
-func (g *globalFlags) connectRewoundCluster(command *cobra.Command, retryTimeout time.Duration, isDryRun bool) (backup.Cluster, error) {
-	var current *twinkvv1.Status
-	isWaiting := false
-	err := retry.RunAttempts(command.Context(), retryTimeout, func() (isRetryable bool, err error) {
-		if current, _, err = g.fetchStatus(command.Context()); err != nil || !current.Stale || isDryRun {
-			return isWaiting, err
-		}
-		isWaiting = true
-		return true, attachExitCode(exitUnreachable,
-			fmt.Errorf("read the cluster version: %s; no key was changed", strings.Join(current.DegradedReasons, ", ")))
-	})
-	if err != nil {
+// connectFinalizedCluster is connectBackupCluster for one of finalizedCommands.
+func (g *globalFlags) connectFinalizedCluster(command *cobra.Command) (backup.Cluster, error) {
+	if _, _, err := g.fetchStatus(command.Context()); err != nil {
 		return backup.Cluster{}, err
 	}
-	if !current.Stale && current.ClusterVersion < uint32(version.V3) {
-		return backup.Cluster{}, version.MakeFeatureError(command.Name(), version.DecodeStored(current.ClusterVersion), version.V3)
-	}
-	cluster, err := g.connectBackupCluster(command)
-	cluster.Version = version.DecodeStored(current.ClusterVersion)
-	return cluster, err
+	return g.connectBackupCluster(command)
 }
 
 // explainRestoreError adds the next step to err. report is nil unless the restore has started.
@@ -100,7 +79,7 @@ func explainRestoreError(err error, options *backup.RestoreOptions, report *back
 	switch {
 	case errors.Is(err, backup.ErrNotInSync):
 		return fmt.Errorf("%w; no key was changed: wait for sync, or pass --allow-async", err)
-	case errors.Is(err, backup.ErrUnauditedStart):
+	case report != nil && !report.HasSentCommit:
 		return fmt.Errorf("%w; no key was changed", err)
 	case report != nil:
 		return fmt.Errorf("%w; the restore is incomplete: stop the writers of its keys, and run it again with --overwrite; "+

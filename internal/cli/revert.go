@@ -45,7 +45,7 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 				return newUsageError("--confirm=%q: the cluster's name is %q", *confirmation, current.ClusterName)
 			}
 		}
-		cluster, err := globals.connectRewoundCluster(command, options.RetryTimeout, *isDryRun)
+		cluster, err := globals.connectFinalizedCluster(command)
 		if err != nil {
 			return err
 		}
@@ -58,11 +58,14 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 			return fmt.Errorf("%w. Choose an earlier time, or revert only the other shards with --skip-lagging-shards, "+
 				"which also finishes a revert that the disaster interrupted", err)
 		}
-		if errors.Is(err, errRecoveredDuringCommand) {
+		if err != nil && report != nil && !report.HasSentCommit && !errors.Is(err, backup.ErrPartialTransactions) {
+			return fmt.Errorf("%w; no key was changed", err)
+		}
+		if errors.Is(err, backup.ErrRecovered) {
 			return fmt.Errorf("%w; the revert may be incomplete: its writes have highest_state_id=%d; run it again, "+
 				"or restore the prefix from a backup if a recovered shard has lost that history", err, report.HighestStateID)
 		}
-		if err != nil && report != nil && !report.IsDryRun {
+		if err != nil && report != nil && report.HasSentCommit {
 			return fmt.Errorf("%w; the revert is incomplete: its writes have highest_state_id=%d; run it again, or undo it with --as-of=%s",
 				err, report.HighestStateID, report.ComparedAt.Format(time.RFC3339Nano))
 		}
@@ -97,8 +100,8 @@ func printRevertReport(globals *globalFlags, command *cobra.Command, report *bac
 		}
 	})
 	if err == nil && report.Conflicts.Count > 0 {
-		return fmt.Errorf("%d keys were written during the revert, and keep those values; stop their writers and run it again",
-			report.Conflicts.Count)
+		return fmt.Errorf("%d shards are unchanged, because their keys were written during the revert; "+
+			"stop the writers and run it again, or undo it with --as-of=%s", report.Conflicts.Count, report.ComparedAt.Format(time.RFC3339Nano))
 	}
 	return err
 }

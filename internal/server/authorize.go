@@ -40,7 +40,9 @@ var rolesByMethod = map[string]security.Role{
 	twinkvv1.Admin_GetUsage_FullMethodName:    security.RoleRead, // It returns keys, so it needs the role of Scan.
 	twinkvv1.Admin_ListShards_FullMethodName:  security.RoleRead,
 
-	adminpb.Backup_HoldHistory_FullMethodName: security.RoleRead, // An export needs it. The handler bounds the snapshot's age.
+	adminpb.Backup_HoldHistory_FullMethodName:          security.RoleRead, // An export needs it. The handler bounds the snapshot's age.
+	adminpb.Backup_ListInstalledRewinds_FullMethodName: security.RoleRead, // An export needs it.
+	adminpb.Backup_ReadLossMarker_FullMethodName:       security.RoleRead, // An import needs it.
 
 	grpc_health_v1.Health_Check_FullMethodName: security.RoleRead,
 	grpc_health_v1.Health_List_FullMethodName:  security.RoleRead,

@@ -53,6 +53,8 @@ type archiveLimiter struct {
 	size       int64
 	limitedAt  env.Instant
 	spaceLimit retention.ArchiveLimit
+	// mayHaveInstalledParts is set until each replica has trimmed its kv.InstalledParts. Those are large, unlike their entries.
+	mayHaveInstalledParts bool
 }
 
 // limitSize keeps the archive within Options.MaxArchiveSize. It runs once per checkpoint, after the
@@ -125,15 +127,16 @@ const archiveTrimInterval = 10 * time.Second
 // trimIdleArchives frees the archives of a node whose log grows too slowly to start a checkpoint.
 func (a *archiveLimiter) trimIdleArchives() {
 	p := a.partition
-	isKnownEmpty := a.limitedAt != 0 && a.size == 0
+	isKnownEmpty := a.limitedAt != 0 && a.size == 0 && !a.mayHaveInstalledParts
 	if isKnownEmpty || p.checkpoint != nil || !p.isServing || p.now.Sub(a.limitedAt) < archiveTrimInterval {
 		return
 	}
-	a.limitedAt = p.now
+	a.limitedAt, a.mayHaveInstalledParts = p.now, false
 	for r := range p.iterateReplicas {
-		if state, _ := p.store.GetShardState(r.shard); state.ArchiveFirst != 0 {
+		if state, _ := p.store.GetShardState(r.shard); state.ArchiveFirst != 0 || r.lastJobIndex > r.trimmedIndex {
 			r.retainEntries(0)
 		}
+		a.mayHaveInstalledParts = a.mayHaveInstalledParts || r.lastJobIndex > r.trimmedIndex
 	}
 	p.callAfterApply(a.limitSize)
 }

@@ -79,7 +79,7 @@ func (r *replica) observeJobEntries(entries []raft.Entry) {
 			continue
 		}
 		mayChangeKeys := command.GetJobOperation(entry.Data).MayChangeKeys()
-		r.lastJobIndex = entry.Index
+		r.lastJobIndex, r.partition.archive.mayHaveInstalledParts = entry.Index, true
 		if r.watchJobs(entry.Index, mayChangeKeys); mayChangeKeys && r.leadership != nil {
 			r.leadership.lastStepIndex = entry.Index
 		}

@@ -37,14 +37,3 @@ func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func(
 	}
 	return err
 }
-
-// runAuditedWrites is runAudited for a run that changes keys. run itself notices no recovery of a shard that it has finished.
-func (f *nodeCaller) runAuditedWrites(ctx context.Context, operation string, run func() (Totals, error)) error {
-	return f.runAudited(ctx, operation, func() (totals Totals, err error) {
-		err = f.WatchRecoveries(f.options.RetryTimeout, func() error {
-			totals, err = run()
-			return err
-		})
-		return totals, err
-	})
-}

@@ -61,7 +61,7 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 		}
 		return whole.getNewest().Shards[shard].Totals, nil
 	})
-	return &whole.getNewest().Summary, cmp.Or(err, cmp.Or(partialErrors...))
+	return &whole.getNewest().Summary, cmp.Or(err, cmp.Or(partialErrors...), checkPartialRewinds(whole.getNewest().PartialRewinds, whole.snapshot.Epoch, nil))
 }
 
 // iterateItems yields the items of a shard, and then an error if its file differs from the manifest.

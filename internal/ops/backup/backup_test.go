@@ -119,10 +119,10 @@ func TestVerifyDetectsDamage(t *testing.T) {
 
 func TestVerifyRefusesNewerFormat(t *testing.T) {
 	directory, m, _ := buildBackup(t)
-	m.FormatVersion = partialFormatVersion + 1
+	m.FormatVersion = rewindFormatVersion + 1
 	require.NoError(t, writeManifest(directory, m))
 	_, err := verifyDirectory(t, directory)
-	require.ErrorContains(t, err, "format_version=5")
+	require.ErrorContains(t, err, "format_version=6")
 }
 
 func TestOnlyPartialEpochsRaiseFormatVersion(t *testing.T) {

@@ -41,6 +41,7 @@ type creator struct {
 	// createdAt is the local time of the snapshot.
 	createdAt         time.Time
 	primaryShardCount atomic.Int64
+	rewinds           rewindHistory
 }
 
 // Create copies a new snapshot of the cluster into directory, which must be empty. If previous is not nil, it copies
@@ -133,10 +134,16 @@ func (c *creator) copySnapshot(ctx context.Context) (err error) {
 		err := c.nodes.callReplica(ctx, shard, c.createdAt, c.copyShard)
 		return m.Shards[shard].Totals, err
 	})
-	if err != nil || c.previous == nil {
+	if err != nil {
 		return err
 	}
-	c.recordCoverage()
+	m.PartialRewinds = c.rewinds.listPartialRewinds(cmp.Or(baseSnapshot, snapshot).Epoch, snapshot.Epoch)
+	if err := checkPartialRewinds(m.PartialRewinds, snapshot.Epoch, nil); err != nil && c.nodes.options.ReportWarning != nil {
+		c.nodes.options.ReportWarning(fmt.Errorf("`backup verify` and `restore` will refuse this backup: %w", err))
+	}
+	if c.previous != nil {
+		c.recordCoverage()
+	}
 	return nil
 }
 
@@ -154,7 +161,14 @@ func (c *creator) copyShard(attempt *nodeAttempt) error {
 	if err != nil {
 		return err
 	}
-	entry, err := writeShardFile(c.directory, shard, attempt.makeReceiver(stream, c.limiter))
+	receive := attempt.makeReceiver(stream, c.limiter)
+	entry, err := writeShardFile(c.directory, shard, func() (*adminpb.CopyShardResponse, error) {
+		response, err := receive()
+		if summary := response.GetSummary(); summary != nil {
+			c.rewinds.addShard(shard, summary.InstalledRewinds)
+		}
+		return response, err
+	})
 	if err != nil {
 		return err
 	}

@@ -23,10 +23,19 @@ type keyRecorder struct{ mutex sync.Mutex }
 func (r *keyRecorder) recordKey(sample *KeySample, key []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	sample.Count++
-	if len(sample.Examples) < maxExampleCount {
-		sample.Examples = append(sample.Examples, string(key))
+	sample.addKey(key)
+}
+
+func (s *KeySample) addKey(key []byte) {
+	s.Count++
+	if len(s.Examples) < maxExampleCount {
+		s.Examples = append(s.Examples, string(key))
 	}
+}
+
+func (s *KeySample) addSample(other KeySample) {
+	s.Count += other.Count
+	s.Examples = append(s.Examples, other.Examples[:min(len(other.Examples), maxExampleCount-len(s.Examples))]...)
 }
 
 // checkSplit takes the keys of split tags.

@@ -26,7 +26,9 @@ const (
 	// partialFormatVersion replaces FormatVersion only in a manifest with a FirstPartialEpoch, whose checksum a program
 	// without that field cannot compute.
 	partialFormatVersion = 4
-	manifestName         = "manifest.json"
+	// rewindFormatVersion likewise applies only to a manifest with PartialRewinds.
+	rewindFormatVersion = 5
+	manifestName        = "manifest.json"
 	// unfinishedName is an empty file that exists until the manifest does. It tells a backup that was killed from one
 	// that has lost its manifest.
 	unfinishedName = "unfinished"
@@ -109,6 +111,8 @@ type manifest struct {
 	Shards []shardEntry `json:"shards"`
 	// EarlierSnapshots are the tokens between BaseSnapshot and Snapshot, unless ScannedShardCount is positive.
 	EarlierSnapshots []string `json:"earlier_snapshots,omitempty"`
+	// PartialRewinds each concern at least one snapshot of this backup.
+	PartialRewinds []partialRewind `json:"partial_rewinds,omitempty"`
 	// Checksum is the result of computeChecksum.
 	Checksum string `json:"checksum,omitempty"`
 
@@ -143,6 +147,9 @@ func writeManifest(directory disk.FS, m *manifest) (err error) {
 	if slices.ContainsFunc(m.Shards, func(entry shardEntry) bool { return entry.FirstPartialEpoch != 0 }) {
 		m.FormatVersion = partialFormatVersion
 	}
+	if len(m.PartialRewinds) > 0 {
+		m.FormatVersion = rewindFormatVersion
+	}
 	m.Checksum, err = m.computeChecksum()
 	if err != nil {
 		return err
@@ -172,8 +179,8 @@ func readManifest(directory disk.FS) (*manifest, error) {
 	if err := json.Unmarshal(data, m); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
 	}
-	if m.FormatVersion < 1 || m.FormatVersion > partialFormatVersion {
-		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, partialFormatVersion)
+	if m.FormatVersion < 1 || m.FormatVersion > rewindFormatVersion {
+		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, rewindFormatVersion)
 	}
 	if m.ShardCount < 1 || len(m.Shards) != m.ShardCount || m.computeTotals() != m.Totals {
 		return nil, fmt.Errorf("%w: the shards of %s do not add up to its totals", ErrDamaged, manifestName)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,6 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/shardmap"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
@@ -44,12 +44,8 @@ type Cluster struct {
 	Client        *client.Client
 	FetchShardMap func(context.Context) (*twinkvv1.ShardMap, error)
 	Dial          func(address string) (*grpc.ClientConn, error)
-	// Version is a lower bound of the cluster version.
-	Version version.Version
 	// RecordEvent appends to the cluster's audit log, which needs the operator role.
 	RecordEvent func(ctx context.Context, detail string) (isRetryable bool, err error)
-	// WatchRecoveries calls write, and fails if a forced recovery or a salvage during it may have dropped its writes.
-	WatchRecoveries func(retryTimeout time.Duration, write func() error) error
 }
 
 // nodeCaller sends calls of the Backup service to the nodes of a shard.
@@ -58,6 +54,9 @@ type nodeCaller struct {
 	options Options
 	// isAuditOptional makes runAudited skip the events that no controller leader can record.
 	isAuditOptional bool
+	// followsPromotion accepts a later generation, instead of failing with errGenerationChanged.
+	followsPromotion   bool
+	generationSearches *rate.Limiter
 
 	mutex     sync.Mutex // Guards the fields below.
 	topology  *topology.Topology
@@ -72,7 +71,7 @@ type nodeCaller struct {
 	leaders map[int]base.NodeID
 	// readSemaphores have maxReadsPerNode units each.
 	readSemaphores map[base.NodeID]*semaphore.Weighted
-	// highestStateID is that of the acknowledged imports.
+	// highestStateID is that of the acknowledged entries.
 	highestStateID uint64
 }
 
@@ -82,6 +81,7 @@ type nodeAttempt struct {
 	ctx             context.Context
 	silenceTimer    *time.Timer
 	readTimeout     time.Duration
+	connection      *grpc.ClientConn
 	client          adminpb.BackupClient
 	target          *adminpb.ShardTarget
 	node            base.NodeID
@@ -91,7 +91,7 @@ type nodeAttempt struct {
 // newNodeCaller fetches the shard map. The caller calls closeConnections.
 func newNodeCaller(ctx context.Context, cluster Cluster, options Options) (*nodeCaller, error) {
 	f := &nodeCaller{
-		Cluster: cluster, options: options,
+		Cluster: cluster, options: options, generationSearches: rate.NewLimiter(rate.Every(minMapAge), 1),
 		connections: map[string]*grpc.ClientConn{}, failedAt: map[base.NodeID]time.Time{}, succeededAt: map[base.NodeID]time.Time{},
 		leaders: map[int]base.NodeID{}, readSemaphores: map[base.NodeID]*semaphore.Weighted{},
 	}
@@ -192,6 +192,9 @@ func (f *nodeCaller) tryNodes(
 		}
 		failure = fmt.Errorf("%w; node=%s: %w", failure, node.Name, err)
 	}
+	if f.followsPromotion && f.generationSearches.Allow() {
+		f.adoptLatestGeneration(ctx)
+	}
 	if err := f.refreshTopology(ctx); errors.Is(err, errGenerationChanged) {
 		return false, err
 	}
@@ -221,7 +224,7 @@ func (f *nodeCaller) callNode(
 		ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), Shard: uint32(shard),
 	}
 	err = call(&nodeAttempt{
-		ctx: ctx, silenceTimer: timer, client: adminpb.NewBackupClient(connection), target: target,
+		ctx: ctx, silenceTimer: timer, connection: connection, client: adminpb.NewBackupClient(connection), target: target,
 		node: node.ID, isInPrimarySite: node.Site == current.PrimarySite,
 	})
 	if err == nil {
@@ -279,6 +282,9 @@ func (f *nodeCaller) refreshTopology(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if f.followsPromotion && next.ClusterID == f.topology.ClusterID && next.Generation != f.topology.Generation {
+		return nil // adoptLatestGeneration asks more nodes.
+	}
 	if f.topology != nil && (next.ClusterID != f.topology.ClusterID || next.Generation != f.topology.Generation) {
 		return errGenerationChanged
 	}
@@ -286,6 +292,23 @@ func (f *nodeCaller) refreshTopology(ctx context.Context) error {
 		f.topology = next
 	}
 	return nil
+}
+
+// adoptLatestGeneration asks all known nodes, because the endpoints may be in a site that a promotion has fenced.
+func (f *nodeCaller) adoptLatestGeneration(ctx context.Context) {
+	f.broadcastCall(ctx, func(attempt *nodeAttempt) error {
+		message, err := twinkvv1.NewKVClient(attempt.connection).GetShardMap(attempt.ctx, &twinkvv1.GetShardMapRequest{})
+		if err != nil {
+			return err
+		}
+		next, err := shardmap.DecodeTopology(message)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if err == nil && next.ClusterID == f.topology.ClusterID && next.Generation > f.topology.Generation {
+			f.topology = next
+		}
+		return err
+	})
 }
 
 // listCandidates returns the shard's nodes, with those that were silent recently last. The others are in layout
@@ -344,6 +367,7 @@ func (f *nodeCaller) visitItems(
 	ctx context.Context, shard int, createdAt time.Time, open func(*nodeAttempt) (itemStream, error), visit func(*adminpb.Item) error,
 ) (summary *adminpb.CopySummary, err error) {
 	var lastKey []byte
+	var visitError error
 	err = f.callReplica(ctx, shard, createdAt, func(attempt *nodeAttempt) error {
 		stream, err := open(attempt)
 		if err != nil {
@@ -359,14 +383,13 @@ func (f *nodeCaller) visitItems(
 					continue
 				}
 				lastKey = item.Key
-				if err := visit(item); err != nil {
-					// Hiding any gRPC status in err keeps callReplica from continuing after the failed writes.
-					return status.Error(codes.Aborted, err.Error())
+				if visitError = visit(item); visitError != nil {
+					return status.Error(codes.Aborted, "") // With this code, callReplica tries no other node.
 				}
 			}
 			summary = response.Summary
 		}
 		return nil
 	})
-	return summary, err
+	return summary, cmp.Or(visitError, err)
 }

@@ -10,8 +10,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 func makeAppliedRecord(epoch base.Epoch) command.RequestRecord {
@@ -61,27 +59,4 @@ func TestCachedScopesEqualComputedScopes(t *testing.T) {
 			require.Equal(t, command.CollectRewinds(rewinds).ComputeScope(&requests[index], prefix), converted[index].Scope)
 		}
 	})
-}
-
-func TestVersion3TargetGetsNoVersion4Annotation(t *testing.T) {
-	imported := makeAppliedRecord(1)
-	imported.IsImported = true
-	inverted := command.RequestRecord{Epoch: 2, Rewind: &command.Rewind{End: 2, IsFinished: true, IsInverted: true, KeptHashes: []uint64{1}}}
-	for clusterVersion, expectedStatus := range map[version.Version]command.Status{
-		version.V3: command.StatusPartlyReverted, version.V4: command.StatusApplied,
-	} {
-		records, keyLists := convertRequests([]command.RequestRecord{imported, inverted}, nil, command.Origin{ShardCount: 1}, 1)
-		r := restorer{nodes: &nodeCaller{Cluster: Cluster{Version: clusterVersion}}, plans: make([]shardPlan, 1)}
-		var sent []command.RequestRecord
-		for _, request := range slices.Concat(r.makeRequestBatches(records, keyLists, 0)...) {
-			record, err := adminpb.DecodeRequest(request)
-			require.NoError(t, err)
-			require.False(t, record.IsImported)
-			require.True(t, record.Rewind == nil || clusterVersion == version.V4)
-			sent = append(sent, record)
-		}
-		result, isDecided := command.CollectRewinds(sent).DecideRetry(sent[:1], 0, []command.Write{{Key: []byte("key")}})
-		require.True(t, isDecided)
-		require.Equal(t, expectedStatus, result.Status)
-	}
 }

@@ -13,12 +13,8 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/ops/retry"
 )
-
-// minPrepareConcurrency is the number of shards that raise their term at once. Each mostly waits for its election.
-const minPrepareConcurrency = 64
 
 // ErrNotEmpty refuses to restore into a cluster that holds keys.
 var ErrNotEmpty = errors.New("the cluster is not empty")
@@ -55,6 +51,8 @@ type RestoreReport struct {
 	Split KeySample `json:"split"`
 	// HighestStateID is the highest one that a write was acknowledged with.
 	HighestStateID uint64 `json:"highest_state_id,omitzero"`
+	// HasSentCommit is unset if no key can have changed.
+	HasSentCommit bool `json:"-"`
 }
 
 // restorer is one run of Restore.
@@ -64,6 +62,7 @@ type restorer struct {
 	target  *client.Client
 	nodes   *nodeCaller
 	limiter *rate.Limiter
+	job     *rewindJob
 	// floorTerm and minTerm are the results of computeFloorTerm and computeMinTerm, or zero if the versions stay.
 	floorTerm, minTerm uint32
 	// raisesInSteps is set if a promotion of the target must not lower the versions of its keys.
@@ -81,7 +80,8 @@ type restorer struct {
 }
 
 // Restore verifies a full backup and its incremental backups, and writes the keys and request IDs of one of their
-// snapshots to cluster. The keys get new versions, above all that the backup's cluster has issued.
+// snapshots to cluster. The keys get new versions, above all that the backup's cluster has issued. Each shard
+// changes atomically, and none before all have their data.
 func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options RestoreOptions) (*RestoreReport, error) {
 	whole, err := makeChain(backups)
 	if err != nil {
@@ -101,13 +101,17 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 	if r.Overwrite {
 		defer r.nodes.pauseExpiry(ctx)()
 	}
+	r.job = newRewindJob(r.nodes, r.Prefix, 0, nil)
+	defer r.job.endJob(ctx)
+	if err := r.job.beginShards(ctx); err != nil {
+		return nil, err
+	}
 	if r.replaced, err = r.nodes.createSnapshot(ctx); err != nil {
 		return nil, err
 	}
 	r.createdAt, r.promotedSource = time.Now(), r.findPromotedSource()
 	defer r.nodes.holdHistory(ctx, r.replaced)()
 	r.plans = slices.Repeat([]shardPlan{{rewind: command.Rewind{Prefix: r.Prefix, End: r.replaced.Epoch}}}, r.target.GetShardCount())
-	defer r.holdRequests(ctx)()
 	if err := r.checkPreconditions(ctx); err != nil {
 		return nil, err
 	}
@@ -116,8 +120,8 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 	}
 	operation := controlpb.RestoreOperationPrefix + fmt.Sprintf("(overwrite=%t) of %s, snapshot=%q, prefix=%.200q, delete_extra_keys=%t",
 		options.Overwrite, r.report.formatName(), r.report.Snapshot, options.Prefix, options.DeleteExtraKeys)
-	err = r.nodes.runAuditedWrites(ctx, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
-	r.report.HighestStateID = r.nodes.observeStateID(0)
+	err = r.nodes.runAudited(ctx, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
+	r.report.HighestStateID, r.report.HasSentCommit = r.nodes.observeStateID(0), r.job.hasSentCommit.Load()
 	return &r.report, err
 }
 
@@ -128,7 +132,12 @@ func (r *restorer) checkPreconditions(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if r.report.Totals, err = r.runGroups(ctx, "verified", r.surveyGroup); err != nil {
+	if !r.AllowPartialTransactions {
+		if err := checkPartialRewinds(r.chain.getNewest().PartialRewinds, r.chain.snapshot.Epoch, r.Prefix); err != nil {
+			return err
+		}
+	}
+	if r.report.Totals, err = r.runGroups(ctx, "verified", r.countGroups(), r.surveyGroup); err != nil {
 		return err
 	}
 	if r.DiscardRequestIDs {
@@ -154,44 +163,19 @@ func (r *restorer) runPhases(ctx context.Context) error {
 	if err := r.raiseVersions(ctx); err != nil {
 		return err
 	}
-	if err := r.importRewinds(ctx, "prepared", false); err != nil {
+	if _, err := r.runGroups(ctx, "staged", r.countStagedGroups(), r.stageGroup); err != nil {
 		return err
 	}
-	if err := r.supersedeDroppedWrites(ctx); err != nil {
-		return err
-	}
-	if _, err := r.runGroups(ctx, "restored", r.restoreGroup); err != nil {
-		return err
-	}
-	// Request IDs follow the keys, because writing those can take longer than the deduplication window.
-	if shardCount := r.report.ShardCount; r.report.RequestCount > 0 {
-		_, err := r.runShards(ctx, "restored the request IDs of", shardCount, restrictToPrefix(r.Prefix, shardCount, r.restoreRequests))
-		if err != nil {
-			return err
+	_, err := r.job.commitShards(ctx, "restored", func(_ int, conflict *conflictError) error {
+		if conflict != nil {
+			return fmt.Errorf("%w during the restore", conflict)
 		}
-	}
-	return r.importRewinds(ctx, "finished", true)
-}
-
-// importRewinds tells every shard of the target that the restore replaces its earlier writes.
-func (r *restorer) importRewinds(ctx context.Context, phase string, isFinished bool) error {
-	return r.runTargetShards(ctx, phase, func(ctx context.Context, shard int) (Totals, error) {
-		rewinds := r.plans[shard].listRewinds(isFinished)
-		// Below version.V4, a shard takes the exact rewind for a client's retry of an inexact one in the same command.
-		if exactIndex := len(rewinds) - 1; r.nodes.Version < version.V4 && r.plans[shard].historyStart > 0 {
-			if _, err := r.nodes.importRequests(ctx, shard, r.makeImportRequest(encodeRewinds(rewinds[:exactIndex]...))); err != nil {
-				return Totals{}, err
-			}
-			rewinds = rewinds[exactIndex:]
-		}
-		_, err := r.nodes.importRequests(ctx, shard, r.makeImportRequest(encodeRewinds(rewinds...)))
-		return Totals{}, err
+		return nil
 	})
+	return err
 }
 
 func (r *restorer) runTargetShards(ctx context.Context, phase string, run shardFunc) error {
-	options := r.Options
-	options.Concurrency = max(r.Concurrency, minPrepareConcurrency)
-	_, err := options.runShards(ctx, phase, len(r.plans), run)
+	_, err := r.makeEntryOptions().runShards(ctx, phase, len(r.plans), run)
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,10 +46,8 @@ type RevertReport struct {
 	AsOf time.Time `json:"as_of"`
 	// ComparedAt is the time of the snapshot before the first write. Reverting to it undoes the revert.
 	ComparedAt time.Time `json:"compared_at"`
-	Recreated  KeySample `json:"recreated"`
-	Replaced   KeySample `json:"replaced"`
-	Deleted    KeySample `json:"deleted"`
-	// Conflicts were written by another client after ComparedAt, and keep that value.
+	KeyChanges
+	// Conflicts has a key of each shard that is unchanged because another client has written that key after ComparedAt.
 	Conflicts KeySample `json:"conflicts"`
 	// Split has a key of each shard in which a transaction may have written it together with a reverted key.
 	Split KeySample `json:"split"`
@@ -58,6 +55,26 @@ type RevertReport struct {
 	SkippedShards []int `json:"skipped_shards,omitempty"`
 	// HighestStateID is the highest one that a write was acknowledged with.
 	HighestStateID uint64 `json:"highest_state_id,omitzero"`
+	// HasSentCommit is unset if no key can have changed.
+	HasSentCommit bool `json:"-"`
+}
+
+// KeyChanges classifies the writes of a revert.
+type KeyChanges struct {
+	Recreated KeySample `json:"recreated"`
+	Replaced  KeySample `json:"replaced"`
+	Deleted   KeySample `json:"deleted"`
+}
+
+func (c *KeyChanges) addWrite(write *command.RewindWrite) {
+	switch {
+	case write.Delete:
+		c.Deleted.addKey(write.Key)
+	case write.ReplacedVersion == 0:
+		c.Recreated.addKey(write.Key)
+	default:
+		c.Replaced.addKey(write.Key)
+	}
 }
 
 // reverter is one run of Revert.
@@ -72,16 +89,18 @@ type reverter struct {
 	laggingShards []uint32
 	// expiryError says why the current generation has no snapshot at AsOf. It is set if there are laggingShards.
 	expiryError error
-	// hasComparedShard and isPartlyRewound describe the selected shards that are not lagging.
-	hasComparedShard, isPartlyRewound atomic.Bool
+	job         *rewindJob
+	// rewinds and isPartlyRewound describe the shards of job. The latter is adminpb.CopySummary.IsPartlyRewound.
+	rewinds         rewindHistory
+	isPartlyRewound atomic.Bool
 
 	keyRecorder
 	report RevertReport
 }
 
 // Revert writes their values at options.AsOf to the keys with options.Prefix that differ from them, and deletes those
-// that did not exist then. A retry of a reverted write then executes again. It is not atomic,
-// and repeating it is harmless.
+// that did not exist then. A retry of a reverted write then executes again. Each shard changes atomically, and none before
+// all have their data. Repeating a revert is harmless.
 func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*RevertReport, error) {
 	r := &reverter{RevertOptions: options, limiter: options.makeLimiter()}
 	var err error
@@ -92,37 +111,34 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	if r.past, err = r.findSnapshot(ctx); err != nil {
 		return nil, err
 	}
+	if r.job = newRewindJob(r.nodes, r.Prefix, r.past.Epoch, r.laggingShards); len(r.job.shards) == 0 {
+		return nil, r.expiryError
+	}
 	held := r.past
 	held.Generation = r.nodes.getTopology().Generation
-	releaseHold := r.nodes.holdHistory(ctx, held)
-	defer releaseHold()
+	defer r.nodes.holdHistory(ctx, held)()
 	if !options.IsDryRun {
 		defer r.nodes.pauseExpiry(ctx)()
+		defer r.job.endJob(ctx)
+		if err := r.job.beginShards(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if r.current, err = r.nodes.createSnapshot(ctx); err != nil {
 		return nil, err
 	}
 	r.createdAt = time.Now()
-	// The comparison finds a shard without the history before any other shard is changed.
-	if _, err := r.runPass(ctx, "compared", true); err != nil {
+	if err := r.compareShards(ctx); err != nil {
 		return nil, err
-	}
-	if skipped := r.report.SkippedShards; !r.hasComparedShard.Load() {
-		return nil, r.expiryError
-	} else if len(skipped) > 0 && !options.SkipLaggingShards && !r.isPartlyRewound.Load() {
-		return nil, fmt.Errorf("%w: %d of them, such as shard=%d; nothing is changed", ErrLaggingShards, len(skipped), skipped[0])
 	}
 	if err := r.report.Split.checkSplit(options.AllowPartialTransactions); err != nil || options.IsDryRun {
 		return &r.report, err
 	}
 	operation := controlpb.RevertOperationPrefix + fmt.Sprintf("of prefix=%.200q from %s to %s",
 		options.Prefix, r.current.GetTime().Format(time.RFC3339Nano), r.past.GetTime().Format(time.RFC3339Nano))
-	return &r.report, r.nodes.runAuditedWrites(ctx, operation, func() (Totals, error) {
-		totals, err := r.runPass(ctx, "reverted", false)
-		totals.KeyCount -= r.report.Conflicts.Count
-		r.report.HighestStateID = r.nodes.observeStateID(0)
-		return totals, err
-	})
+	err = r.nodes.runAudited(ctx, operation, func() (Totals, error) { return r.changeShards(ctx) })
+	r.report.HighestStateID, r.report.HasSentCommit = r.nodes.observeStateID(0), r.job.hasSentCommit.Load()
+	return &r.report, err
 }
 
 // findSnapshot returns the last snapshot at or before r.AsOf, which may precede the last promotion.
@@ -163,67 +179,37 @@ func (r *reverter) findRetainedSnapshot(ctx context.Context) (newest base.Snapsh
 	return newest
 }
 
-func (r *reverter) runPass(ctx context.Context, phase string, isDryRun bool) (Totals, error) {
-	r.report = RevertReport{IsDryRun: isDryRun, AsOf: r.past.GetTime(), ComparedAt: r.current.GetTime()}
-	shardCount := r.nodes.Client.GetShardCount()
-	var mutex sync.Mutex
-	totals, err := r.runShards(ctx, phase, shardCount, restrictToPrefix(r.Prefix, shardCount, func(ctx context.Context, shard int) (Totals, error) {
-		if _, isLagging := slices.BinarySearch(r.laggingShards, uint32(shard)); !isLagging {
-			r.hasComparedShard.Store(true)
-			return r.revertShard(ctx, shard)
+// compareShards makes r.report that of a dry run, and finds most reasons for a refusal.
+func (r *reverter) compareShards(ctx context.Context) error {
+	r.report = RevertReport{IsDryRun: true, AsOf: r.past.GetTime(), ComparedAt: r.current.GetTime()}
+	for _, shard := range r.laggingShards {
+		if canHoldPrefix(int(shard), r.nodes.Client.GetShardCount(), r.Prefix) {
+			r.report.SkippedShards = append(r.report.SkippedShards, int(shard))
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		r.report.SkippedShards = append(r.report.SkippedShards, shard)
-		return Totals{}, nil
-	}))
-	slices.Sort(r.report.SkippedShards)
-	return totals, err
+	}
+	if _, err := r.job.runShards(ctx, &r.Options, "compared", r.compareShard); err != nil {
+		return err
+	}
+	skipped := r.report.SkippedShards
+	if len(skipped) > 0 && !r.SkipLaggingShards && !r.isPartlyRewound.Load() && !r.rewinds.hasInterruptedRevert(r.Prefix, r.past.Epoch) {
+		return fmt.Errorf("%w: %d of them, such as shard=%d; nothing is changed", ErrLaggingShards, len(skipped), skipped[0])
+	}
+	if r.AllowPartialTransactions {
+		return nil
+	}
+	for _, shard := range skipped { // Their state at that time is unknown, and stays out of the result.
+		r.rewinds.addShard(shard, &adminpb.InstalledRewinds{ForgottenEpoch: uint64(base.MaxEpoch)})
+	}
+	return checkPartialRewinds(r.rewinds.listPartialRewinds(r.past.Epoch, r.past.Epoch), r.past.Epoch, r.Prefix)
 }
 
-func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, err error) {
-	hasConflict := false
-	batch := writeBatch{
-		nodes: r.nodes, limiter: r.limiter, snapshotEpoch: r.current.Epoch,
-		handleConflict: func(key []byte) error {
-			hasConflict = true
-			r.recordKey(&r.report.Conflicts, key)
-			return nil
-		},
-		reportCommit: func(committed *command.Command) {
-			for index, write := range committed.Writes {
-				r.recordWrite(write, committed.Conditions[index].Version)
-			}
-		},
-	}
-	importRewind := func(isFinished bool) (*adminpb.ImportRequestsResponse, error) {
-		rewind := command.Rewind{Prefix: r.Prefix, First: r.past.Epoch, End: r.current.Epoch, IsFinished: isFinished}
-		if err := r.nodes.importLaterRewind(ctx, shard, r.current, rewind); err != nil {
-			return nil, err
-		}
-		return r.nodes.importRequests(ctx, shard, &adminpb.ImportRequestsRequest{Requests: encodeRewinds(rewind)})
-	}
-	if err := r.supersedeDroppedWrites(ctx, shard); err != nil {
-		return totals, err
-	}
-	var start *adminpb.ImportRequestsResponse
-	summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) (err error) {
+func (r *reverter) compareShard(ctx context.Context, shard int) (Totals, error) {
+	var changes KeyChanges
+	var totals Totals
+	summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) error {
 		totals.addItem(item)
-		write := command.Write{Key: item.Key, Value: item.Value, Delete: item.Kind == adminpb.ItemKind_ITEM_KIND_ABSENT}
-		if r.report.IsDryRun {
-			r.recordWrite(write, base.Version(item.Version))
-			return nil
-		}
-		if start == nil {
-			if start, err = importRewind(false); err != nil {
-				return err
-			}
-		}
-		if write.Expiry = item.DecodeExpiry(); write.Expiry.IsSet() && item.ExpiryClockMs != nil {
-			// The replica's clock is that of the last stamped entry, which may be as old as the value.
-			write.Expiry.TTL = max(write.Expiry.TTL-max(start.ExpiryClockMs-*item.ExpiryClockMs, 0), 1)
-		}
-		return batch.addWrite(ctx, write, base.Version(item.Version))
+		changes.addWrite(new(r.makeWrite(shard, item)))
+		return nil
 	})
 	if err != nil {
 		return totals, err
@@ -237,12 +223,66 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 	if len(summary.SplitKey) > 0 {
 		r.recordKey(&r.report.Split, summary.SplitKey)
 	}
-	// After a conflict, a key may still have the writes that the others have lost, so the rewind stays unfinished.
-	if err := batch.commit(ctx); err != nil || r.report.IsDryRun || hasConflict {
-		return totals, err
+	r.rewinds.addShard(shard, summary.InstalledRewinds)
+	r.reportChanges(&changes)
+	return totals, nil
+}
+
+func (r *reverter) changeShards(ctx context.Context) (Totals, error) {
+	r.report.IsDryRun, r.report.KeyChanges = false, KeyChanges{}
+	changes := make([]KeyChanges, r.nodes.Client.GetShardCount())
+	stageShard := func(ctx context.Context, shard int) (Totals, error) {
+		err := r.stageShard(ctx, shard, &changes[shard])
+		return r.job.shards[shard].totals, err
 	}
-	_, err = importRewind(true)
-	return totals, err
+	if _, err := r.job.runShards(ctx, &r.Options, "staged", stageShard); err != nil {
+		return Totals{}, err
+	}
+	return r.job.commitShards(ctx, "reverted", func(shard int, conflict *conflictError) error {
+		if conflict != nil {
+			r.recordKey(&r.report.Conflicts, conflict.subject)
+		} else {
+			r.reportChanges(&changes[shard])
+		}
+		return nil
+	})
+}
+
+func (r *reverter) stageShard(ctx context.Context, shard int, changes *KeyChanges) error {
+	stager := r.job.newStager(r.limiter, r.current.Epoch, len(r.job.shards))
+	_, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) error {
+		write := r.makeWrite(shard, item)
+		changes.addWrite(&write)
+		return stager.addWrite(ctx, shard, write)
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.supersedeDroppedWrites(ctx, stager, shard); err != nil {
+		return err
+	}
+	if err := stager.addRewinds(ctx, shard, command.Rewind{Prefix: r.Prefix, First: r.past.Epoch, End: r.current.Epoch, IsFinished: true}); err != nil {
+		return err
+	}
+	return stager.sendParts(ctx)
+}
+
+// makeWrite converts an item of listDifferences.
+func (r *reverter) makeWrite(shard int, item *adminpb.Item) command.RewindWrite {
+	write := command.Write{Key: item.Key, Value: item.Value, Delete: item.Kind == adminpb.ItemKind_ITEM_KIND_ABSENT, Expiry: item.DecodeExpiry()}
+	if write.Expiry.IsSet() {
+		// The replica's clock is that of the last stamped entry, which may be as old as the value.
+		write.Expiry.TTL = max(write.Expiry.TTL-max(r.job.shards[shard].expiryClock.Load()-item.GetExpiryClockMs(), 0), 1)
+	}
+	return command.RewindWrite{Write: write, ReplacedVersion: base.Version(item.Version)}
+}
+
+func (r *reverter) reportChanges(changes *KeyChanges) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.Recreated.addSample(changes.Recreated)
+	r.report.Replaced.addSample(changes.Replaced)
+	r.report.Deleted.addSample(changes.Deleted)
 }
 
 func (r *reverter) listDifferences(attempt *nodeAttempt) (itemStream, error) {
@@ -250,16 +290,4 @@ func (r *reverter) listDifferences(attempt *nodeAttempt) (itemStream, error) {
 		KeepsExpiry: true,
 		Target:      attempt.target, Snapshot: r.current.String(), BaseSnapshot: r.past.String(), Prefix: r.Prefix,
 	})
-}
-
-// recordWrite counts a write of a key that had replacedVersion.
-func (r *reverter) recordWrite(write command.Write, replacedVersion base.Version) {
-	switch {
-	case write.Delete:
-		r.recordKey(&r.report.Deleted, write.Key)
-	case replacedVersion == 0:
-		r.recordKey(&r.report.Recreated, write.Key)
-	default:
-		r.recordKey(&r.report.Replaced, write.Key)
-	}
 }

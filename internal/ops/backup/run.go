@@ -17,6 +17,8 @@ import (
 
 const (
 	minRetryDelay = 50 * time.Millisecond
+	// minEntryConcurrency is the number of shards in progress if each only waits for one small entry, or for an election.
+	minEntryConcurrency = 64
 )
 
 // Options configures Create, Verify, Restore and Revert.
@@ -43,11 +45,15 @@ type Progress struct {
 // shardFunc processes one shard, and returns the totals of what it has processed.
 type shardFunc func(ctx context.Context, shard int) (Totals, error)
 
+func canHoldPrefix(shard, shardCount int, prefix []byte) bool {
+	_, hasTag := topology.FindTag(prefix)
+	return !hasTag || shard == int(topology.ComputeShard(prefix, shardCount))
+}
+
 // restrictToPrefix returns a function that calls run only for the shards that can hold a key with prefix.
 func restrictToPrefix(prefix []byte, shardCount int, run shardFunc) shardFunc {
-	_, hasTag := topology.FindTag(prefix)
 	return func(ctx context.Context, shard int) (Totals, error) {
-		if hasTag && shard != int(topology.ComputeShard(prefix, shardCount)) {
+		if !canHoldPrefix(shard, shardCount, prefix) {
 			return Totals{}, nil
 		}
 		return run(ctx, shard)
@@ -55,16 +61,25 @@ func restrictToPrefix(prefix []byte, shardCount int, run shardFunc) shardFunc {
 }
 
 // runShards returns the sum of the results of run for each shard. It stops at the first error.
-func (o *Options) runShards(
-	ctx context.Context, phase string, shardCount int, run shardFunc,
-) (Totals, error) {
+// An empty phase reports no progress.
+func (o *Options) runShards(ctx context.Context, phase string, shardCount int, run shardFunc) (Totals, error) {
+	shards := make([]int, shardCount)
+	for shard := range shards {
+		shards[shard] = shard
+	}
+	return o.runListedShards(ctx, phase, shards, run)
+}
+
+// runListedShards is runShards for some of the shards.
+func (o *Options) runListedShards(ctx context.Context, phase string, shards []int, run shardFunc) (Totals, error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(o.Concurrency)
 	var mutex sync.Mutex
-	progress := Progress{Phase: phase, ShardCount: shardCount}
+	progress := Progress{Phase: phase, ShardCount: len(shards)}
 	// Consecutive shards share their nodes, so that order would put the whole load on two of them.
 	// The seed is fixed, so that a simulation replays.
-	for _, shard := range rand.New(rand.NewPCG(1, 1)).Perm(shardCount) {
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(shards)) {
+		shard := shards[index]
 		if groupContext.Err() != nil {
 			break
 		}
@@ -76,7 +91,7 @@ func (o *Options) runShards(
 			mutex.Lock()
 			defer mutex.Unlock()
 			progress.FinishedCount++
-			if progress.add(totals); o.ReportProgress != nil {
+			if progress.add(totals); o.ReportProgress != nil && phase != "" {
 				o.ReportProgress(progress)
 			}
 			return nil
@@ -86,6 +101,13 @@ func (o *Options) runShards(
 		return Totals{}, err
 	}
 	return progress.Totals, ctx.Err()
+}
+
+// makeEntryOptions returns a copy of o with at least minEntryConcurrency.
+func (o *Options) makeEntryOptions() *Options {
+	options := *o
+	options.Concurrency = max(o.Concurrency, minEntryConcurrency)
+	return &options
 }
 
 func (o *Options) makeLimiter() *rate.Limiter {

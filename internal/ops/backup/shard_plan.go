@@ -49,14 +49,13 @@ func (p *shardPlan) listExtraKeys() command.Rewinds {
 	return command.CollectRewinds([]command.RequestRecord{{Rewind: &rewind}})
 }
 
-// listRewinds returns rewinds that together cover the epochs of p.rewind. The finished ones follow the key list of
-// listExtraKeys.
-func (p *shardPlan) listRewinds(isFinished bool) (rewinds []command.Rewind) {
-	if isFinished && len(p.extraBounds) > 0 {
+// listRewinds returns rewinds that together cover the epochs of p.rewind. They follow the key list of listExtraKeys.
+func (p *shardPlan) listRewinds() (rewinds []command.Rewind) {
+	if len(p.extraBounds) > 0 {
 		rewinds = append(rewinds, command.Rewind{IsFinished: true, IsInexact: true, Bounds: p.extraBounds})
 	}
 	exact := p.rewind
-	exact.IsFinished, exact.First = isFinished, p.historyStart
+	exact.IsFinished, exact.First = true, p.historyStart
 	if p.historyStart > 0 {
 		inexact := exact
 		inexact.IsInexact, inexact.First, inexact.End = true, 0, p.historyStart

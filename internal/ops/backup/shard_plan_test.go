@@ -11,7 +11,7 @@ import (
 func TestWriteBeforeHistoryStartHasUnknownPresence(t *testing.T) {
 	plan := shardPlan{rewind: command.Rewind{End: 9}, historyStart: 5}
 	var records []command.RequestRecord
-	for _, rewind := range append(plan.listRewinds(false), plan.listRewinds(true)...) {
+	for _, rewind := range plan.listRewinds() {
 		records = append(records, command.RequestRecord{Epoch: 9, Rewind: &rewind})
 	}
 	rewinds, key := command.CollectRewinds(records), []byte("outbox")
@@ -24,7 +24,7 @@ func TestListOfRestoredTagsNeedsNoHistory(t *testing.T) {
 	plan := shardPlan{rewind: command.Rewind{End: 9}, historyStart: 5}
 	plan.limitToTags([]uint64{hashTag([]byte("{restored}a"))})
 	record := command.RequestRecord{Epoch: 9}
-	require.NoError(t, record.DecodeAnnotation(encodeRewinds(plan.listRewinds(true)...)[0].Annotation))
+	require.NoError(t, record.DecodeAnnotation((&command.RequestRecord{Rewind: &plan.listRewinds()[0]}).EncodeAnnotation()))
 	rewinds := command.CollectRewinds([]command.RequestRecord{record})
 	write := command.RequestRecord{Epoch: 4, Result: command.Result{Status: command.StatusApplied}}
 	// A later backup of the shard must restore the same answers.

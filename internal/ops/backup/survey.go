@@ -11,7 +11,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -28,12 +27,17 @@ func (r *restorer) countGroups() int {
 	if !r.comparesTarget() {
 		return r.report.ShardCount
 	}
+	return r.countStagedGroups()
+}
+
+// countStagedGroups puts each shard of the target into one group.
+func (r *restorer) countStagedGroups() int {
 	return computeCommonDivisor(r.report.ShardCount, r.target.GetShardCount())
 }
 
 // runGroups is runShards for the groups that can hold a key with r.Prefix.
-func (r *restorer) runGroups(ctx context.Context, phase string, run shardFunc) (Totals, error) {
-	options, groupCount := r.Options, r.countGroups()
+func (r *restorer) runGroups(ctx context.Context, phase string, groupCount int, run shardFunc) (Totals, error) {
+	options := r.Options
 	if r.ReportProgress != nil {
 		options.ReportProgress = func(progress Progress) { // The user counts the shards of the backup.
 			progress.FinishedCount, progress.ShardCount = progress.FinishedCount*r.report.ShardCount/groupCount, r.report.ShardCount
@@ -41,10 +45,6 @@ func (r *restorer) runGroups(ctx context.Context, phase string, run shardFunc) (
 		}
 	}
 	return options.runShards(ctx, phase, groupCount, restrictToPrefix(r.Prefix, groupCount, run))
-}
-
-func (r *restorer) listSourceShards(group int) []int {
-	return listTargetShards(group, r.countGroups(), r.report.ShardCount)
 }
 
 // visitTargetKeys visits all keys that the target had in group before the restore, without their values. With
@@ -96,7 +96,7 @@ type groupSurvey struct {
 // surveyGroup verifies the files of group, and finds its extra keys and split tags.
 func (r *restorer) surveyGroup(ctx context.Context, group int) (totals Totals, err error) {
 	s := groupSurvey{r, map[uint64]tagUsage{}, map[uint64]bool{}, map[int]map[uint64]bool{}, map[int][]uint64{}}
-	for _, shard := range r.listSourceShards(group) {
+	for _, shard := range listTargetShards(group, r.countGroups(), r.report.ShardCount) {
 		all, err := r.chain.visitKeys(shard, nil, func(item *adminpb.Item) error {
 			if s.addSourceKey(item.Key) {
 				totals.addItem(item)
@@ -121,7 +121,7 @@ func (r *restorer) surveyGroup(ctx context.Context, group int) (totals Totals, e
 		r.plans[shard].rewind.KeptHashes = slices.Sorted(maps.Keys(hashes))
 	}
 	isSplit := func(tag uint64) bool { return s.tags[tag].isSplit() }
-	if r.keepsExtraKeys() && r.nodes.Version >= version.V4 {
+	if r.keepsExtraKeys() {
 		for _, shard := range listTargetShards(group, r.countGroups(), len(r.plans)) {
 			if !slices.ContainsFunc(s.restoredTags[shard], isSplit) {
 				r.plans[shard].limitToTags(s.restoredTags[shard])

@@ -77,8 +77,8 @@ func (r *restorer) isTargetBehind(ctx context.Context, m *manifest) (bool, error
 	}
 	var isBehind atomic.Bool
 	err := r.runTargetShards(ctx, "compared the versions of", func(ctx context.Context, shard int) (Totals, error) {
-		response, err := r.nodes.importRequests(ctx, shard, &adminpb.ImportRequestsRequest{})
-		if version := response.GetVersion(); version != 0 && version <= max(m.Shards[shard].Version, uint64(floorVersion)) {
+		response, err := r.nodes.raiseTerm(ctx, shard, &adminpb.RaiseTermRequest{})
+		if err == nil && response.Version <= max(m.Shards[shard].Version, uint64(floorVersion)) {
 			isBehind.Store(true)
 		}
 		return Totals{}, err
@@ -104,16 +104,14 @@ func (r *restorer) raiseVersions(ctx context.Context) error {
 
 // raiseTerm makes each step smaller than the skip of a promotion, and starts it once the previous one is in both sites.
 func (r *restorer) raiseTerm(ctx context.Context, shard int) error {
-	request := &adminpb.ImportRequestsRequest{MinTerm: r.minTerm}
+	request := &adminpb.RaiseTermRequest{MinTerm: r.minTerm}
 	if r.raisesInSteps {
 		request.MinTerm = 0
 	}
 	for {
-		switch response, err := r.nodes.importRequests(ctx, shard, request); {
+		switch response, err := r.nodes.raiseTerm(ctx, shard, request); {
 		case err != nil || request.MinTerm == r.minTerm:
 			return err
-		case response.Term == 0: // A binary of cluster version 3 names no step.
-			request.MinTerm = r.minTerm
 		case response.MaxSafeTerm > response.Term:
 			request.MinTerm = min(response.MaxSafeTerm, r.minTerm)
 		case response.Term >= r.floorTerm:
@@ -122,6 +120,17 @@ func (r *restorer) raiseTerm(ctx context.Context, shard int) error {
 			return ErrNotInSync
 		}
 	}
+}
+
+// raiseTerm sets request.Target.
+func (f *nodeCaller) raiseTerm(ctx context.Context, shard int, request *adminpb.RaiseTermRequest) (response *adminpb.RaiseTermResponse, err error) {
+	err = f.callLeader(ctx, shard, func(attempt *nodeAttempt) (err error) {
+		request.Target = attempt.target
+		response, err = attempt.client.RaiseTerm(attempt.ctx, request)
+		return err
+	})
+	f.observeStateID(response.GetStateId())
+	return response, err
 }
 
 // computeFloorTerm returns a Raft term whose versions exceed all that the cluster of m has issued.

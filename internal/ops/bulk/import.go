@@ -35,6 +35,8 @@ type Options struct {
 	// ReportProgress is called after each batch.
 	ReportProgress func(Summary)
 	ReportConflict func(Line)
+	// PrepareShards, unless it is nil, takes the shards of each batch before their first operation.
+	PrepareShards func(ctx context.Context, shards []int) error
 }
 
 // Summary counts the lines up to LastLine, all of which are processed. After an error, some later ones may be too.
@@ -104,6 +106,15 @@ func (i *importer) addLine(ctx context.Context, line Line) error {
 func (i *importer) commitBatch(ctx context.Context) error {
 	if len(i.lines) == 0 {
 		return nil
+	}
+	if i.PrepareShards != nil {
+		shards := make([]int, len(i.lines))
+		for index, line := range i.lines {
+			shards[index] = int(i.target.ComputeShard(line.Key))
+		}
+		if err := i.PrepareShards(ctx, shards); err != nil {
+			return err
+		}
 	}
 	if i.generation == 0 {
 		// The client's first shard map may come from a site that an earlier promotion has fenced.

@@ -117,3 +117,13 @@ func (x *Index) IterateTransactions(yield func(*reconcile.Transaction, error) bo
 		}
 	}
 }
+
+// ListShards returns the shards that have a transaction.
+func (x *Index) ListShards() (shards []int) {
+	for shard, runs := range x.runsByShard {
+		if len(runs) > 0 {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/net/inputage"
+	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -34,6 +35,9 @@ var errExpiryDropped = errors.New("the shard has keys with a ttl, which an earli
 
 // errRequestsLost refuses a backup that has writes without their request IDs, so that a retry would apply again after its restore.
 var errRequestsLost = errors.New("a salvage has dropped request IDs that clients may still retry")
+
+// errRewindsIgnored refuses a caller that cannot tell whether its snapshot has a restore or a revert in only some shards.
+var errRewindsIgnored = errors.New("the shard has had a restore or a revert, which an earlier twinkv binary cannot check: use the binary of the nodes")
 
 type exportStream = grpc.ServerStreamingServer[adminpb.CopyShardResponse]
 
@@ -78,7 +82,13 @@ type shardExport struct {
 // CopyShard implements adminpb.BackupServer.
 func (s *backupService) CopyShard(request *adminpb.CopyShardRequest, stream exportStream) error {
 	s.auditor.reportAccess(stream.Context(), "CopyShard")
-	return s.runExport(request, stream, (*shardExport).copyShard)
+	return s.runExport(request, stream, func(e *shardExport) error {
+		isInSeveralShards := func(rewind *adminpb.InstalledRewind) bool { return rewind.ShardCount > 1 }
+		if rpc.GetCallerVersion(stream.Context()) < version.V5 && slices.ContainsFunc(e.summary.InstalledRewinds.Rewinds, isInSeveralShards) {
+			return errRewindsIgnored
+		}
+		return e.copyShard()
+	})
 }
 
 // ListDifferences implements adminpb.BackupServer.
@@ -144,9 +154,10 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 		encoder: adminpb.AcquirePageEncoder(), pacer: s.pacer, chargedTime: readThreadTime(),
 		refusesExpiry: !request.KeepsExpiry && s.node.GetTopology().ClusterVersion >= version.V4,
 	}
+	export.summary.InstalledRewinds = encodeInstalledRewinds(view)
 	defer adminpb.ReleasePageEncoder(export.encoder)
 	switch err := run(export); {
-	case errors.Is(err, errExpiryDropped), errors.Is(err, errRequestsLost):
+	case errors.Is(err, errExpiryDropped), errors.Is(err, errRequestsLost), errors.Is(err, errRewindsIgnored):
 		return status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, kv.ErrHistoryExpired):
 		return status.Error(codes.OutOfRange, err.Error())

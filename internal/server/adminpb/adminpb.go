@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	// MaxImportedRequestCount bounds ImportRequestsRequest.Requests.
-	MaxImportedRequestCount = 1000
-	// MaxRestoreTerm bounds ImportRequestsRequest.MinTerm. It leaves 2^24 elections before 32 bits overflow.
+	// MaxRestoreTerm bounds RaiseTermRequest.MinTerm. It leaves 2^24 elections before 32 bits overflow.
 	MaxRestoreTerm = math.MaxUint32 - 1<<24
 	// HistoryHoldDuration is how long one call of HoldHistory lasts.
 	HistoryHoldDuration = time.Minute

@@ -483,15 +483,16 @@ type CopySummary struct {
 	NewestRequestPeriod uint32 `protobuf:"varint,4,opt,name=newest_request_period,json=newestRequestPeriod,proto3" json:"newest_request_period,omitempty"`
 	// For ListDifferences: a key outside the prefix that a transaction may have written together with one inside it.
 	SplitKey []byte `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
-	// For ListDifferences: at base_snapshot, a restore, a revert or a reapplication had changed only some of the keys.
+	// For ListDifferences: at base_snapshot, a command of cluster version 4 or earlier had changed only some of the keys.
 	HasUnfinishedRewind bool `protobuf:"varint,6,opt,name=has_unfinished_rewind,json=hasUnfinishedRewind,proto3" json:"has_unfinished_rewind,omitempty"`
-	// For ListDifferences: at snapshot, a restore or a revert has changed only some of the keys.
+	// For ListDifferences: the same holds at snapshot, for a restore or a revert.
 	IsPartlyRewound bool `protobuf:"varint,20,opt,name=is_partly_rewound,json=isPartlyRewound,proto3" json:"is_partly_rewound,omitempty"`
 	// For CopyShard: the bounds of the copied snapshots that have only some parts of a reapplied transaction, or zero.
 	FirstPartialEpoch uint64 `protobuf:"varint,8,opt,name=first_partial_epoch,json=firstPartialEpoch,proto3" json:"first_partial_epoch,omitempty"`
 	LastPartialEpoch  uint64 `protobuf:"varint,9,opt,name=last_partial_epoch,json=lastPartialEpoch,proto3" json:"last_partial_epoch,omitempty"`
 	// For lists_deleted_keys: the list lacks the deletes before this epoch, which requests that a client may retry precede.
-	HistoryStartEpoch uint64 `protobuf:"varint,7,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
+	HistoryStartEpoch uint64            `protobuf:"varint,7,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
+	InstalledRewinds  *InstalledRewinds `protobuf:"bytes,10,opt,name=installed_rewinds,json=installedRewinds,proto3" json:"installed_rewinds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -594,6 +595,13 @@ func (x *CopySummary) GetHistoryStartEpoch() uint64 {
 		return x.HistoryStartEpoch
 	}
 	return 0
+}
+
+func (x *CopySummary) GetInstalledRewinds() *InstalledRewinds {
+	if x != nil {
+		return x.InstalledRewinds
+	}
+	return nil
 }
 
 type ListSnapshotsResponse struct {
@@ -1270,32 +1278,29 @@ func (x *Request) GetAnnotation() []byte {
 	return nil
 }
 
-type ImportKeysRequest struct {
+type SubmitJobRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	// An encoded command.Command without additions. Its request ID makes the call idempotent.
-	Command []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	// Unless it is zero, the epoch of the snapshot that has the versions of the conditions. Any later write or delete of
-	// such a key is then listed in conflict_indexes, even if the key is absent again.
-	SnapshotEpoch uint64 `protobuf:"varint,3,opt,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"`
+	// An encoded command.JobCommand for a command.JobRewind.
+	Command       []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ImportKeysRequest) Reset() {
-	*x = ImportKeysRequest{}
+func (x *SubmitJobRequest) Reset() {
+	*x = SubmitJobRequest{}
 	mi := &file_internal_server_adminpb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ImportKeysRequest) String() string {
+func (x *SubmitJobRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ImportKeysRequest) ProtoMessage() {}
+func (*SubmitJobRequest) ProtoMessage() {}
 
-func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
+func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_server_adminpb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1307,55 +1312,54 @@ func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
-func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
+func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
 	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *ImportKeysRequest) GetTarget() *ShardTarget {
+func (x *SubmitJobRequest) GetTarget() *ShardTarget {
 	if x != nil {
 		return x.Target
 	}
 	return nil
 }
 
-func (x *ImportKeysRequest) GetCommand() []byte {
+func (x *SubmitJobRequest) GetCommand() []byte {
 	if x != nil {
 		return x.Command
 	}
 	return nil
 }
 
-func (x *ImportKeysRequest) GetSnapshotEpoch() uint64 {
-	if x != nil {
-		return x.SnapshotEpoch
-	}
-	return 0
-}
-
-type ImportKeysResponse struct {
+type SubmitJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The indexes of the changed conditions, in ascending order. Nothing was written unless it is empty.
-	ConflictIndexes []uint32 `protobuf:"varint,1,rep,packed,name=conflict_indexes,json=conflictIndexes,proto3" json:"conflict_indexes,omitempty"`
-	StateId         uint64   `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The command.Status of the job. The call waits for some seconds while that is running.
+	Status uint32 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
+	// The key or the request ID that has failed the validation.
+	Conflict []byte `protobuf:"bytes,2,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	StateId  uint64 `protobuf:"varint,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// The leader's reading of the shard's expiry clock.
+	ExpiryClockMs int64 `protobuf:"varint,4,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
+	// A salvage has followed the job's commit.
+	IsSalvaged    bool `protobuf:"varint,5,opt,name=is_salvaged,json=isSalvaged,proto3" json:"is_salvaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ImportKeysResponse) Reset() {
-	*x = ImportKeysResponse{}
+func (x *SubmitJobResponse) Reset() {
+	*x = SubmitJobResponse{}
 	mi := &file_internal_server_adminpb_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ImportKeysResponse) String() string {
+func (x *SubmitJobResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ImportKeysResponse) ProtoMessage() {}
+func (*SubmitJobResponse) ProtoMessage() {}
 
-func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
+func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_server_adminpb_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1367,171 +1371,362 @@ func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
-func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
+func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
 	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *ImportKeysResponse) GetConflictIndexes() []uint32 {
+func (x *SubmitJobResponse) GetStatus() uint32 {
 	if x != nil {
-		return x.ConflictIndexes
+		return x.Status
+	}
+	return 0
+}
+
+func (x *SubmitJobResponse) GetConflict() []byte {
+	if x != nil {
+		return x.Conflict
 	}
 	return nil
 }
 
-func (x *ImportKeysResponse) GetStateId() uint64 {
+func (x *SubmitJobResponse) GetStateId() uint64 {
 	if x != nil {
 		return x.StateId
 	}
 	return 0
 }
 
-type ImportRequestsRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	// The shard first raises the lower 32 bits of its Raft term to this value, and thereby all later versions.
-	MinTerm  uint32     `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
-	Requests []*Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
-	// The command.Command.RestoreEpoch of a restore, and zero in a revert. It is ignored below cluster version 4.
-	StartEpoch    uint64 `protobuf:"varint,4,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ImportRequestsRequest) Reset() {
-	*x = ImportRequestsRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ImportRequestsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ImportRequestsRequest) ProtoMessage() {}
-
-func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ImportRequestsRequest.ProtoReflect.Descriptor instead.
-func (*ImportRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *ImportRequestsRequest) GetTarget() *ShardTarget {
-	if x != nil {
-		return x.Target
-	}
-	return nil
-}
-
-func (x *ImportRequestsRequest) GetMinTerm() uint32 {
-	if x != nil {
-		return x.MinTerm
-	}
-	return 0
-}
-
-func (x *ImportRequestsRequest) GetRequests() []*Request {
-	if x != nil {
-		return x.Requests
-	}
-	return nil
-}
-
-func (x *ImportRequestsRequest) GetStartEpoch() uint64 {
-	if x != nil {
-		return x.StartEpoch
-	}
-	return 0
-}
-
-type ImportRequestsResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	StateId uint64                 `protobuf:"varint,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	// The leader's reading of the shard's expiry clock.
-	ExpiryClockMs int64 `protobuf:"varint,2,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
-	// The lower 32 bits of the leader's term.
-	Term uint32 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// The highest min_term whose loss in a promotion would lower no version.
-	MaxSafeTerm uint32 `protobuf:"varint,4,opt,name=max_safe_term,json=maxSafeTerm,proto3" json:"max_safe_term,omitempty"`
-	// The version of the committed entry. A binary of cluster version 3 leaves it zero.
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ImportRequestsResponse) Reset() {
-	*x = ImportRequestsResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ImportRequestsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ImportRequestsResponse) ProtoMessage() {}
-
-func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ImportRequestsResponse.ProtoReflect.Descriptor instead.
-func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *ImportRequestsResponse) GetStateId() uint64 {
-	if x != nil {
-		return x.StateId
-	}
-	return 0
-}
-
-func (x *ImportRequestsResponse) GetExpiryClockMs() int64 {
+func (x *SubmitJobResponse) GetExpiryClockMs() int64 {
 	if x != nil {
 		return x.ExpiryClockMs
 	}
 	return 0
 }
 
-func (x *ImportRequestsResponse) GetTerm() uint32 {
+func (x *SubmitJobResponse) GetIsSalvaged() bool {
+	if x != nil {
+		return x.IsSalvaged
+	}
+	return false
+}
+
+type RaiseTermRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// The shard first raises the lower 32 bits of its Raft term to this value, and thereby all later versions.
+	MinTerm       uint32 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseTermRequest) Reset() {
+	*x = RaiseTermRequest{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseTermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseTermRequest) ProtoMessage() {}
+
+func (x *RaiseTermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseTermRequest.ProtoReflect.Descriptor instead.
+func (*RaiseTermRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RaiseTermRequest) GetTarget() *ShardTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *RaiseTermRequest) GetMinTerm() uint32 {
+	if x != nil {
+		return x.MinTerm
+	}
+	return 0
+}
+
+type RaiseTermResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StateId uint64                 `protobuf:"varint,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// The lower 32 bits of the leader's term.
+	Term uint32 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The highest min_term whose loss in a promotion would lower no version.
+	MaxSafeTerm uint32 `protobuf:"varint,3,opt,name=max_safe_term,json=maxSafeTerm,proto3" json:"max_safe_term,omitempty"`
+	// The version of the shard's last applied entry.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseTermResponse) Reset() {
+	*x = RaiseTermResponse{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseTermResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseTermResponse) ProtoMessage() {}
+
+func (x *RaiseTermResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseTermResponse.ProtoReflect.Descriptor instead.
+func (*RaiseTermResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RaiseTermResponse) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *RaiseTermResponse) GetTerm() uint32 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *ImportRequestsResponse) GetMaxSafeTerm() uint32 {
+func (x *RaiseTermResponse) GetMaxSafeTerm() uint32 {
 	if x != nil {
 		return x.MaxSafeTerm
 	}
 	return 0
 }
 
-func (x *ImportRequestsResponse) GetVersion() uint64 {
+func (x *RaiseTermResponse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+// LossMarker changes whenever a shard may lose committed writes.
+type LossMarker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It rises at each promotion and forced recovery.
+	RecoveryNumber uint32 `protobuf:"varint,1,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	// The log index of the last salvage, or zero.
+	SalvageIndex  uint64 `protobuf:"varint,2,opt,name=salvage_index,json=salvageIndex,proto3" json:"salvage_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossMarker) Reset() {
+	*x = LossMarker{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossMarker) ProtoMessage() {}
+
+func (x *LossMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossMarker.ProtoReflect.Descriptor instead.
+func (*LossMarker) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LossMarker) GetRecoveryNumber() uint32 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *LossMarker) GetSalvageIndex() uint64 {
+	if x != nil {
+		return x.SalvageIndex
+	}
+	return 0
+}
+
+// InstalledRewinds are the latest restores and reverts of one shard.
+type InstalledRewinds struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rewinds []*InstalledRewind     `protobuf:"bytes,1,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
+	// The list may lack those with a commit_epoch up to this one.
+	ForgottenEpoch uint64 `protobuf:"varint,2,opt,name=forgotten_epoch,json=forgottenEpoch,proto3" json:"forgotten_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InstalledRewinds) Reset() {
+	*x = InstalledRewinds{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstalledRewinds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstalledRewinds) ProtoMessage() {}
+
+func (x *InstalledRewinds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstalledRewinds.ProtoReflect.Descriptor instead.
+func (*InstalledRewinds) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *InstalledRewinds) GetRewinds() []*InstalledRewind {
+	if x != nil {
+		return x.Rewinds
+	}
+	return nil
+}
+
+func (x *InstalledRewinds) GetForgottenEpoch() uint64 {
+	if x != nil {
+		return x.ForgottenEpoch
+	}
+	return 0
+}
+
+type InstalledRewind struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	JobId  uint64                 `protobuf:"fixed64,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Prefix []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The fields of the command.RewindDescriptor. A revert that `dr reconcile apply` has put back has no shard_count and no job_id.
+	TargetEpoch uint64 `protobuf:"varint,3,opt,name=target_epoch,json=targetEpoch,proto3" json:"target_epoch,omitempty"`
+	ShardCount  uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The command.RewindPart.ComparedEpoch.
+	ComparedEpoch uint64 `protobuf:"varint,5,opt,name=compared_epoch,json=comparedEpoch,proto3" json:"compared_epoch,omitempty"`
+	// The snapshots with a higher epoch have all its writes in this shard, and the others none.
+	CommitEpoch   uint64 `protobuf:"varint,6,opt,name=commit_epoch,json=commitEpoch,proto3" json:"commit_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstalledRewind) Reset() {
+	*x = InstalledRewind{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstalledRewind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstalledRewind) ProtoMessage() {}
+
+func (x *InstalledRewind) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstalledRewind.ProtoReflect.Descriptor instead.
+func (*InstalledRewind) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *InstalledRewind) GetJobId() uint64 {
+	if x != nil {
+		return x.JobId
+	}
+	return 0
+}
+
+func (x *InstalledRewind) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *InstalledRewind) GetTargetEpoch() uint64 {
+	if x != nil {
+		return x.TargetEpoch
+	}
+	return 0
+}
+
+func (x *InstalledRewind) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *InstalledRewind) GetComparedEpoch() uint64 {
+	if x != nil {
+		return x.ComparedEpoch
+	}
+	return 0
+}
+
+func (x *InstalledRewind) GetCommitEpoch() uint64 {
+	if x != nil {
+		return x.CommitEpoch
 	}
 	return 0
 }
@@ -1565,7 +1760,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\tkey_count\x18\x02 \x01(\x03R\bkeyCount\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x03R\frequestCount\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\xd0\x03\n" +
+	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\x9e\x04\n" +
 	"\vCopySummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x122\n" +
@@ -1576,7 +1771,9 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x11is_partly_rewound\x18\x14 \x01(\bR\x0fisPartlyRewound\x12.\n" +
 	"\x13first_partial_epoch\x18\b \x01(\x04R\x11firstPartialEpoch\x12,\n" +
 	"\x12last_partial_epoch\x18\t \x01(\x04R\x10lastPartialEpoch\x12.\n" +
-	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"5\n" +
+	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\x12L\n" +
+	"\x11installed_rewinds\x18\n" +
+	" \x01(\v2\x1f.twinkv.backup.InstalledRewindsR\x10installedRewinds\"5\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
 	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"-\n" +
 	"\x0fSnapshotRequest\x12\x1a\n" +
@@ -1621,26 +1818,40 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"annotation\x18\b \x01(\fR\n" +
 	"annotationB\x13\n" +
-	"\x11_failed_condition\"\x88\x01\n" +
-	"\x11ImportKeysRequest\x122\n" +
+	"\x11_failed_condition\"`\n" +
+	"\x10SubmitJobRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\x12%\n" +
-	"\x0esnapshot_epoch\x18\x03 \x01(\x04R\rsnapshotEpoch\"Z\n" +
-	"\x12ImportKeysResponse\x12)\n" +
-	"\x10conflict_indexes\x18\x01 \x03(\rR\x0fconflictIndexes\x12\x19\n" +
-	"\bstate_id\x18\x02 \x01(\x04R\astateId\"\xbb\x01\n" +
-	"\x15ImportRequestsRequest\x122\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\"\xab\x01\n" +
+	"\x11SubmitJobResponse\x12\x16\n" +
+	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
+	"\bconflict\x18\x02 \x01(\fR\bconflict\x12\x19\n" +
+	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12&\n" +
+	"\x0fexpiry_clock_ms\x18\x04 \x01(\x03R\rexpiryClockMs\x12\x1f\n" +
+	"\vis_salvaged\x18\x05 \x01(\bR\n" +
+	"isSalvaged\"a\n" +
+	"\x10RaiseTermRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +
-	"\bmin_term\x18\x02 \x01(\rR\aminTerm\x122\n" +
-	"\brequests\x18\x03 \x03(\v2\x16.twinkv.backup.RequestR\brequests\x12\x1f\n" +
-	"\vstart_epoch\x18\x04 \x01(\x04R\n" +
-	"startEpoch\"\xad\x01\n" +
-	"\x16ImportRequestsResponse\x12\x19\n" +
-	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12&\n" +
-	"\x0fexpiry_clock_ms\x18\x02 \x01(\x03R\rexpiryClockMs\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\rR\x04term\x12\"\n" +
-	"\rmax_safe_term\x18\x04 \x01(\rR\vmaxSafeTerm\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion*W\n" +
+	"\bmin_term\x18\x02 \x01(\rR\aminTerm\"\x80\x01\n" +
+	"\x11RaiseTermResponse\x12\x19\n" +
+	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\rR\x04term\x12\"\n" +
+	"\rmax_safe_term\x18\x03 \x01(\rR\vmaxSafeTerm\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"Z\n" +
+	"\n" +
+	"LossMarker\x12'\n" +
+	"\x0frecovery_number\x18\x01 \x01(\rR\x0erecoveryNumber\x12#\n" +
+	"\rsalvage_index\x18\x02 \x01(\x04R\fsalvageIndex\"u\n" +
+	"\x10InstalledRewinds\x128\n" +
+	"\arewinds\x18\x01 \x03(\v2\x1e.twinkv.backup.InstalledRewindR\arewinds\x12'\n" +
+	"\x0fforgotten_epoch\x18\x02 \x01(\x04R\x0eforgottenEpoch\"\xce\x01\n" +
+	"\x0fInstalledRewind\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\x06R\x05jobId\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12!\n" +
+	"\ftarget_epoch\x18\x03 \x01(\x04R\vtargetEpoch\x12\x1f\n" +
+	"\vshard_count\x18\x04 \x01(\rR\n" +
+	"shardCount\x12%\n" +
+	"\x0ecompared_epoch\x18\x05 \x01(\x04R\rcomparedEpoch\x12!\n" +
+	"\fcommit_epoch\x18\x06 \x01(\x04R\vcommitEpoch*W\n" +
 	"\vCopyContent\x12\x15\n" +
 	"\x11COPY_CONTENT_FULL\x10\x00\x12\x15\n" +
 	"\x11COPY_CONTENT_KEYS\x10\x01\x12\x1a\n" +
@@ -1653,7 +1864,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\bItemKind\x12\x13\n" +
 	"\x0fITEM_KIND_VALUE\x10\x00\x12\x14\n" +
 	"\x10ITEM_KIND_ABSENT\x10\x01\x12\x17\n" +
-	"\x13ITEM_KIND_UNCHANGED\x10\x022\xe0\a\n" +
+	"\x13ITEM_KIND_UNCHANGED\x10\x022\xf1\b\n" +
 	"\x06Backup\x12P\n" +
 	"\tCopyShard\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12O\n" +
@@ -1663,10 +1874,11 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x10DescribeSnapshot\x12\x1e.twinkv.backup.SnapshotRequest\x1a'.twinkv.backup.DescribeSnapshotResponse\x12o\n" +
 	"\x14FindRetainedSnapshot\x12*.twinkv.backup.FindRetainedSnapshotRequest\x1a+.twinkv.backup.FindRetainedSnapshotResponse\x12T\n" +
 	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12T\n" +
-	"\vPauseExpiry\x12!.twinkv.backup.PauseExpiryRequest\x1a\".twinkv.backup.PauseExpiryResponse\x12Q\n" +
-	"\n" +
-	"ImportKeys\x12 .twinkv.backup.ImportKeysRequest\x1a!.twinkv.backup.ImportKeysResponse\x12]\n" +
-	"\x0eImportRequests\x12$.twinkv.backup.ImportRequestsRequest\x1a%.twinkv.backup.ImportRequestsResponseB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
+	"\vPauseExpiry\x12!.twinkv.backup.PauseExpiryRequest\x1a\".twinkv.backup.PauseExpiryResponse\x12N\n" +
+	"\tSubmitJob\x12\x1f.twinkv.backup.SubmitJobRequest\x1a .twinkv.backup.SubmitJobResponse\x12N\n" +
+	"\tRaiseTerm\x12\x1f.twinkv.backup.RaiseTermRequest\x1a .twinkv.backup.RaiseTermResponse\x12G\n" +
+	"\x0eReadLossMarker\x12\x1a.twinkv.backup.ShardTarget\x1a\x19.twinkv.backup.LossMarker\x12X\n" +
+	"\x14ListInstalledRewinds\x12\x1f.twinkv.backup.CopyShardRequest\x1a\x1f.twinkv.backup.InstalledRewindsB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
 
 var (
 	file_internal_server_adminpb_backup_proto_rawDescOnce sync.Once
@@ -1681,7 +1893,7 @@ func file_internal_server_adminpb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_server_adminpb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_server_adminpb_backup_proto_goTypes = []any{
 	(CopyContent)(0),                     // 0: twinkv.backup.CopyContent
 	(SnapshotEvidence)(0),                // 1: twinkv.backup.SnapshotEvidence
@@ -1703,10 +1915,13 @@ var file_internal_server_adminpb_backup_proto_goTypes = []any{
 	(*PauseExpiryResponse)(nil),          // 17: twinkv.backup.PauseExpiryResponse
 	(*Item)(nil),                         // 18: twinkv.backup.Item
 	(*Request)(nil),                      // 19: twinkv.backup.Request
-	(*ImportKeysRequest)(nil),            // 20: twinkv.backup.ImportKeysRequest
-	(*ImportKeysResponse)(nil),           // 21: twinkv.backup.ImportKeysResponse
-	(*ImportRequestsRequest)(nil),        // 22: twinkv.backup.ImportRequestsRequest
-	(*ImportRequestsResponse)(nil),       // 23: twinkv.backup.ImportRequestsResponse
+	(*SubmitJobRequest)(nil),             // 20: twinkv.backup.SubmitJobRequest
+	(*SubmitJobResponse)(nil),            // 21: twinkv.backup.SubmitJobResponse
+	(*RaiseTermRequest)(nil),             // 22: twinkv.backup.RaiseTermRequest
+	(*RaiseTermResponse)(nil),            // 23: twinkv.backup.RaiseTermResponse
+	(*LossMarker)(nil),                   // 24: twinkv.backup.LossMarker
+	(*InstalledRewinds)(nil),             // 25: twinkv.backup.InstalledRewinds
+	(*InstalledRewind)(nil),              // 26: twinkv.backup.InstalledRewind
 }
 var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
 	3,  // 0: twinkv.backup.CopyShardRequest.target:type_name -> twinkv.backup.ShardTarget
@@ -1714,41 +1929,46 @@ var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
 	7,  // 2: twinkv.backup.CopyShardResponse.summary:type_name -> twinkv.backup.CopySummary
 	6,  // 3: twinkv.backup.CopyShardResponse.page:type_name -> twinkv.backup.FilePage
 	0,  // 4: twinkv.backup.CopySummary.content:type_name -> twinkv.backup.CopyContent
-	1,  // 5: twinkv.backup.DescribeSnapshotResponse.evidence:type_name -> twinkv.backup.SnapshotEvidence
-	3,  // 6: twinkv.backup.FindRetainedSnapshotRequest.target:type_name -> twinkv.backup.ShardTarget
-	3,  // 7: twinkv.backup.PauseExpiryRequest.target:type_name -> twinkv.backup.ShardTarget
-	19, // 8: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
-	2,  // 9: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
-	3,  // 10: twinkv.backup.ImportKeysRequest.target:type_name -> twinkv.backup.ShardTarget
-	3,  // 11: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
-	19, // 12: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
-	4,  // 13: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
-	4,  // 14: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
-	4,  // 15: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
-	4,  // 16: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
-	9,  // 17: twinkv.backup.Backup.RegisterBackup:input_type -> twinkv.backup.SnapshotRequest
-	9,  // 18: twinkv.backup.Backup.DescribeSnapshot:input_type -> twinkv.backup.SnapshotRequest
-	12, // 19: twinkv.backup.Backup.FindRetainedSnapshot:input_type -> twinkv.backup.FindRetainedSnapshotRequest
-	14, // 20: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
-	16, // 21: twinkv.backup.Backup.PauseExpiry:input_type -> twinkv.backup.PauseExpiryRequest
-	20, // 22: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
-	22, // 23: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
-	5,  // 24: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
-	5,  // 25: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
-	5,  // 26: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
-	8,  // 27: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
-	10, // 28: twinkv.backup.Backup.RegisterBackup:output_type -> twinkv.backup.RegisterBackupResponse
-	11, // 29: twinkv.backup.Backup.DescribeSnapshot:output_type -> twinkv.backup.DescribeSnapshotResponse
-	13, // 30: twinkv.backup.Backup.FindRetainedSnapshot:output_type -> twinkv.backup.FindRetainedSnapshotResponse
-	15, // 31: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
-	17, // 32: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
-	21, // 33: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
-	23, // 34: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
-	24, // [24:35] is the sub-list for method output_type
-	13, // [13:24] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	25, // 5: twinkv.backup.CopySummary.installed_rewinds:type_name -> twinkv.backup.InstalledRewinds
+	1,  // 6: twinkv.backup.DescribeSnapshotResponse.evidence:type_name -> twinkv.backup.SnapshotEvidence
+	3,  // 7: twinkv.backup.FindRetainedSnapshotRequest.target:type_name -> twinkv.backup.ShardTarget
+	3,  // 8: twinkv.backup.PauseExpiryRequest.target:type_name -> twinkv.backup.ShardTarget
+	19, // 9: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
+	2,  // 10: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
+	3,  // 11: twinkv.backup.SubmitJobRequest.target:type_name -> twinkv.backup.ShardTarget
+	3,  // 12: twinkv.backup.RaiseTermRequest.target:type_name -> twinkv.backup.ShardTarget
+	26, // 13: twinkv.backup.InstalledRewinds.rewinds:type_name -> twinkv.backup.InstalledRewind
+	4,  // 14: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
+	4,  // 15: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
+	4,  // 16: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
+	4,  // 17: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
+	9,  // 18: twinkv.backup.Backup.RegisterBackup:input_type -> twinkv.backup.SnapshotRequest
+	9,  // 19: twinkv.backup.Backup.DescribeSnapshot:input_type -> twinkv.backup.SnapshotRequest
+	12, // 20: twinkv.backup.Backup.FindRetainedSnapshot:input_type -> twinkv.backup.FindRetainedSnapshotRequest
+	14, // 21: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
+	16, // 22: twinkv.backup.Backup.PauseExpiry:input_type -> twinkv.backup.PauseExpiryRequest
+	20, // 23: twinkv.backup.Backup.SubmitJob:input_type -> twinkv.backup.SubmitJobRequest
+	22, // 24: twinkv.backup.Backup.RaiseTerm:input_type -> twinkv.backup.RaiseTermRequest
+	3,  // 25: twinkv.backup.Backup.ReadLossMarker:input_type -> twinkv.backup.ShardTarget
+	4,  // 26: twinkv.backup.Backup.ListInstalledRewinds:input_type -> twinkv.backup.CopyShardRequest
+	5,  // 27: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	5,  // 28: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
+	5,  // 29: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
+	8,  // 30: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
+	10, // 31: twinkv.backup.Backup.RegisterBackup:output_type -> twinkv.backup.RegisterBackupResponse
+	11, // 32: twinkv.backup.Backup.DescribeSnapshot:output_type -> twinkv.backup.DescribeSnapshotResponse
+	13, // 33: twinkv.backup.Backup.FindRetainedSnapshot:output_type -> twinkv.backup.FindRetainedSnapshotResponse
+	15, // 34: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
+	17, // 35: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
+	21, // 36: twinkv.backup.Backup.SubmitJob:output_type -> twinkv.backup.SubmitJobResponse
+	23, // 37: twinkv.backup.Backup.RaiseTerm:output_type -> twinkv.backup.RaiseTermResponse
+	24, // 38: twinkv.backup.Backup.ReadLossMarker:output_type -> twinkv.backup.LossMarker
+	25, // 39: twinkv.backup.Backup.ListInstalledRewinds:output_type -> twinkv.backup.InstalledRewinds
+	27, // [27:40] is the sub-list for method output_type
+	14, // [14:27] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_adminpb_backup_proto_init() }
@@ -1764,7 +1984,7 @@ func file_internal_server_adminpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_backup_proto_rawDesc), len(file_internal_server_adminpb_backup_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

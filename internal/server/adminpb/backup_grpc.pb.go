@@ -28,8 +28,10 @@ const (
 	Backup_FindRetainedSnapshot_FullMethodName = "/twinkv.backup.Backup/FindRetainedSnapshot"
 	Backup_HoldHistory_FullMethodName          = "/twinkv.backup.Backup/HoldHistory"
 	Backup_PauseExpiry_FullMethodName          = "/twinkv.backup.Backup/PauseExpiry"
-	Backup_ImportKeys_FullMethodName           = "/twinkv.backup.Backup/ImportKeys"
-	Backup_ImportRequests_FullMethodName       = "/twinkv.backup.Backup/ImportRequests"
+	Backup_SubmitJob_FullMethodName            = "/twinkv.backup.Backup/SubmitJob"
+	Backup_RaiseTerm_FullMethodName            = "/twinkv.backup.Backup/RaiseTerm"
+	Backup_ReadLossMarker_FullMethodName       = "/twinkv.backup.Backup/ReadLossMarker"
+	Backup_ListInstalledRewinds_FullMethodName = "/twinkv.backup.Backup/ListInstalledRewinds"
 )
 
 // BackupClient is the client API for Backup service.
@@ -37,8 +39,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Backup exports and imports the data of one storage node's shards. UNAVAILABLE means retry at another replica, and
-// OUT_OF_RANGE that this replica no longer has the history of a snapshot. ABORTED means that an import conflicts with
-// the write of a client.
+// OUT_OF_RANGE that this replica no longer has the history of a snapshot.
 type BackupClient interface {
 	// CopyShard streams the keys of a shard at a snapshot, in order, and then its request IDs. Any replica serves it.
 	// The last response has the summary.
@@ -60,11 +61,14 @@ type BackupClient interface {
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
 	// PauseExpiry keeps the node from removing expired keys for ten seconds, which would conflict with a restore or a revert.
 	PauseExpiry(ctx context.Context, in *PauseExpiryRequest, opts ...grpc.CallOption) (*PauseExpiryResponse, error)
-	// ImportKeys commits keys with any tags to a shard that the node leads.
-	ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error)
-	// ImportRequests commits request IDs and rewinds to a shard that the node leads. It is idempotent, and needs cluster
-	// version 3.
-	ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error)
+	// SubmitJob commits a command of a restore or a revert to a shard that the node leads. It is idempotent.
+	SubmitJob(ctx context.Context, in *SubmitJobRequest, opts ...grpc.CallOption) (*SubmitJobResponse, error)
+	// RaiseTerm commits an entry without an effect to a shard that the node leads, in at least a given term.
+	RaiseTerm(ctx context.Context, in *RaiseTermRequest, opts ...grpc.CallOption) (*RaiseTermResponse, error)
+	// ReadLossMarker is a linearizable read of a shard that the node leads.
+	ReadLossMarker(ctx context.Context, in *ShardTarget, opts ...grpc.CallOption) (*LossMarker, error)
+	// ListInstalledRewinds describes a shard at a snapshot or later. Any replica serves it.
+	ListInstalledRewinds(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*InstalledRewinds, error)
 }
 
 type backupClient struct {
@@ -192,20 +196,40 @@ func (c *backupClient) PauseExpiry(ctx context.Context, in *PauseExpiryRequest, 
 	return out, nil
 }
 
-func (c *backupClient) ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error) {
+func (c *backupClient) SubmitJob(ctx context.Context, in *SubmitJobRequest, opts ...grpc.CallOption) (*SubmitJobResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ImportKeysResponse)
-	err := c.cc.Invoke(ctx, Backup_ImportKeys_FullMethodName, in, out, cOpts...)
+	out := new(SubmitJobResponse)
+	err := c.cc.Invoke(ctx, Backup_SubmitJob_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *backupClient) ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error) {
+func (c *backupClient) RaiseTerm(ctx context.Context, in *RaiseTermRequest, opts ...grpc.CallOption) (*RaiseTermResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ImportRequestsResponse)
-	err := c.cc.Invoke(ctx, Backup_ImportRequests_FullMethodName, in, out, cOpts...)
+	out := new(RaiseTermResponse)
+	err := c.cc.Invoke(ctx, Backup_RaiseTerm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) ReadLossMarker(ctx context.Context, in *ShardTarget, opts ...grpc.CallOption) (*LossMarker, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LossMarker)
+	err := c.cc.Invoke(ctx, Backup_ReadLossMarker_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) ListInstalledRewinds(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*InstalledRewinds, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InstalledRewinds)
+	err := c.cc.Invoke(ctx, Backup_ListInstalledRewinds_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -217,8 +241,7 @@ func (c *backupClient) ImportRequests(ctx context.Context, in *ImportRequestsReq
 // for forward compatibility.
 //
 // Backup exports and imports the data of one storage node's shards. UNAVAILABLE means retry at another replica, and
-// OUT_OF_RANGE that this replica no longer has the history of a snapshot. ABORTED means that an import conflicts with
-// the write of a client.
+// OUT_OF_RANGE that this replica no longer has the history of a snapshot.
 type BackupServer interface {
 	// CopyShard streams the keys of a shard at a snapshot, in order, and then its request IDs. Any replica serves it.
 	// The last response has the summary.
@@ -240,11 +263,14 @@ type BackupServer interface {
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
 	// PauseExpiry keeps the node from removing expired keys for ten seconds, which would conflict with a restore or a revert.
 	PauseExpiry(context.Context, *PauseExpiryRequest) (*PauseExpiryResponse, error)
-	// ImportKeys commits keys with any tags to a shard that the node leads.
-	ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error)
-	// ImportRequests commits request IDs and rewinds to a shard that the node leads. It is idempotent, and needs cluster
-	// version 3.
-	ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error)
+	// SubmitJob commits a command of a restore or a revert to a shard that the node leads. It is idempotent.
+	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
+	// RaiseTerm commits an entry without an effect to a shard that the node leads, in at least a given term.
+	RaiseTerm(context.Context, *RaiseTermRequest) (*RaiseTermResponse, error)
+	// ReadLossMarker is a linearizable read of a shard that the node leads.
+	ReadLossMarker(context.Context, *ShardTarget) (*LossMarker, error)
+	// ListInstalledRewinds describes a shard at a snapshot or later. Any replica serves it.
+	ListInstalledRewinds(context.Context, *CopyShardRequest) (*InstalledRewinds, error)
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -282,11 +308,17 @@ func (UnimplementedBackupServer) HoldHistory(context.Context, *HoldHistoryReques
 func (UnimplementedBackupServer) PauseExpiry(context.Context, *PauseExpiryRequest) (*PauseExpiryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PauseExpiry not implemented")
 }
-func (UnimplementedBackupServer) ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ImportKeys not implemented")
+func (UnimplementedBackupServer) SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitJob not implemented")
 }
-func (UnimplementedBackupServer) ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ImportRequests not implemented")
+func (UnimplementedBackupServer) RaiseTerm(context.Context, *RaiseTermRequest) (*RaiseTermResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RaiseTerm not implemented")
+}
+func (UnimplementedBackupServer) ReadLossMarker(context.Context, *ShardTarget) (*LossMarker, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLossMarker not implemented")
+}
+func (UnimplementedBackupServer) ListInstalledRewinds(context.Context, *CopyShardRequest) (*InstalledRewinds, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListInstalledRewinds not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -450,38 +482,74 @@ func _Backup_PauseExpiry_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Backup_ImportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ImportKeysRequest)
+func _Backup_SubmitJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SubmitJobRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(BackupServer).ImportKeys(ctx, in)
+		return srv.(BackupServer).SubmitJob(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Backup_ImportKeys_FullMethodName,
+		FullMethod: Backup_SubmitJob_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BackupServer).ImportKeys(ctx, req.(*ImportKeysRequest))
+		return srv.(BackupServer).SubmitJob(ctx, req.(*SubmitJobRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Backup_ImportRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ImportRequestsRequest)
+func _Backup_RaiseTerm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaiseTermRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(BackupServer).ImportRequests(ctx, in)
+		return srv.(BackupServer).RaiseTerm(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Backup_ImportRequests_FullMethodName,
+		FullMethod: Backup_RaiseTerm_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BackupServer).ImportRequests(ctx, req.(*ImportRequestsRequest))
+		return srv.(BackupServer).RaiseTerm(ctx, req.(*RaiseTermRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_ReadLossMarker_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShardTarget)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ReadLossMarker(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ReadLossMarker_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ReadLossMarker(ctx, req.(*ShardTarget))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_ListInstalledRewinds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CopyShardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ListInstalledRewinds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ListInstalledRewinds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ListInstalledRewinds(ctx, req.(*CopyShardRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -518,12 +586,20 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Backup_PauseExpiry_Handler,
 		},
 		{
-			MethodName: "ImportKeys",
-			Handler:    _Backup_ImportKeys_Handler,
+			MethodName: "SubmitJob",
+			Handler:    _Backup_SubmitJob_Handler,
 		},
 		{
-			MethodName: "ImportRequests",
-			Handler:    _Backup_ImportRequests_Handler,
+			MethodName: "RaiseTerm",
+			Handler:    _Backup_RaiseTerm_Handler,
+		},
+		{
+			MethodName: "ReadLossMarker",
+			Handler:    _Backup_ReadLossMarker_Handler,
+		},
+		{
+			MethodName: "ListInstalledRewinds",
+			Handler:    _Backup_ListInstalledRewinds_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

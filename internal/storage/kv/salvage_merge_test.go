@@ -216,6 +216,7 @@ func TestMergeLosesOnlyWhatNoReplicaCanRead(t *testing.T) {
 			losslessCount++
 			batch := s.intact.NewBatch()
 			require.NoError(t, batch.Apply(0, []raft.Entry{{Index: mergeEntryCount + 1, Term: s.term, Kind: raft.EntryNoop}}, nil))
+			s.intact.getHandle(0).salvageIndex = mergeEntryCount + 1
 			require.NoError(t, batch.Commit())
 			expected, err := surveyStore(t, s.intact, nil).ReplicaReader.(*Image).ComputeChecksum()
 			require.NoError(t, err)

@@ -26,8 +26,7 @@ func (f *fixture) connectBackupCluster() backup.Cluster {
 		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) {
 			return twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{})
 		},
-		RecordEvent:     func(context.Context, string) (bool, error) { return false, nil },
-		WatchRecoveries: func(_ time.Duration, write func() error) error { return write() },
+		RecordEvent: func(context.Context, string) (bool, error) { return false, nil },
 	}
 }
 
@@ -78,7 +77,7 @@ func TestPrefixRevertAcrossRestoreSplitsNoTransaction(t *testing.T) {
 		f.RunCommand("revert", "--prefix=a/", asOf, confirmFlag)
 	}
 
-	f.RunCommand("restore", path, "--overwrite", "--rate-limit=1MiB") // The limit delays z/{1} by 2 s.
+	f.RunCommand("restore", path, "--overwrite")
 	f.RequireRefusal(1, `share a tag with ["z/{1}"]`, "revert", "--prefix=a/", asOf, confirmFlag)
 }
 
@@ -89,15 +88,15 @@ func TestRestoreDetectsRetryInEveryPhase(t *testing.T) {
 		return err
 	}
 	// Each key is named after the phase that its retry follows.
-	require.NoError(t, errors.Join(sendRequest(source, "verified"), sendRequest(source, "restored")))
+	require.NoError(t, errors.Join(sendRequest(source, "verified"), sendRequest(source, "staged")))
 	source.deleteKey("verified")
 	path := source.backUpKeys()
-	for phase, expectedCode := range map[string]client.Code{"verified": "", "restored": client.CodeConditionFailed} {
+	for _, phase := range []string{"verified", "staged"} {
 		var retryError error
 		options := makePhaseOptions(phase, func() { retryError = sendRequest(target, phase) })
 		err := target.restoreWithOptions(path, backup.RestoreOptions{Options: options, Prefix: []byte(phase)})
-		require.Equal(t, expectedCode, client.GetCode(retryError))
-		require.ErrorContains(t, err, `a client repeated request ID="`+phase)
+		require.NoError(t, retryError)
+		require.Regexp(t, `a client (repeated request ID="verified"|wrote key="staged")`, err)
 		target.RunCommand("restore", path, "--prefix", phase, "--overwrite", "--delete-extra-keys")
 		require.NoError(t, sendRequest(target, phase))
 	}
@@ -134,7 +133,8 @@ func TestRevertAndRestoreKeepConcurrentDelete(t *testing.T) {
 		backup.RevertOptions{Options: makePhaseOptions("compared", settlePayment), AsOf: asOf})
 	require.NoError(t, err)
 	require.Equal(t, []string{"pending/1"}, report.Conflicts.Examples)
-	require.Equal(t, map[string]string{"pending/0": "old", "pending/2": "old"}, f.readKeys(f.store, ""))
+	require.Equal(t, backup.KeyChanges{}, report.KeyChanges)
+	require.Empty(t, f.readKeys(f.store, ""))
 
 	f.writeKeys("pending/", 3, "")
 	err = f.restoreWithOptions(path, backup.RestoreOptions{Options: makePhaseOptions("verified", settlePayment)})

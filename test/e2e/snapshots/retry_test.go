@@ -4,12 +4,14 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/test/e2e"
@@ -140,31 +142,39 @@ func TestPrefixSplitsNoTransactionUnlessAllowed(t *testing.T) {
 }
 
 func TestInterruptedRevertAndRestoreFinishWhenRepeated(t *testing.T) {
-	const payment, slowFlag = "payment {a}last", "--rate-limit=1MiB" // The limit delays the last key by about 4 s.
+	const payment = "payment {a}last"
 	f := startBackupFixture(t)
 	f.writeKeys("{a}", 128, strings.Repeat("v", 64<<10))
 	asOf := formatAsOfFlag(f.takeBackup().SnapshotTime)
 	f.writeKeys("{a}", 128, "")
 	f.sendPayments(f.store, payment)
-	killCommand, waitForExit := startCommand(f.Fixture, "revert", "--all-keys", asOf, confirmFlag, slowFlag)
-	f.waitUntil(func() bool { return len(f.readKeys(f.store, "{a}0")) > 0 })
-	killCommand()
-	require.Error(t, waitForExit())
-	require.Equal(t, []string{refused}, f.sendPayments(f.store, payment))
-	middle := f.takeBackup()
-	f.RequireRefusal(1, "unfinished restore or revert", "backup", "verify", f.paths[1])
-	f.RequireRefusal(1, "until you run it again to its end", "backup", "verify", f.paths[1])
-	f.target.RequireRefusal(1, "unfinished restore or revert", "restore", f.paths[0], f.paths[1])
+	var isKilled atomic.Bool // The command then sends no abort either.
+	exitCode, output := runWithJobHook(f.Fixture, func(c *command.JobCommand) error {
+		if isKilled.CompareAndSwap(false, c.PartCount == 10); isKilled.Load() {
+			return errInjected
+		}
+		return nil
+	}, "revert", "--all-keys", asOf, confirmFlag)
+	require.Equal(t, 1, exitCode)
+	require.Contains(t, output, "no key was changed")
+	require.Equal(t, map[string]string{"{a}last": "1"}, f.readKeys(f.store, "{a}"))
+	require.Equal(t, []string{replayed}, f.sendPayments(f.store, payment))
+	f.takeBackup()
+	f.RunCommand("backup", "verify", f.paths[1])
 
 	f.RunCommand("revert", "--all-keys", asOf, confirmFlag)
 	require.Equal(t, []string{executed, replayed}, f.sendPayments(f.store, payment, payment))
-	f.RequireRefusal(1, "was unfinished at that time", "revert", "--all-keys", formatAsOfFlag(middle.SnapshotTime), confirmFlag)
 	f.takeBackup()
 
-	_, waitForExit = startCommand(f.target, slices.Concat([]string{"restore", slowFlag}, f.paths)...)
-	f.waitUntil(func() bool { return len(f.readKeys(f.targetStore, "{a}0")) > 0 })
-	f.sendPayments(f.targetStore, "concurrent {a}last")
-	require.ErrorContains(t, waitForExit(), "during the restore")
+	exitCode, output = runWithJobHook(f.target, func(c *command.JobCommand) error {
+		if c.Operation == command.JobStage && c.PartCount == 10 {
+			f.sendPayments(f.targetStore, "concurrent {a}last")
+		}
+		return nil
+	}, append([]string{"restore"}, f.paths...)...)
+	require.Equal(t, 1, exitCode)
+	require.Contains(t, output, "during the restore")
+	require.Equal(t, map[string]string{"{a}last": "1"}, f.readKeys(f.targetStore, "{a}"))
 	f.target.RunCommand(slices.Concat([]string{"restore", "--overwrite"}, f.paths)...)
 	require.Equal(t, []string{replayed, executed}, f.sendPayments(f.targetStore, payment, "concurrent {a}last"))
 	require.Equal(t, map[string]string{"{a}last": "2"}, f.readKeys(f.targetStore, "{a}last"))

@@ -72,10 +72,11 @@ func TestRevertKeepsConcurrentWrites(t *testing.T) {
 		return err
 	})
 	f.waitUntil(func() bool { return len(f.readKeys(f.store, contendedKey)) > 0 })
-	f.RequireRefusal(1, "1 keys were written during the revert",
+	f.RequireRefusal(1, "1 shards are unchanged, because their keys were written during the revert",
 		"revert", "--prefix={a}", asOf, confirmFlag, "--rate-limit=1MiB")
 	stop <- struct{}{}
 	require.NoError(t, writer.Wait())
-	expected[contendedKey] = "new"
+	require.Equal(t, map[string]string{contendedKey: "new"}, f.readKeys(f.store, ""))
+	f.RunCommand("revert", "--prefix={a}", asOf, confirmFlag)
 	require.Equal(t, expected, f.readKeys(f.store, ""))
 }
