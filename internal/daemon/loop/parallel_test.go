@@ -21,6 +21,7 @@ func TestRunParallelCallsEachIndexOnce(t *testing.T) {
 // Each call waits for all others, so a serial implementation would deadlock.
 func TestRunParallelIsConcurrent(t *testing.T) {
 	const count = 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(count)) // RunParallel starts at most one goroutine per processor.
 	var unstarted sync.WaitGroup
 	unstarted.Add(count)
 	hasFinished := make([]bool, count)
