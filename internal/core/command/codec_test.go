@@ -68,6 +68,11 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendUndo(nil, Undo{Target: 48}))
 	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))
 	f.Add(AppendPromotionMarker(nil))
+	f.Add(AppendJobCommand(nil, &JobCommand{Operation: JobBegin, Kind: JobRewind, Prefix: []byte("a")}))
+	f.Add(AppendJobCommand(nil, new(JobWriter).MakeStage(AppendRewindPart(nil, &RewindPart{
+		Writes: []RewindWrite{{Write{Key: []byte("a"), Expiry: Expiry{TTL: 9}}, 3}}, Requests: []RequestRecord{{RequestID: []byte("id")}},
+		Rewinds: []Rewind{{End: 2, Bounds: [][]byte{[]byte("a")}}}, Superseded: []SupersededRange{SupersedeGeneration(1, nil)},
+	}), true)))
 	f.Add(AppendVersion4PromotionMarker(nil))
 	f.Add(AppendRestoreStep(nil, 7, []RequestRecord{{RequestID: []byte("id"), IsImported: true}}))
 	f.Add(AppendExpiration(nil, Stamp{1, 2}, []DueKey{{[]byte("b"), 3}, {[]byte("a"), 5}}))
@@ -84,6 +89,13 @@ func FuzzDecodeCommand(f *testing.F) {
 		if DecodeCommand(data, &first) == nil {
 			encoded := AppendCommand(nil, &first)
 			switch {
+			case first.Job != nil:
+				encoded = AppendJobCommand(nil, first.Job)
+				if part, err := DecodeRewindPart(first.Job.Part); err == nil {
+					decoded, err := DecodeRewindPart(AppendRewindPart(nil, part))
+					require.NoError(t, err)
+					require.Equal(t, part, decoded)
+				}
 			case first.StartsProgress:
 				encoded = AppendPromotionMarker(nil)
 			case first.TracksConditions:

@@ -11,13 +11,6 @@ import (
 // ValidateRequest refuses it from a client.
 const importFormat = 2
 
-// restorationFormat replaces importFormat in a restore or a revert from version.V3 on. Each record is followed by its
-// annotation.
-const restorationFormat = 16
-
-// restoreStepFormat replaces restorationFormat in a restore from version.V4 on. Command.RestoreEpoch follows it.
-const restoreStepFormat = 17
-
 // The byte that follows the version of an encoded RequestRecord.
 const (
 	resultApplied = iota
@@ -183,16 +176,6 @@ func (r *RequestRecord) GetSize() int { return len(r.RequestID) + len(r.Result.C
 // AppendImport appends the encoding of a Command whose Imports are records.
 func AppendImport(buffer []byte, records []RequestRecord) []byte {
 	return appendRecords(append(buffer, importFormat), records, false)
-}
-
-// AppendRestoration is AppendImport for a Command with IsRestoration. It needs version.V3.
-func AppendRestoration(buffer []byte, records []RequestRecord) []byte {
-	return appendRecords(append(buffer, restorationFormat), records, true)
-}
-
-// AppendRestoreStep is AppendRestoration for a Command with a positive RestoreEpoch. It needs version.V4.
-func AppendRestoreStep(buffer []byte, restoreEpoch base.Epoch, records []RequestRecord) []byte {
-	return appendRecords(codec.AppendUvarint(append(buffer, restoreStepFormat), restoreEpoch), records, true)
 }
 
 func appendRecords(buffer []byte, records []RequestRecord, hasAnnotations bool) []byte {

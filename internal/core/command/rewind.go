@@ -47,10 +47,11 @@ const (
 )
 
 // Rewind says that a restore or a revert removes the writes to the keys with Prefix that were applied in the epochs from
-// First up to but excluding End. A shard gets it once before the first key changes, and with IsFinished after the last.
+// First up to but excluding End. A shard gets it atomically with the keys.
 type Rewind struct {
 	Prefix     []byte
 	First, End base.Epoch
+	// IsFinished is unset only in the record with which a command of version.V4 or earlier started.
 	IsFinished bool
 	// KeptHashes exempts each key whose XXH64, or that of whose routing key, it contains. It is sorted.
 	KeptHashes []uint64
@@ -90,11 +91,6 @@ func (r *Rewind) IsKeyList() bool { return r.End == 0 && r.hasKeyList() }
 
 // CoversEpoch reports whether epoch is in the range from First to End.
 func (r *Rewind) CoversEpoch(epoch base.Epoch) bool { return r.First <= epoch && epoch < r.End }
-
-// IsSameOperation reports whether one run of a restore or a revert made both r and other.
-func (r *Rewind) IsSameOperation(other *Rewind) bool {
-	return r.First == other.First && r.End == other.End && bytes.Equal(r.Prefix, other.Prefix) && len(r.Bounds) == len(other.Bounds)
-}
 
 // ScopeRule gives the Presence of a write in the keys with Prefix.
 type ScopeRule struct {
@@ -318,19 +314,6 @@ func (r Rewinds) computeEpochRule(epoch base.Epoch, prefix []byte) (rule ScopeRu
 		rule.Presence = PresenceUnknown
 	}
 	return rule
-}
-
-// FindUnfinished returns a Rewind that has changed only some of the keys with prefix, or nil.
-func (r Rewinds) FindUnfinished(prefix []byte) *Rewind {
-	for _, rewind := range r {
-		overlap := slices.MaxFunc([][]byte{prefix, rewind.Prefix}, bytes.Compare)
-		isFinished := slices.ContainsFunc(r, func(other *Rewind) bool { return other.IsFinished && other.IsSameOperation(rewind) })
-		if !isFinished && bytes.HasPrefix(overlap, prefix) && bytes.HasPrefix(overlap, rewind.Prefix) &&
-			r.evaluateEpoch(rewind.Epoch, overlap, func(*Rewind) bool { return false }) == PresenceKept {
-			return rewind
-		}
-	}
-	return nil
 }
 
 // DecideRetry returns the result of a Command with fingerprint and writes whose request ID has records, oldest first.

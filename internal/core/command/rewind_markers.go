@@ -15,7 +15,6 @@ const (
 	restoreEndID      = rewindRequestIDPrefix + "end"
 	revertEndID       = rewindRequestIDPrefix + "revert-end-"
 	supersededRangeID = rewindRequestIDPrefix + "superseded"
-	laterRewindID     = rewindRequestIDPrefix + "later"
 )
 
 // MakeRewindJobRequestID returns the request ID of the writes of a JobRewind.
@@ -67,10 +66,7 @@ func (r *RequestRecord) IsRevertEnd() bool {
 	return len(r.RequestID) >= len(revertEndID)+epochDigitCount && bytes.HasPrefix(r.RequestID, []byte(revertEndID))
 }
 
-// MakeSupersededRange returns the record which says that a restore or a revert has decided the outcome of the writes of
-// generation to the keys with prefix, before the epoch end or through the version last. As the first
-// import of a Command with a RestoreEpoch, it makes each later Reapplication of such a write a conflict. A second import
-// may have a Rewind, whose KeptHashes add to the keys that are exempt from that range.
+// MakeSupersededRange returns the stored form of the SupersededRange with these fields.
 func MakeSupersededRange(generation base.Generation, prefix []byte, end base.Epoch, last base.Version) RequestRecord {
 	return RequestRecord{
 		RequestID: []byte(supersededRangeID), Fingerprint: uint64(generation), Scope: Scope{{Prefix: prefix}},
@@ -78,30 +74,8 @@ func MakeSupersededRange(generation base.Generation, prefix []byte, end base.Epo
 	}
 }
 
-// MakeRevertedRange is MakeSupersededRange for a revert, which decides all writes of generation.
-func MakeRevertedRange(generation base.Generation, prefix []byte) RequestRecord {
-	return MakeSupersededRange(generation, prefix, base.MaxEpoch, math.MaxInt64)
-}
-
-// IsRevertedRange reports whether r, a result of MakeSupersededRange, is from MakeRevertedRange.
+// IsRevertedRange reports whether r, a result of MakeSupersededRange, is that of SupersedeGeneration.
 func (r *RequestRecord) IsRevertedRange() bool { return r.Result.Version == math.MaxInt64 }
-
-// MakeLaterRewindMarker returns the first import of a Command with a RestoreEpoch, whose second import has a Rewind. A shard
-// keeps that Rewind with its results of MakeRevertedRange, which it may undo or bring back.
-func MakeLaterRewindMarker() RequestRecord {
-	return RequestRecord{RequestID: []byte(laterRewindID), Result: Result{Status: StatusApplied}}
-}
-
-// IsLaterRewind reports whether c imports the result of MakeLaterRewindMarker.
-func (c *Command) IsLaterRewind() bool {
-	return c.RestoreEpoch != 0 && len(c.Imports) == 2 && string(c.Imports[0].RequestID) == laterRewindID && c.Imports[1].Rewind != nil
-}
-
-// IsSupersededRange reports whether c imports a result of MakeSupersededRange.
-func (c *Command) IsSupersededRange() bool {
-	hasValidLength := len(c.Imports) == 1 || len(c.Imports) == 2 && c.Imports[1].Rewind != nil
-	return c.RestoreEpoch != 0 && hasValidLength && string(c.Imports[0].RequestID) == supersededRangeID && len(c.Imports[0].Scope) == 1
-}
 
 // SupersedesWrite reports whether r, a result of MakeSupersededRange, covers write. epoch is ReapplicationRules.Epoch.
 func (r *RequestRecord) SupersedesWrite(write *ExportedWrite, epoch base.Epoch) bool {

@@ -85,6 +85,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	}
 	version := base.ComputeVersion(entry.Term, entry.Index)
 	b.entry = *entry
+	if handle.jobs != nil && mayInvalidateJobs(handle.jobs, &b.command) {
+		handle.jobs = handle.jobs.ObserveChange()
+	}
 	if result, isHandled, err := b.applyRemovalCommand(handle, version); isHandled {
 		return result, err
 	}

@@ -25,16 +25,6 @@ func (s *Store) GetJobs(shard base.ShardID) (jobs *staging.Table, appliedIndex b
 // GetJobs returns the jobs of the image.
 func (s *Image) GetJobs() *staging.Table { return s.record.jobs }
 
-// ReadJobPart returns a staged part that is not installed yet. It fails with ErrCorrupt for any other.
-func (s *Image) ReadJobPart(id command.JobID, index int) ([]byte, error) {
-	key := s.record.makePartKey(id, index)
-	part, found, err := s.view.Get(key, nil)
-	if !found {
-		err = cmp.Or(err, makeRecordError(key))
-	}
-	return part, s.damage.observeError(s.record.Shard, err)
-}
-
 // IsLockedAt reports whether the state at epoch includes a job or a removal that is still running.
 func (s *Image) IsLockedAt(epoch base.Epoch) bool { return s.record.checkUnlocked(epoch) != nil }
 
@@ -138,14 +128,6 @@ func (s *jobShard) GetHandler(kind command.JobKind) staging.Handler {
 	case command.JobReapplication:
 		return reapplyHandler{s.batch, s.handle}
 	default:
-		return rejectingHandler{}
+		panic(fmt.Sprintf("job kind=%d has no handler", kind))
 	}
-}
-
-// rejectingHandler is the staging.Handler of a kind whose parts the store cannot install.
-type rejectingHandler struct{ staging.Handler }
-
-func (rejectingHandler) ValidatePart(job *staging.Job, _ []byte) (bool, error) {
-	job.Result = command.Result{Status: command.StatusJobMalformed}
-	return false, nil
 }

@@ -343,3 +343,12 @@ func TestStepsUseStampOfCommitAndKeepTheirPartsAsEffects(t *testing.T) {
 	}
 	require.Equal(t, expected, installed)
 }
+
+func TestJobConflictsWithOtherJob(t *testing.T) {
+	f := newJobFixture(t)
+	first, second := f.beginJob(1), f.beginJob(2)
+	f.stageParts(first, f.makePart("key", "first"))
+	f.stageParts(second, f.makePart("key", "second"))
+	require.Equal(t, command.StatusApplied, f.runJob(first))
+	require.Equal(t, command.StatusConditionFailed, f.runJob(second))
+}

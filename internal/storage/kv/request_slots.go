@@ -49,30 +49,35 @@ func decodeSlot(slotID, value []byte) (command.RequestRecord, error) {
 }
 
 // listSlots returns the records of requestID, oldest first, and its first free slot in the current period.
-func (b *Batch) listSlots(handle *shardHandle, requestID []byte) (records []command.RequestRecord, slot uint32, err error) {
+func (b *Batch) listSlots(handle *shardHandle, requestID []byte) (records []command.RequestRecord, freeSlot uint32, err error) {
 	for distance := periodCount - 1; distance >= 0; distance-- {
-		for slot = 0; ; slot++ {
-			slotID := makeSlotID(requestID, slot)
-			if !handle.filters[distance].mayContain(xxhash.Sum64(slotID)) {
-				break
-			}
-			b.key = appendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period-uint32(distance))
-			b.key = append(b.key, slotID...)
-			value, err := b.readValue(b.key)
-			if err != nil {
-				return nil, 0, err
-			}
-			if len(value) == 0 {
-				break
-			}
-			record, err := decodeSlot(slotID, value)
-			if err != nil {
-				return nil, 0, makeRecordError(b.key)
-			}
-			records = append(records, record)
+		earlierCount := len(records)
+		if records, err = b.appendPeriodSlots(records, handle, requestID, distance); err != nil {
+			return nil, 0, err
 		}
+		freeSlot = uint32(len(records) - earlierCount)
 	}
-	return records, slot, nil
+	return records, freeSlot, nil
+}
+
+// appendPeriodSlots appends the records of requestID in the period that is distance before the current one.
+func (b *Batch) appendPeriodSlots(records []command.RequestRecord, handle *shardHandle, requestID []byte, distance int) ([]command.RequestRecord, error) {
+	for slot := uint32(0); ; slot++ {
+		slotID := makeSlotID(requestID, slot)
+		if !handle.filters[distance].mayContain(xxhash.Sum64(slotID)) {
+			return records, nil
+		}
+		b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period-uint32(distance)), slotID...)
+		value, err := b.readValue(b.key)
+		if err != nil || len(value) == 0 {
+			return records, err
+		}
+		record, err := decodeSlot(slotID, value)
+		if err != nil {
+			return nil, makeRecordError(b.key)
+		}
+		records = append(records, record)
+	}
 }
 
 // storeSlot stores record in the current period and epoch.

@@ -56,17 +56,40 @@ func (m *rewindModel) importRecords(records ...command.RequestRecord) {
 	}
 }
 
+// runRewindJob sets rewind.End.
+func (m *rewindModel) runRewindJob(rewind command.Rewind, imported []command.RequestRecord) {
+	writer := command.JobWriter{ID: command.JobID(m.index)}
+	sendCommand := func(c *command.JobCommand) command.Status {
+		return m.applyData(command.AppendJobCommand(nil, c)).Status
+	}
+	sendCommand(&command.JobCommand{Operation: command.JobBegin, ID: writer.ID, Kind: command.JobRewind})
+	rewind.End = m.takeSnapshot()
+	for _, part := range []command.RewindPart{{Requests: imported}, {Requests: imported, Rewinds: []command.Rewind{rewind}}} {
+		part.ComparedEpoch = rewind.End
+		sendCommand(writer.MakeStage(command.AppendRewindPart(nil, &part), false))
+	}
+	status := sendCommand(writer.MakeCommit())
+	for status == command.StatusJobRunning {
+		status = sendCommand(&command.JobCommand{Operation: command.JobStep, ID: writer.ID})
+	}
+	require.Equal(m, command.StatusApplied, status)
+}
+
 // replaceKeys gives the keys with prefix the writes of source.
 func (m *rewindModel) replaceKeys(prefix string, first base.Epoch, source map[keyWrite]bool, imported []command.RequestRecord) {
-	rewind := command.Rewind{Prefix: []byte(prefix), First: first}
-	for range rapid.IntRange(1, 2).Draw(m.T, "runCount") { // All runs but the last are interrupted.
+	rewind, version4RunCount := command.Rewind{Prefix: []byte(prefix), First: first}, rapid.IntRange(0, 2).Draw(m.T, "version4RunCount")
+	for range version4RunCount { // All runs but the last are interrupted.
 		rewind.End = m.takeSnapshot()
 		m.importRecords(command.RequestRecord{Rewind: &rewind})
 		m.importRecords(imported...)
 		require.NotNil(m, m.readRewinds(base.MaxEpoch).FindUnfinished(nil))
 	}
 	rewind.IsFinished = true
-	m.importRecords(command.RequestRecord{Rewind: &rewind})
+	if version4RunCount == 0 || rapid.Bool().Draw(m.T, "endsWithJob") {
+		m.runRewindJob(rewind, imported)
+	} else {
+		m.importRecords(command.RequestRecord{Rewind: &rewind})
+	}
 	require.Nil(m, m.readRewinds(base.MaxEpoch).FindUnfinished(nil))
 	maps.DeleteFunc(m.present, func(write keyWrite, _ bool) bool { return strings.HasPrefix(write.key, prefix) })
 	for write := range source {

@@ -26,15 +26,36 @@ func isStagingRewind(job *staging.Job) bool {
 
 // hasStagingRewind reports whether the shard must forget no request ID, because a validation will look for retries.
 func (r *shardRecord) hasStagingRewind() bool {
-	return slices.ContainsFunc(r.jobs.ListJobs(), func(job staging.Job) bool { return isStagingRewind(&job) })
+	for job := range r.jobs.IterateActiveJobs {
+		if isStagingRewind(job) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayInvalidateJobs reports whether c may change a key or a request ID, or stages a malformed command.RewindPart.
+func mayInvalidateJobs(jobs *staging.Table, c *command.Command) bool {
+	if c.Job == nil {
+		return !c.IsExpiration || len(c.DueKeys) > 0
+	}
+	job, _ := jobs.FindJob(c.Job.ID)
+	return c.Job.Operation == command.JobStage && job.SkipsValidation && decodePartOfJob(&job, c.Job.Part) == nil
+}
+
+// decodePartOfJob returns nil if data is malformed.
+func decodePartOfJob(job *staging.Job, data []byte) *command.RewindPart {
+	if part, err := command.DecodeRewindPart(data); err == nil && part.ComparedEpoch > job.BeginEpoch {
+		return part
+	}
+	return nil
 }
 
 // recordDeleteForRewinds stores the epoch of a delete for each job that may write key. An absent key has no version, and
 // the history differs between replicas, so nothing else tells that key was changed and is absent again.
 func (b *Batch) recordDeleteForRewinds(handle *shardHandle, key []byte) {
-	jobs := handle.jobs.ListJobs()
-	for index := range jobs {
-		if job := &jobs[index]; isStagingRewind(job) && bytes.HasPrefix(key, []byte(job.Prefix)) {
+	for job := range handle.jobs.IterateActiveJobs {
+		if isStagingRewind(job) && bytes.HasPrefix(key, []byte(job.Prefix)) {
 			b.writes.Set(append(handle.makeJobPrefix(namespaceJobScratch, job.ID), key...), codec.AppendUvarint(nil, b.epoch), nil)
 		}
 	}
@@ -44,8 +65,8 @@ func (h rewindHandler) ValidatePart(job *staging.Job, data []byte) (isValid bool
 	reject := func(status command.Status, subject []byte) {
 		job.Result, job.State = command.Result{Status: status}, string(subject)
 	}
-	part, err := command.DecodeRewindPart(data)
-	if isMalformed := err != nil || part.ComparedEpoch <= job.BeginEpoch; isMalformed {
+	part := decodePartOfJob(job, data)
+	if part == nil {
 		reject(command.StatusJobMalformed, nil)
 		return false, nil
 	}
@@ -89,8 +110,11 @@ func (h rewindHandler) InstallPart(job *staging.Job, data []byte) error {
 	if err != nil {
 		return err
 	}
-	records := listRewindRecords(job, part)
-	if err := h.readInputs(part, records); err != nil {
+	records, err := h.assignSlots(listRewindRecords(job, part))
+	if err != nil {
+		return err
+	}
+	if err := h.readInputs(part); err != nil {
 		return err
 	}
 	if err := h.batch.storeRewindDecisions(h.handle, part); err != nil {
@@ -105,10 +129,8 @@ func (h rewindHandler) InstallPart(job *staging.Job, data []byte) error {
 			return err
 		}
 	}
-	for index := range records {
-		if err := h.storeRecord(&records[index]); err != nil {
-			return err
-		}
+	for _, record := range records {
+		h.storeRecord(record)
 	}
 	job.State = string(codec.AppendUvarint(nil, part.ComparedEpoch))
 	return nil
@@ -131,7 +153,7 @@ func listRewindRecords(job *staging.Job, part *command.RewindPart) []command.Req
 }
 
 // readInputs finds any damage before the first change of a step.
-func (h rewindHandler) readInputs(part *command.RewindPart, records []command.RequestRecord) error {
+func (h rewindHandler) readInputs(part *command.RewindPart) error {
 	b := h.batch
 	h.prefetchKeys(part)
 	for index := range part.Writes {
@@ -139,31 +161,46 @@ func (h rewindHandler) readInputs(part *command.RewindPart, records []command.Re
 			return err // writeKey replaces a record with any other damage.
 		}
 	}
-	for index := range records {
-		if _, _, err := b.listSlots(h.handle, records[index].RequestID); err != nil {
-			return err
-		}
-	}
 	_, _, err := b.loadTombstoneHeader(h.handle, h.handle.getCurrentTombstones(deletedKey))
 	return err
 }
 
-// storeRecord omits a record that the job has stored before, such as one from several shards of a backup.
-func (h rewindHandler) storeRecord(record *command.RequestRecord) error {
+// slottedRecord is a new record with its slot in the current period.
+type slottedRecord struct {
+	*command.RequestRecord
+	slot uint32
+}
+
+// assignSlots omits each record that the job has stored before, such as one from several shards of a backup. No period
+// ends during a job.
+func (h rewindHandler) assignSlots(records []command.RequestRecord) (slotted []slottedRecord, err error) {
+	recordsByID := make(map[string][]command.RequestRecord, len(records))
+	for index := range records {
+		record := &records[index]
+		existing, isKnown := recordsByID[string(record.RequestID)]
+		if !isKnown {
+			if existing, err = h.batch.appendPeriodSlots(nil, h.handle, record.RequestID, 0); err != nil {
+				return nil, err
+			}
+		}
+		record.Epoch = h.batch.epoch
+		if !slices.ContainsFunc(existing, func(other command.RequestRecord) bool {
+			return other.Epoch == record.Epoch && other.Fingerprint == record.Fingerprint && other.Result == record.Result &&
+				bytes.Equal(other.EncodeAnnotation(), record.EncodeAnnotation())
+		}) {
+			slotted = append(slotted, slottedRecord{record, uint32(len(existing))})
+			recordsByID[string(record.RequestID)] = append(existing, *record)
+		}
+	}
+	return slotted, nil
+}
+
+func (h rewindHandler) storeRecord(record slottedRecord) {
 	b := h.batch
-	existing, freeSlot, err := b.listSlots(h.handle, record.RequestID)
-	isDuplicate := func(other command.RequestRecord) bool {
-		return other.Epoch == b.epoch && other.Fingerprint == record.Fingerprint && other.Result == record.Result &&
-			bytes.Equal(other.EncodeAnnotation(), record.EncodeAnnotation())
-	}
-	if err != nil || slices.ContainsFunc(existing, isDuplicate) {
-		return err
-	}
-	b.storeSlot(h.handle, freeSlot, record)
+	b.storeSlot(h.handle, record.slot, record.RequestRecord)
 	if record.IsRewindEnd() {
 		b.recordRewindRequest(h.handle, new(command.MakeRewindEnd(record.Rewind, record.Result.Version)))
 	} else if !record.IsImported {
-		b.recordRewindRequest(h.handle, record)
+		b.recordRewindRequest(h.handle, record.RequestRecord)
 	}
-	return nil
 }

@@ -3,6 +3,7 @@
 // Its sender begins it, stages its parts in order, and commits it (command.JobCommand). No reader sees a staged part. The
 // commit locks the shard, and the sender has no further role: whoever leads the shard appends steps (package jobdriver).
 // Each step validates one part, and after the last of those each installs one. A job of one part ends within its commit.
+// A Policy may omit the validation in a shard that has not changed since the begin.
 //
 //	PhaseStaging ─commit→ PhaseValidating ─→ PhaseInstalling ─→ PhaseInstalled
 //	                             └─────────→ PhaseRejected

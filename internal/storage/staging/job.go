@@ -33,10 +33,12 @@ type Policy struct {
 	MaxStagingCount int
 	// MaxInstalledCount and MaxRejectedCount bound the remembered jobs in those phases.
 	MaxInstalledCount, MaxRejectedCount int
+	// IsValidWithoutChange omits PhaseValidating unless Table.ObserveChange or another job's commit has followed the begin.
+	IsValidWithoutChange bool
 }
 
 var policies = [command.JobKindCount]Policy{
-	command.JobRewind:        {MaxStagingCount: 8, MaxInstalledCount: 32, MaxRejectedCount: 8},
+	command.JobRewind:        {MaxStagingCount: 8, MaxInstalledCount: 32, MaxRejectedCount: 8, IsValidWithoutChange: true},
 	command.JobReapplication: {MaxStagingCount: 1, MaxInstalledCount: 1, MaxRejectedCount: 1},
 }
 
@@ -66,6 +68,8 @@ type Job struct {
 	Size      int64
 	Checksum  uint64
 	HasExpiry bool
+	// SkipsValidation implements Policy.IsValidWithoutChange.
+	SkipsValidation bool
 	// Commit is zero in PhaseStaging.
 	Commit Entry
 	// Cursor is the index of the part of the next step.
@@ -78,6 +82,8 @@ type Job struct {
 
 // IsRunning reports whether j locks its shard.
 func (j *Job) IsRunning() bool { return j.Phase == PhaseValidating || j.Phase == PhaseInstalling }
+
+func (j *Job) hasEnded() bool { return j.Phase == PhaseInstalled || j.Phase == PhaseRejected }
 
 // IsAtLastPart reports whether Cursor names the last part.
 func (j *Job) IsAtLastPart() bool { return j.Cursor == j.PartCount-1 }
@@ -115,7 +121,7 @@ func (j *Job) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, j.Prefix), j.Descriptor)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.BeginEpoch), j.LastIndex)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.PartCount), j.Size)
-	buffer = codec.AppendBool(codec.AppendUint64(buffer, j.Checksum), j.HasExpiry)
+	buffer = codec.AppendBool(codec.AppendBool(codec.AppendUint64(buffer, j.Checksum), j.HasExpiry), j.SkipsValidation)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, j.Commit.Index), j.Commit.Term), j.Commit.Epoch)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.Commit.Stamp.Monotonic), j.Commit.Stamp.WallTime)
 	buffer = codec.AppendBool(append(codec.AppendUvarint(buffer, j.Cursor), byte(j.Result.Status)), j.Result.Replayed)
@@ -131,7 +137,7 @@ func ReadJob(reader *codec.Reader) Job {
 		Prefix: string(reader.ReadBytes()), Descriptor: string(reader.ReadBytes()),
 		BeginEpoch: base.ReadEpoch(reader), LastIndex: base.LogIndex(reader.ReadUvarint()),
 		PartCount: int(reader.ReadBounded(command.MaxJobPartCount)), Size: int64(reader.ReadUvarint()),
-		Checksum: reader.ReadUint64(), HasExpiry: reader.ReadBool(),
+		Checksum: reader.ReadUint64(), HasExpiry: reader.ReadBool(), SkipsValidation: reader.ReadBool(),
 		Commit: Entry{
 			Index: base.LogIndex(reader.ReadUvarint()), Term: base.Term(reader.ReadUvarint()), Epoch: base.ReadEpoch(reader),
 			Stamp: command.Stamp{Monotonic: command.ReadMilliseconds(reader), WallTime: command.ReadMilliseconds(reader)},

@@ -8,7 +8,7 @@ type Handler interface {
 	// ValidatePart changes no key, and treats a malformed part as invalid. Unless isValid is set, the job ends with
 	// job.Result, which must then not have command.StatusApplied.
 	ValidatePart(job *Job, part []byte) (isValid bool, err error)
-	// InstallPart follows the validation of all parts.
+	// InstallPart follows the validation of all parts, unless the Policy omits that.
 	InstallPart(job *Job, part []byte) error
 }
 
@@ -59,6 +59,7 @@ func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*
 	job.LastIndex = entry.Index
 	next, result := t.storeJob(shard, job), job.GetResult()
 	if c.Operation.MayChangeKeys() {
+		next = next.ObserveChange()
 		next.lastStepIndex = entry.Index
 	}
 	result.Replayed = result.Replayed && job.Result.Replayed
@@ -89,11 +90,15 @@ func (t *Table) storeJob(shard Shard, job Job) *Table {
 // AddInstalledJob returns a copy of t that remembers job, whose writes have reached the shard without its parts.
 func (t *Table) AddInstalledJob(job Job) *Table {
 	job.Phase, job.Result = PhaseInstalled, command.Result{Status: command.StatusApplied, Version: job.Commit.GetVersion()}
+	job.LastIndex = job.Commit.Index
 	return t.storeJob(nil, job) // An installed job has no records to delete.
 }
 
 func commitJob(shard Shard, job *Job, entry Entry) error {
 	job.Phase, job.Commit, job.Result = PhaseValidating, entry, command.Result{Status: command.StatusApplied, Version: entry.GetVersion()}
+	if job.SkipsValidation {
+		job.Phase = PhaseInstalling
+	}
 	for job.PartCount == 1 && job.IsRunning() {
 		if err := runStep(shard, job); err != nil {
 			return err

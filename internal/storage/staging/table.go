@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -10,10 +11,11 @@ import (
 
 // Table has the jobs of one shard. It is immutable, and so safe on any goroutine. Nil is the table of a new shard.
 type Table struct {
-	// jobs are ordered by their last change.
 	jobs           []Job
 	forgottenEpoch [command.JobKindCount]base.Epoch
 	lastStepIndex  base.LogIndex
+	// hasActiveJob is unset if all jobs have ended. A write then reads none of them.
+	hasActiveJob bool
 }
 
 // ListJobs returns all jobs. The caller must not change them.
@@ -22,6 +24,32 @@ func (t *Table) ListJobs() []Job {
 		return nil
 	}
 	return t.jobs
+}
+
+// IterateActiveJobs yields the jobs that have not ended. The caller must not change them.
+func (t *Table) IterateActiveJobs(yield func(*Job) bool) {
+	for index := 0; t != nil && t.hasActiveJob && index < len(t.jobs); index++ {
+		if job := &t.jobs[index]; !job.hasEnded() && !yield(job) {
+			return
+		}
+	}
+}
+
+func (t *Table) setJobs(jobs []Job) {
+	t.jobs, t.hasActiveJob = jobs, slices.ContainsFunc(jobs, func(job Job) bool { return !job.hasEnded() })
+}
+
+// ObserveChange returns t after any event that can make a staged part invalid, so that each job is validated.
+func (t *Table) ObserveChange() *Table {
+	next := t
+	for job := range t.IterateActiveJobs {
+		if job.SkipsValidation {
+			changed := *job
+			changed.SkipsValidation = false
+			next = next.PutJob(changed)
+		}
+	}
+	return next
 }
 
 // FindJob returns a copy of the job with id.
@@ -34,8 +62,8 @@ func (t *Table) FindRunningJob() (Job, bool) { return t.findFirst((*Job).IsRunni
 
 // IsLockedAt reports whether the snapshot with epoch has the commit of a running job. base.MaxEpoch is the current state.
 func (t *Table) IsLockedAt(epoch base.Epoch) bool {
-	for index := range t.ListJobs() {
-		if job := &t.jobs[index]; job.IsRunning() {
+	for job := range t.IterateActiveJobs {
+		if job.IsRunning() {
 			return job.Commit.Epoch < epoch
 		}
 	}
@@ -73,14 +101,14 @@ func (t *Table) RemoveJob(id command.JobID) *Table {
 	if t != nil {
 		*next = *t
 	}
-	next.jobs = slices.DeleteFunc(slices.Clone(next.jobs), func(job Job) bool { return job.ID == id })
+	next.setJobs(slices.DeleteFunc(slices.Clone(next.jobs), func(job Job) bool { return job.ID == id }))
 	return next
 }
 
 // PutJob returns a copy of t in which job replaces any other with its ID.
 func (t *Table) PutJob(job Job) *Table {
 	next := t.RemoveJob(job.ID)
-	next.jobs = append(next.jobs, job)
+	next.setJobs(append(next.jobs, job))
 	return next
 }
 
@@ -94,7 +122,7 @@ func (t *Table) findExcessJob(added *Job) (Job, bool) {
 	if maxCount == 0 || len(peers) <= maxCount {
 		return Job{}, false
 	}
-	return peers[0], true
+	return slices.MinFunc(peers, func(a, b Job) int { return cmp.Compare(a.LastIndex, b.LastIndex) }), true
 }
 
 // AppendTo appends the encoding of t, which must not be nil.
@@ -117,7 +145,7 @@ func ReadTable(reader *codec.Reader) *Table {
 		t.forgottenEpoch[kind] = base.ReadEpoch(reader)
 	}
 	for count := reader.ReadCount(); count > 0 && reader.GetError() == nil; count-- {
-		t.jobs = append(t.jobs, ReadJob(reader))
+		t.setJobs(append(t.jobs, ReadJob(reader)))
 	}
 	return t
 }

@@ -1,0 +1,92 @@
+package kv
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// StoredRequest is a remembered request ID. Those of one Period expire together.
+type StoredRequest struct {
+	command.RequestRecord
+	Period uint32
+	// IsInLaterSlot is set if Period has an earlier record of the same non-empty request ID, unless a Reapplication stored this one.
+	IsInLaterSlot bool
+}
+
+// GetRequestPeriods returns the range of the periods whose request IDs are remembered.
+func (s *Image) GetRequestPeriods() (oldest, newest uint32) {
+	return s.record.clock.period - (periodCount - 1), s.record.clock.period
+}
+
+// IterateRequests yields the remembered request IDs that were first applied in the epochs from first up to but
+// excluding end. It reads no period that ended before first, and it stops after an error.
+func (s *Image) IterateRequests(first, end base.Epoch) iter.Seq2[StoredRequest, error] {
+	return func(yield func(StoredRequest, error) bool) {
+		s.IterateRequestsAndRewinds(first, end)(func(record StoredRequest, err error) bool {
+			return record.Rewind != nil || yield(record, err)
+		})
+	}
+}
+
+// IterateRequestsAndRewinds is IterateRequests with the records that hold a command.Rewind.
+func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[StoredRequest, error] {
+	return func(yield func(StoredRequest, error) bool) {
+		oldest, newest := s.GetRequestPeriods()
+		// Epochs and periods both increase along the log, so no record of the unread periods exceeds highestEpoch.
+		highestEpoch := s.record.GetLastCommandEpoch()
+		for period := newest; period >= oldest && highestEpoch >= first; period-- {
+			for start := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period); start != nil; {
+				page, next, err := s.readRequestPage(period, start)
+				for _, record := range page {
+					highestEpoch = min(highestEpoch, record.Epoch)
+					if record.Epoch >= first && record.Epoch < end && !yield(record, nil) {
+						return
+					}
+				}
+				if start = next; err != nil {
+					yield(StoredRequest{}, err)
+					return
+				}
+			}
+		}
+	}
+}
+
+// requestPageLength bounds the records of one scan. A scan retains the files of a revoked Image, so none waits for a reader.
+const requestPageLength = 1024
+
+// readRequestPage returns the records of period from the key start on, and the key that follows them, or nil at the end.
+// With an error, it returns the records before that.
+func (s *Image) readRequestPage(period uint32, start []byte) (page []StoredRequest, next []byte, err error) {
+	prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
+	err = engine.ScanValues(s.view, start, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+		if len(page) == requestPageLength {
+			next = slices.Clone(key)
+			return false, nil
+		}
+		record, err := decodeSlot(key[len(prefix):], value)
+		if err != nil || len(key) == len(prefix) {
+			return false, makeRecordError(key)
+		}
+		isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize && !hasReappliedAnnotation(value)
+		page = append(page, StoredRequest{Period: period, RequestRecord: record, IsInLaterSlot: isInLaterSlot})
+		return true, nil
+	})
+	return page, next, err
+}
+
+// FindOldestRequestEpoch returns the lowest epoch of a remembered request ID or command.Rewind, or base.MaxEpoch.
+func (s *Image) FindOldestRequestEpoch() (base.Epoch, error) {
+	oldest := base.MaxEpoch
+	for record, err := range s.IterateRequestsAndRewinds(0, base.MaxEpoch) {
+		if err != nil {
+			return 0, s.damage.observeError(s.record.Shard, err)
+		}
+		oldest = min(oldest, record.Epoch)
+	}
+	return oldest, nil
+}
