@@ -39,6 +39,8 @@ type StoppedStore struct {
 	// SendShards passes the state of each shard after its last entry to send. It continues after a shard
 	// whose state is corrupt. corruptShards lists those shards, if they are the only cause of err.
 	SendShards func(shards []base.ShardID, send ChunkSender) (corruptShards []uint32, err error)
+	// TruncateLogs returns the store as if the log of each given shard ended at that index, and the transactions after those.
+	TruncateLogs func(lastIndexes map[base.ShardID]base.LogIndex) (StoppedStore, []*twinkvv1.UnprovenWrite, error)
 	// Open is needed only to salvage such shards.
 	Open func() (OpenStore, error)
 }
@@ -82,7 +84,7 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	if err != nil {
 		return nil, err
 	}
-	plan, err := view.planImport(options, deadNodes, liveLogs, servedNumbers)
+	plan, err := view.planProvenImport(&options, func() (*importPlan, error) { return view.planImport(options, deadNodes, liveLogs, servedNumbers) })
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +102,7 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	addEarlierRecoveries(plan.report, view.listRecoveredShards(liveLogs, raft.RecoveryImport, func(voter base.StoreID) bool {
 		return slices.ContainsFunc(options.Stores, func(store StoppedStore) bool { return store.ID == voter })
 	}))
-	plan.report.Summary += view.explainManualPolicy(plan.report)
+	plan.report.Summary += explainRejections(plan.report) + view.explainManualPolicy(plan.report)
 	if plan.incompleteCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d shards are left out: %w", plan.incompleteCount, ErrCopiesIncomplete))
 	}
@@ -170,6 +172,7 @@ func (v *clusterView) planImport(
 			plan.logs, plan.targets[best.Shard] = append(plan.logs, best), chooseImportTarget(&best, candidates)
 			plan.shardsByStore[storeIndex] = append(plan.shardsByStore[storeIndex], best.Shard)
 			plan.copies[best.Shard] = listCopies(ranked, storeIndexes)
+			plan.copies[best.Shard].isMinority = !isComplete
 			plan.copies[best.Shard].learner = chooseSecondaryReplica(&best, live, v.getSecondarySite())
 			report.Shards = append(report.Shards, describeShard(shard, ranked))
 		}

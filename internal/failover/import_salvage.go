@@ -37,6 +37,8 @@ func (e *UnconfirmedLossError) Error() string {
 // shardCopies are the replicas with data of one shard.
 type shardCopies struct {
 	best ReplicaLog
+	// isMinority is set unless best is proven to have every committed entry.
+	isMinority bool
 	// storeIndexes refer to ImportOptions.Stores, and start with the store of best.
 	storeIndexes []int
 	runningNodes []base.NodeID

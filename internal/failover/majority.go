@@ -71,7 +71,7 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	deadStores := view.listDeadStores(options.DeadNodes, logsByShard)
 	addEarlierRecoveries(report, view.listRecoveredShards(logsByShard, raft.RecoveryMajorityLoss,
 		func(voter base.StoreID) bool { return slices.Contains(deadStores, voter) }))
-	report.Summary += view.explainManualPolicy(report)
+	report.Summary += explainRejections(report) + view.explainManualPolicy(report)
 	return report, err
 }
 

@@ -216,5 +216,5 @@ func summarizeVerdict(report *twinkvv1.PromotionReport) string {
 	if report.UnavailableShardCount > 0 {
 		summary += fmt.Sprintf(" %d shards have no surviving replica and are unavailable.", report.UnavailableShardCount)
 	}
-	return summary
+	return summary + lateCallWarning
 }

@@ -1043,7 +1043,9 @@ type ShardRecoveryReport struct {
 	DryRun                bool             `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	Shards                []*AffectedShard `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The value of --confirm-loss that imports the shards with lost_records.
-	LossToken     string `protobuf:"bytes,7,opt,name=loss_token,json=lossToken,proto3" json:"loss_token,omitempty"`
+	LossToken string `protobuf:"bytes,7,opt,name=loss_token,json=lossToken,proto3" json:"loss_token,omitempty"`
+	// The transactions that an import has left out, because only the disk of a removed node has them above its commit index.
+	Unproven      []*UnprovenWrite `protobuf:"bytes,20,rep,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,11 +1129,80 @@ func (x *ShardRecoveryReport) GetLossToken() string {
 	return ""
 }
 
+func (x *ShardRecoveryReport) GetUnproven() []*UnprovenWrite {
+	if x != nil {
+		return x.Unproven
+	}
+	return nil
+}
+
+// UnprovenWrite is a transaction in a log that may have been acknowledged, rejected or never answered.
+type UnprovenWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The version that its acknowledgment would have had.
+	Version       uint64       `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Transaction   *Transaction `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnprovenWrite) Reset() {
+	*x = UnprovenWrite{}
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnprovenWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnprovenWrite) ProtoMessage() {}
+
+func (x *UnprovenWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnprovenWrite.ProtoReflect.Descriptor instead.
+func (*UnprovenWrite) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UnprovenWrite) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *UnprovenWrite) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UnprovenWrite) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
 var File_api_twinkv_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x19api/twinkv/v1/admin.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\x05\n" +
+	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x19api/twinkv/v1/admin.proto\x1a\x16api/twinkv/v1/kv.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\x05\n" +
 	"\x05Fence\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1e\n" +
 	"\n" +
@@ -1244,7 +1315,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	" \x03(\v2\x17.twinkv.v1.VersionRangeR\x12removedVersionGaps\x12\x18\n" +
 	"\adamaged\x18F \x01(\bR\adamagedB\x18\n" +
 	"\x16_last_retained_versionB\x19\n" +
-	"\x17_last_committed_version\"\x8a\x02\n" +
+	"\x17_last_committed_version\"\xc0\x02\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1d\n" +
@@ -1254,7 +1325,12 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x120\n" +
 	"\x06shards\x18\x06 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shards\x12\x1d\n" +
 	"\n" +
-	"loss_token\x18\a \x01(\tR\tlossTokenB_\n" +
+	"loss_token\x18\a \x01(\tR\tlossToken\x124\n" +
+	"\bunproven\x18\x14 \x03(\v2\x18.twinkv.v1.UnprovenWriteR\bunproven\"y\n" +
+	"\rUnprovenWrite\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
+	"\vtransaction\x18\x03 \x01(\v2\x16.twinkv.v1.TransactionR\vtransactionB_\n" +
 	"\x1bcom.github.puvela.twinkv.v1B\rRecoveryProtoP\x01Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
 var (
@@ -1269,7 +1345,7 @@ func file_api_twinkv_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_recovery_proto_rawDescData
 }
 
-var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_twinkv_v1_recovery_proto_goTypes = []any{
 	(*Fence)(nil),                 // 0: twinkv.v1.Fence
 	(*ArbiterFence)(nil),          // 1: twinkv.v1.ArbiterFence
@@ -1280,32 +1356,36 @@ var file_api_twinkv_v1_recovery_proto_goTypes = []any{
 	(*VersionRange)(nil),          // 6: twinkv.v1.VersionRange
 	(*AffectedShard)(nil),         // 7: twinkv.v1.AffectedShard
 	(*ShardRecoveryReport)(nil),   // 8: twinkv.v1.ShardRecoveryReport
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
-	(*MissingWrites)(nil),         // 10: twinkv.v1.MissingWrites
+	(*UnprovenWrite)(nil),         // 9: twinkv.v1.UnprovenWrite
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*MissingWrites)(nil),         // 11: twinkv.v1.MissingWrites
+	(*Transaction)(nil),           // 12: twinkv.v1.Transaction
 }
 var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
-	9,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
-	9,  // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
-	9,  // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
+	10, // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
+	10, // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
+	10, // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
 	1,  // 3: twinkv.v1.Fence.arbiter:type_name -> twinkv.v1.ArbiterFence
-	9,  // 4: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
+	10, // 4: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
 	0,  // 5: twinkv.v1.PromotionReport.fence:type_name -> twinkv.v1.Fence
 	7,  // 6: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
 	5,  // 7: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
 	4,  // 8: twinkv.v1.PromotionReport.removal:type_name -> twinkv.v1.Removal
 	3,  // 9: twinkv.v1.PromotionReport.skipped_state_ids:type_name -> twinkv.v1.StateIdRange
-	10, // 10: twinkv.v1.PromotionReport.missing_writes:type_name -> twinkv.v1.MissingWrites
-	9,  // 11: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
-	9,  // 12: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
+	11, // 10: twinkv.v1.PromotionReport.missing_writes:type_name -> twinkv.v1.MissingWrites
+	10, // 11: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
+	10, // 12: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
 	6,  // 13: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
 	6,  // 14: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
 	6,  // 15: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
 	7,  // 16: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 17: twinkv.v1.ShardRecoveryReport.unproven:type_name -> twinkv.v1.UnprovenWrite
+	12, // 18: twinkv.v1.UnprovenWrite.transaction:type_name -> twinkv.v1.Transaction
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }
@@ -1314,6 +1394,7 @@ func file_api_twinkv_v1_recovery_proto_init() {
 		return
 	}
 	file_api_twinkv_v1_admin_proto_init()
+	file_api_twinkv_v1_kv_proto_init()
 	file_api_twinkv_v1_recovery_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_twinkv_v1_recovery_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -1322,7 +1403,7 @@ func file_api_twinkv_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_recovery_proto_rawDesc), len(file_api_twinkv_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

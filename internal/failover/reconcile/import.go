@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
@@ -24,6 +25,9 @@ func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 	var stopped failover.StoppedStore
 	stopped.SendShards = func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
 		return sendShards(source, &stopped, shards, send)
+	}
+	stopped.TruncateLogs = func(lastIndexes map[base.ShardID]base.LogIndex) (failover.StoppedStore, []*twinkvv1.UnprovenWrite, error) {
+		return truncateLogs(source, lastIndexes)
 	}
 	stopped.Open = func() (failover.OpenStore, error) {
 		store, err := offline.OpenStore(source)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -13,6 +14,15 @@ import (
 
 func (r *replica) isInOtherSite(member raft.Member) bool {
 	return member.Site != r.partition.options.Self.Site
+}
+
+// isOnRemovedNode reports whether `node remove` has retired the disk of member. An import omits its unproven entries.
+func (r *replica) isOnRemovedNode(member raft.Member) bool {
+	if r.partition.topology == nil {
+		return false
+	}
+	node := r.partition.topology.FindNode(member.ID.GetNode())
+	return node != nil && node.State == topology.NodeRemoved
 }
 
 // markTermUnconfirmed must follow the start of a leadership. A member that was removed behind a cut link keeps its log, so
@@ -37,7 +47,7 @@ func (r *replica) mayHaveRevivableEntries() bool {
 		progress, _ := r.group.GetProgress(member.ID)
 		isRelevant := r.isInOtherSite(member)
 		if l.oneSiteConfig != nil {
-			isRelevant = member.ID != r.group.GetID() && l.oneSiteConfig.FindMember(member.ID) != nil
+			isRelevant = member.ID != r.group.GetID() && l.oneSiteConfig.FindMember(member.ID) != nil && !r.isOnRemovedNode(member)
 		}
 		return isRelevant && progress.Match < l.unconfirmedIndex
 	}

@@ -1,4 +1,4 @@
-package kv_test
+package kv
 
 import (
 	"testing"
@@ -10,12 +10,11 @@ import (
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
-	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 func TestReplayOnlyWritesNothingAndKeepsItsToken(t *testing.T) {
-	overlay := engine.NewOverlayEngine(nil, kv.ListEngineKinds())
-	store, err := kv.Open(overlay, kv.Options{})
+	overlay := engine.NewOverlayEngine(nil, ListEngineKinds())
+	store, err := Open(overlay, Options{})
 	require.NoError(t, err)
 	encodeInsert := func(requestID, key string) []byte {
 		return command.AppendCommand(nil, &command.Command{
@@ -49,4 +48,9 @@ func TestReplayOnlyWritesNothingAndKeepsItsToken(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, recoverytoken.First+2, token)
 	require.EqualValues(t, len(entries), appliedIndex)
+	record, err := store.findRecord(0)
+	require.NoError(t, err)
+	decoded, err := decodeShardRecord(0, record.appendTo(nil))
+	require.NoError(t, err)
+	require.Equal(t, token, decoded.clock.recoveryToken)
 }

@@ -27,6 +27,8 @@ type Source struct {
 	Name string
 	// IsRolledBack is set if the node has quarantined the store for that reason.
 	IsRolledBack bool
+	// LastIndexes hides the later entries of these shards. No index may be below its replica's commit index.
+	LastIndexes map[base.ShardID]base.LogIndex
 	// Open returns its write-ahead log and its read-only applied state, and the function that closes both.
 	// If only the state cannot be opened, it returns the log and that function with the error.
 	Open func() (log disk.FS, state engine.Engine, closeAll func(), err error)
@@ -129,6 +131,7 @@ func OpenStore(source Source) (*Store, error) {
 		closeAll()
 		return nil, err
 	}
+	store.truncateLogs(source.LastIndexes)
 	return store, nil
 }
 

@@ -24,12 +24,12 @@ func newInsert(key string, recoveryToken uint64) *client.Transaction {
 	return client.NewPut([]byte(key), []byte("1"), client.IfAbsent(), client.WithRequestID([]byte(key)), client.IfRecoveryToken(recoveryToken))
 }
 
-func requireError(t *testing.T, err error, expected client.Code) *client.Error {
+func requireError(t *testing.T, err error, expected client.Code) client.Error {
 	failure, isFailure := errors.AsType[*client.Error](err)
 	require.True(t, isFailure, "error=%v, expected code=%s", err, expected)
 	require.Equal(t, expected, failure.Code, err)
 	require.Equal(t, client.OutcomeNotApplied, failure.Outcome)
-	return failure
+	return *failure
 }
 
 // checkOutdatedToken sends every kind of write through d with a token from before a promotion.
