@@ -39,6 +39,9 @@ func connectPeers(t *testing.T, listener net.Listener, peers [2]*security.Creden
 			if _, errs[index] = conn.Write([]byte{0}); errs[index] == nil {
 				_, errs[index] = conn.Read(make([]byte, 1))
 			}
+			if errs[index] != nil {
+				_ = conn.Close() // A failed handshake holds its slot until Close, and two processors have only one slot.
+			}
 		})
 	}
 	exchanges.Wait()
