@@ -32,7 +32,10 @@ func (u *unevenCluster) scanItems() []command.Item {
 	return u.runOperation(u.NewScan(u.currentShard)).Response.Page.Items
 }
 
-func prepareLargeRemoval(u *unevenCluster) *largeRemoval {
+func prepareLargeRemoval(u *unevenCluster) *largeRemoval { return prepareLongRemoval(u, 0) }
+
+// prepareLongRemoval adds extraWriteCount removed writes, each of which takes most of a step.
+func prepareLongRemoval(u *unevenCluster, extraWriteCount int) *largeRemoval {
 	l, shard := &largeRemoval{unevenCluster: u, options: u.makePartOptions(u.removals, 2<<10)}, u.currentShard
 	l.options.CreateExport, l.expectedLargeShards = u.removals.createExport, []uint32{uint32(shard)}
 	for index := range KeyCount - 1 {
@@ -41,6 +44,9 @@ func prepareLargeRemoval(u *unevenCluster) *largeRemoval {
 	l.retained = u.scanItems()
 	l.healLink = u.startUnevenReplication(west)
 	u.runOperation(u.NewPut(u.cutShard, 0))
+	for range extraWriteCount {
+		u.runOperation(u.NewPut(shard, 0))
+	}
 	for range 3 {
 		for index := range KeyCount {
 			u.runOperation(u.NewPut(shard, index))

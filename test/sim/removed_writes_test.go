@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/storage/space"
 )
 
 func TestShardKeepsRemovedWritesWithoutExport(t *testing.T) {
@@ -82,6 +83,57 @@ func TestSecondPromotionCarriesRemovedWrites(t *testing.T) {
 		_, err = u.NewCoordinator(nil).PromoteSecondary(l.options)
 		require.NoError(t, err)
 		l.checkStoredWrites()
+	})
+}
+
+const longRemovalWriteCount = 4000
+
+func (l *largeRemoval) isRunningOn(p *Process) bool {
+	if p.GetNode() == nil {
+		return false
+	}
+	state, _ := p.GetNode().GetStore().GetRemovalState(l.currentShard)
+	return state.IsRunning()
+}
+
+// The lost site has trimmed the steps that the second promotion drops.
+func TestSecondPromotionContinuesRemoval(t *testing.T) {
+	t.Parallel()
+	runSerialUnevenScenario(t, Options{CheckpointSize: 4 << 10, MaxArchiveSize: 1 << 10}, func(u *unevenCluster) {
+		l := prepareLongRemoval(u, longRemovalWriteCount)
+		l.promoteWithoutExport()
+		l.healLink()
+		u.Rejoin(east)
+		u.PollUntil("the image of the running removal", time.Minute, func() bool { return slices.ContainsFunc(u.GetSiteNodes(east), l.isRunningOn) })
+		u.RunFor(3 * time.Second)
+		u.Network.CutLink()
+		u.RunFor(5 * time.Second)
+		require.True(t, l.isRunningOn(u.FindLeader(u.currentShard)))
+		_, err := u.NewCoordinator(nil).FencePrimary(u.DestroySite(west))
+		require.NoError(t, err)
+		_, err = u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.NoError(t, err)
+		_, summary := (&reconciledShard{Cluster: u.Cluster, t: t}).exportDisks(u.GetSiteNodes(west)...)
+		require.Empty(t, summary.Unreadable)
+		require.Zero(t, summary.WriteCount, "a dropped step is no write")
+		u.PollUntil("the removal", 5*time.Minute, func() bool { return !slices.ContainsFunc(u.GetSiteNodes(east), l.isRunningOn) })
+		l.checkStoredWrites()
+	})
+}
+
+// The removal pauses without a majority, while a full disk ends the history of every other shard.
+func TestRunningRemovalKeepsHistory(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		leader, _ := l.flushAfterSteps(1)
+		heal := u.Network.Block(u.GetSiteNodes(west), u.GetSiteNodes(west))
+		leader.DiskUsage.Level, leader.hasLackedSpace = space.LevelFull, true
+		u.RunFor(30 * time.Second)
+		require.True(t, l.isRunningOn(leader))
+		require.False(t, leader.GetNode().GetStore().LacksRemovalHistory(u.currentShard))
+		leader.DiskUsage.Level = space.LevelNormal
+		heal()
+		l.checkResult()
 	})
 }
 
