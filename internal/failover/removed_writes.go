@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/storage/removal"
 )
 
 // This file copies the removed writes that the shards store (package removal) to an export. It changes nothing in the
@@ -286,6 +287,9 @@ func (r *removedWritesCopier) copyParts(node nodeResponse, shard uint32, part *f
 			if r.hasVersion3Plan {
 				convertVersion3Piece(piece, r.lastVersions[shard])
 			}
+			if piece.Version == removal.UnknownLastVersion {
+				return 0, fmt.Errorf("shard=%d: a promotion below cluster version 4 needs its plan: %w", shard, ErrNoPromotion)
+			}
 			if end = piece.Version; end >= limit {
 				return end, nil
 			}
@@ -306,8 +310,14 @@ func (r *removedWritesCopier) copyParts(node nodeResponse, shard uint32, part *f
 // convertVersion3Piece takes a piece of a removal that version.V3 has left held. Its shard knows neither lastVersion nor
 // the conditions.
 func convertVersion3Piece(piece *command.Reapplication, lastVersion base.Version) {
-	piece.Version, piece.Epoch = cmp.Or(piece.Version, lastVersion), 0
+	replaceUnknown := func(stored *base.Version) {
+		if *stored == removal.UnknownLastVersion {
+			*stored = lastVersion
+		}
+	}
+	piece.Epoch = 0
+	replaceUnknown(&piece.Version)
 	for index := range piece.Writes {
-		piece.Writes[index].Version = cmp.Or(piece.Writes[index].Version, lastVersion)
+		replaceUnknown(&piece.Writes[index].Version)
 	}
 }

@@ -96,7 +96,7 @@ func (l *largeRemoval) isRunningOn(p *Process) bool {
 	return state.IsRunning()
 }
 
-// The lost site has trimmed the steps that the second promotion drops.
+// A disk of the lost site has trimmed the steps that the second promotion drops.
 func TestSecondPromotionContinuesRemoval(t *testing.T) {
 	t.Parallel()
 	runSerialUnevenScenario(t, Options{CheckpointSize: 4 << 10, MaxArchiveSize: 1 << 10}, func(u *unevenCluster) {
@@ -109,13 +109,16 @@ func TestSecondPromotionContinuesRemoval(t *testing.T) {
 		u.Network.CutLink()
 		u.RunFor(5 * time.Second)
 		require.True(t, l.isRunningOn(u.FindLeader(u.currentShard)))
+		disks := l.listReplicas()
 		_, err := u.NewCoordinator(nil).FencePrimary(u.DestroySite(west))
 		require.NoError(t, err)
 		_, err = u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
 		require.NoError(t, err)
-		_, summary := (&reconciledShard{Cluster: u.Cluster, t: t}).exportDisks(u.GetSiteNodes(west)...)
-		require.Empty(t, summary.Unreadable)
-		require.Zero(t, summary.WriteCount, "a dropped step is no write")
+		for _, disk := range disks {
+			_, summary := (&reconciledShard{Cluster: u.Cluster, t: t}).exportDisks(disk)
+			require.Empty(t, summary.Unreadable)
+			require.Zero(t, summary.WriteCount, "a dropped step is no write")
+		}
 		u.PollUntil("the removal", 5*time.Minute, func() bool { return !slices.ContainsFunc(u.GetSiteNodes(east), l.isRunningOn) })
 		l.checkStoredWrites()
 	})

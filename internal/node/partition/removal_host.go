@@ -16,8 +16,8 @@ type removalHost struct {
 	isReleased func(base.Generation) bool
 }
 
-func (h removalHost) SubmitTask(work func() error, finish func()) {
-	h.partition.submitStorageTask(env.QueueHistory, work, finish)
+func (h removalHost) SubmitTask(queue env.Queue, work func() error, finish func()) {
+	h.partition.submitStorageTask(queue, work, finish)
 }
 
 func (h removalHost) IsReleased(generation base.Generation) bool { return h.isReleased(generation) }

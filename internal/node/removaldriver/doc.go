@@ -4,7 +4,7 @@
 //
 // Guarantees:
 //   - A running removal gets steps until it ends, whichever leader has begun it.
-//   - A node plans about one step's worth of work at a time, and keeps at most maxPlannerCount planners between tasks.
+//   - A task plans about one step's worth of work, and a node keeps at most maxPlannerCount planners between tasks.
 //     A removal of one step never waits for the end of a longer one.
 //   - A leader that cannot plan a step reports its replica as damaged, so that another one takes over.
 //   - Stored writes are released only once Host.IsReleased says so.

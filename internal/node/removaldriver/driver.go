@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -13,12 +14,17 @@ const (
 	maxPlannerCount = 4
 	// retryTickCount is the pause after a step that could not be planned.
 	retryTickCount = 4
+	// maxShortRequestCount bounds the request IDs of a shard in a short lane, because its first step reads all of them.
+	maxShortRequestCount = 1 << 14
 )
+
+// laneQueues run the planning. The first has the removals of several steps, so that no other waits for one of those.
+var laneQueues = [...]env.Queue{env.QueueHistory, env.QueueScan, env.QueueBulk}
 
 // Host is the node of a Driver.
 type Host interface {
-	// SubmitTask runs work on another goroutine, and then finish on the Driver's. An error stops the node instead.
-	SubmitTask(work func() error, finish func())
+	// SubmitTask runs work on queue, and then finish on the Driver's goroutine. An error stops the node instead.
+	SubmitTask(queue env.Queue, work func() error, finish func())
 	// IsReleased reports whether nobody needs the writes that the promotion to generation has removed.
 	IsReleased(generation base.Generation) bool
 }
@@ -36,11 +42,11 @@ type Driver struct {
 	host     Host
 	store    *kv.Store
 	stepSize int
-	// ready wait for a task, deferred for one of the planners, and blocked for a tick.
-	ready, deferred, blocked []*Shard
+	// long wait for the first lane, short for another, deferred for one of the planners, and blocked for a tick.
+	long, short, deferred, blocked []*Shard
 	// admitted may keep their planner between tasks.
 	admitted   []*Shard
-	isPlanning bool
+	isLaneBusy [len(laneQueues)]bool
 	tickCount  int
 	releases   releaseQueue
 }
@@ -95,8 +101,10 @@ func (d *Driver) AdvanceShard(s *Shard) {
 	}
 	switch state, appliedIndex := d.store.GetRemovalState(s.id); {
 	case appliedIndex < s.awaitedIndex:
+	case state.IsRunning() && (s.plan.planner != nil || d.store.CountRequests(s.id) > maxShortRequestCount):
+		s.isQueued, d.long = true, append(d.long, s)
 	case state.IsRunning():
-		s.isQueued, d.ready = true, append(d.ready, s)
+		s.isQueued, d.short = true, append(d.short, s)
 	default:
 		s.isLocked = false
 		d.closePlanner(s)
@@ -120,26 +128,34 @@ func (s *Shard) proposeStep() (isProposed bool) {
 func (d *Driver) closePlanner(s *Shard) {
 	if planner := s.plan.planner; planner != nil {
 		s.plan.planner = nil
-		d.host.SubmitTask(planner.Close, func() {})
+		d.host.SubmitTask(laneQueues[0], planner.Close, func() {})
 	}
 	d.admitted = slices.DeleteFunc(d.admitted, func(other *Shard) bool { return other == s })
 	for ; len(d.deferred) > 0 && len(d.admitted) < maxPlannerCount; d.deferred = d.deferred[1:] {
-		d.admitted, d.ready = append(d.admitted, d.deferred[0]), append(d.ready, d.deferred[0])
+		d.admitted, d.long = append(d.admitted, d.deferred[0]), append(d.long, d.deferred[0])
 	}
 }
 
-// SubmitPlanning starts a task if one is due. It runs in each iteration of the event loop.
+// SubmitPlanning starts the tasks that are due. It runs in each iteration of the event loop.
 func (d *Driver) SubmitPlanning() {
-	if d.isPlanning || len(d.ready) == 0 {
+	d.submitLane(0, &d.long)
+	for lane := 1; lane < len(laneQueues); lane++ {
+		d.submitLane(lane, &d.short)
+	}
+}
+
+func (d *Driver) submitLane(lane int, waiting *[]*Shard) {
+	if len(*waiting) == 0 || d.isLaneBusy[lane] {
 		return
 	}
-	shards, plannedCount := d.ready, 0
-	d.isPlanning = true
-	d.host.SubmitTask(func() (err error) {
+	count := min(len(*waiting), d.stepSize/minStepSize+1)
+	shards, plannedCount := slices.Clone((*waiting)[:count]), 0
+	d.isLaneBusy[lane], *waiting = true, (*waiting)[count:]
+	d.host.SubmitTask(laneQueues[lane], func() (err error) {
 		plannedCount, err = planSteps(d.store, shards, d.stepSize)
 		return err
 	}, func() {
-		d.isPlanning, d.ready = false, d.ready[plannedCount:]
+		d.isLaneBusy[lane], *waiting = false, slices.Insert(*waiting, 0, shards[plannedCount:]...)
 		for _, s := range shards[:plannedCount] {
 			d.finishPlanning(s)
 		}

@@ -36,6 +36,14 @@ func (s *Store) LacksRemovalHistory(shard base.ShardID) bool {
 	return record.removals.IsRunning() && record.removals.Target < record.HistoryStart
 }
 
+// CountRequests returns an upper bound of the request IDs that shard remembers, from memory.
+func (s *Store) CountRequests(shard base.ShardID) (total int) {
+	for _, count := range s.getCommitted(shard).clock.recordCounts {
+		total += int(count)
+	}
+	return total
+}
+
 // RemovalPlanner computes the remaining steps of a running removal, from a view of the shard. It needs no feedback from
 // their application. Its methods are safe on any one goroutine at a time.
 type RemovalPlanner struct {

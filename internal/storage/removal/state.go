@@ -88,13 +88,15 @@ func ListPlannedSets(config *raft.Config) (sets []Set) {
 	return sets
 }
 
+// UnknownLastVersion is the Set.LastVersion of a promotion below version.V4. Only its plan has the real one.
+const UnknownLastVersion = base.Version(math.MaxInt64)
+
 // DescribeRunningSet returns the Set, without parts, of the removal that runs after the entry applied.
-// Its LastVersion is zero if the promotion was below version.V4.
 func DescribeRunningSet(applied *raft.ImageMeta) Set {
 	if planned := ListPlannedSets(applied.Config); len(planned) > 0 {
 		return planned[len(planned)-1]
 	}
-	return Set{Generation: computeGeneration(applied.Term)}
+	return Set{Generation: computeGeneration(applied.Term), LastVersion: UnknownLastVersion}
 }
 
 func computeGeneration(term base.Term) base.Generation {
