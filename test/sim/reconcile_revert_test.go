@@ -290,13 +290,17 @@ func TestRemovedRevertReturnsWithLaterWriteOfSameEpoch(t *testing.T) {
 	})
 }
 
-func (s *reconciledShard) submitJobCommand(next *command.JobCommand) (status command.Status) {
+func (s *reconciledShard) submitJobCommand(next *command.JobCommand) command.Status {
+	return s.submitEncodedCommand(command.AppendJobCommand(nil, next))
+}
+
+func (s *reconciledShard) submitEncodedCommand(data []byte) (status command.Status) {
 	leader := s.FindLeader(0)
 	request := command.Request{
-		Command: command.AppendJobCommand(nil, next), Responder: responderFunc(func(response *command.Response) { status = response.Result.Status }),
+		Command: data, Responder: responderFunc(func(response *command.Response) { status = response.Result.Status }),
 	}
 	leader.Call(func() { leader.GetNode().SubmitInTerm(0, request) })
-	s.WaitUntil("the job command", time.Second, func() bool { return status != 0 })
+	s.WaitUntil("the command", time.Second, func() bool { return status != 0 })
 	return status
 }
 

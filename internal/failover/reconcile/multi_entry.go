@@ -17,8 +17,8 @@ var errPartsMissing = errors.New("these stores have only the first parts of a tr
 // so that the export has them as one transaction.
 type pendingTransaction struct {
 	// version identifies the job or the reapplied transaction.
-	version base.Version
-	isJob   bool
+	version         base.Version
+	isUnfinishedJob bool
 	// start precedes the first part. The transaction gets the position of the entry id.
 	start  raft.ImageMeta
 	id     raft.EntryID
@@ -38,6 +38,7 @@ func (t *shardTask) addPending(part pendingTransaction, isLast bool) error {
 	if !isLast {
 		return nil
 	}
+	t.pending.isUnfinishedJob = false
 	return t.emitPending()
 }
 
@@ -46,17 +47,24 @@ func (t *shardTask) emitPending() error {
 	if t.pending = nil; pending == nil {
 		return nil
 	}
+	if pending.isUnfinishedJob {
+		t.markPartsMissing(pending)
+	}
 	return t.emitWrites(pending.writes, pending.id)
 }
 
 // finishPending ends a task whose last transaction lacks parts. If the best log ends within a job, nobody has seen its writes.
 func (t *shardTask) finishPending() error {
-	if t.pending.isJob && t.partial == nil {
+	if t.pending.isUnfinishedJob && t.partial == nil {
 		t.pending = nil
 		return nil
 	}
-	t.partial = cmp.Or(t.partial, &PartialShardError{t.shard, computeVersion(t.pending.start.EntryID), errPartsMissing})
+	t.markPartsMissing(t.pending)
 	return t.emitPending()
+}
+
+func (t *shardTask) markPartsMissing(pending *pendingTransaction) {
+	t.partial = cmp.Or(t.partial, &PartialShardError{t.shard, computeVersion(pending.start.EntryID), errPartsMissing})
 }
 
 // exportInstalledPart omits a job whose commit the promotion retained, because the promoted shard has completed that. A merged
@@ -78,7 +86,7 @@ func (t *shardTask) exportInstalledPart(installed *kv.InstalledPart, template Wr
 		return err
 	}
 	start := raft.ImageMeta{EntryID: raft.EntryID{Index: commitID.Index - 1, Term: commitID.Term}, Epoch: job.Commit.Epoch}
-	return t.addPending(pendingTransaction{version: template.Transaction, isJob: true, start: start, id: commitID, writes: writes}, job.IsAtLastPart())
+	return t.addPending(pendingTransaction{version: template.Transaction, isUnfinishedJob: true, start: start, id: commitID, writes: writes}, job.IsAtLastPart())
 }
 
 func listReappliedJobWrites(installed *kv.InstalledPart, template Write) ([]Write, error) {

@@ -201,3 +201,18 @@ func TestConflictOfReleasedLegacyTransactionIsNoProofOfAbsence(t *testing.T) {
 		require.Equal(t, command.StatusProgressLost, shard.finishJob(shard.stageTransaction("a", "b")).Status)
 	}
 }
+
+func TestTentativeTransactionCompletesInterruptedLegacyRevert(t *testing.T) {
+	shard, first := newPromotedShard(t), makeVersion4Reapplication(stagedVersion, string(command.MakeRewindRequestID("1")), conditionalRules)
+	shard.applyCommand(command.AppendVersion4PromotionMarker(nil))
+	first.Legacy.IsWithinRevert = true
+	require.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(first)))
+	rest := makeReapplication(stagedVersion+5, string(command.MakeRewindRequestID("2")), command.ReapplicationRules{IsRefused: true})
+	rest.IsTentative = true
+	require.Equal(t, command.StatusProgressLost, shard.reapplyTransaction(rest))
+	require.Equal(t, command.StatusInterrupted, shard.runAction(command.ReapplyQuery))
+	require.Equal(t, command.StatusWritesHeld, shard.putUserKey("b"))
+	rest.IsRefused = false
+	require.Equal(t, command.StatusApplied, shard.reapplyTransaction(rest))
+	require.Equal(t, command.StatusApplied, shard.putUserKey("b"))
+}

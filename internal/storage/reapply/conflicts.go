@@ -22,7 +22,8 @@ var conflictRules = [...]func(*Transaction, *command.Reapplication) (conflict, e
 // historyRuleCount is the number of the first conflictRules that also apply to a transaction which is already present.
 const historyRuleCount = 2
 
-// findConflict validates one part of t. It returns the first of conflictRules that part violates, if any.
+// findConflict is the only validation of a transaction, small or large, real or in a dry run. It returns the first of conflictRules
+// that part violates, if any.
 func (t *Transaction) findConflict(part *command.Reapplication) (found conflict, ruleIndex int, err error) {
 	for ruleIndex, check := range conflictRules {
 		if found, err := check(t, part); found.isSet() || err != nil {
