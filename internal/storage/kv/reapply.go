@@ -168,6 +168,10 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch b
 			return err
 		}
 	}
+	part, err := s.omitStoredRequests(part)
+	if err != nil {
+		return err
+	}
 	requests, err := s.planRequests(part.Requests)
 	if err != nil {
 		return err

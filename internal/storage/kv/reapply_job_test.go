@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -215,4 +216,14 @@ func TestTentativeTransactionCompletesInterruptedLegacyRevert(t *testing.T) {
 	rest.IsRefused = false
 	require.Equal(t, command.StatusApplied, shard.reapplyTransaction(rest))
 	require.Equal(t, command.StatusApplied, shard.putUserKey("b"))
+}
+
+func TestRepeatedRequestOfTransactionIsStoredOnce(t *testing.T) {
+	shard := newShardAfterPromotions(t, 1)
+	initialCount := shard.countRequestRecords()
+	require.Equal(t, command.StatusApplied, shard.finishJob(shard.stageTransaction("a", "a", "a")).Status)
+	next := makeReapplication(stagedVersion+1, "b", conditionalRules)
+	next.Requests = slices.Repeat(next.Requests, 3)
+	require.Equal(t, command.StatusApplied, shard.reapplyTransaction(next))
+	require.Equal(t, initialCount+2, shard.countRequestRecords())
 }

@@ -1,8 +1,11 @@
 package kv
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -21,6 +24,30 @@ type reappliedRequests struct {
 	slots           []uint32
 	rewinds         []command.Rewind
 	firstRewindSlot uint32
+}
+
+// omitStoredRequests returns a copy of part without the repetitions of a request of its transaction. Each line of an export
+// may have the same one, and a lookup reads all its slots.
+func (s *reapplyShard) omitStoredRequests(part *command.Reapplication) (*command.Reapplication, error) {
+	type execution struct {
+		requestID string
+		version   base.Version
+	}
+	remaining, isListed := *part, map[execution]bool{}
+	remaining.Requests = nil
+	for _, request := range part.Requests {
+		existing, _, err := s.batch.listSlots(s.handle, request.RequestID)
+		if err != nil {
+			return nil, err
+		}
+		isStored := slices.ContainsFunc(existing, func(other command.RequestRecord) bool {
+			return other.Epoch == s.batch.epoch && other.Result == request.Result && !other.IsImported
+		})
+		if next := (execution{string(request.RequestID), request.Result.Version}); !isStored && !isListed[next] {
+			isListed[next], remaining.Requests = true, append(remaining.Requests, request)
+		}
+	}
+	return &remaining, nil
 }
 
 // planRequests sets the slots. It precedes all writes, because a command that fails must not have written.
