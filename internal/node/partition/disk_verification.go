@@ -60,6 +60,7 @@ func (p *Partition) FinishComparisons() {
 		r.finishComparison()
 		return r.isRemoved || r.comparison == nil
 	})
+	p.saveNewMembers()
 }
 
 // ListAbsentShards returns the shards whose layout names this node, and of which it has no replica.

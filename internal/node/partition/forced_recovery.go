@@ -59,22 +59,6 @@ func (p *Partition) ListRemovedShards() []base.ShardID {
 	return slices.Sorted(maps.Keys(p.removedSerials))
 }
 
-// DescribeUnerasedReplicas counts an empty replica once a leader has named its members, unless that made it a voter of
-// which a witness is missing.
-func (p *Partition) DescribeUnerasedReplicas() *failoverpb.UnerasedReplicas {
-	serials := map[uint32]uint32{}
-	// Order-independent: the loop only copies.
-	for shard, serial := range p.removedSerials {
-		serials[uint32(shard)] = serial
-	}
-	for r := range p.iterateReplicas {
-		if c := r.comparison; c != nil && c.isCreated && c.checkedTerm != 0 && !c.hasSkippedTerms {
-			serials[uint32(r.shard)] = r.group.GetID().GetSerial()
-		}
-	}
-	return &failoverpb.UnerasedReplicas{Serials: serials}
-}
-
 // FindHighestEpoch returns the highest epoch of the node and its replicas.
 func (p *Partition) FindHighestEpoch() base.Epoch {
 	highest := max(p.snapshots.machine.GetEpoch(), p.GetSnapshotCatalog().GetNewest().Epoch)

@@ -37,6 +37,8 @@ type logComparison struct {
 	// isCreated is set if the replica starts empty. A rollback may have erased an earlier one with the
 	// same ID, which no verification of the remaining replicas rules out.
 	isCreated bool
+	// isProofSaved is set once saveNewMembers has recorded the replica.
+	isProofSaved bool
 	// hasSkippedTerms is set once the replica's term is above any that it can have forgotten.
 	hasSkippedTerms bool
 	// skipBase is the term from which it last skipped. The terms of consideredSenders have entered that skip.
