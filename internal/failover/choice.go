@@ -26,6 +26,9 @@ type Choice struct {
 	Partner base.ReplicaID
 	// Learner is the result of chooseSecondaryReplica unless that is a voter. It is zero in a promotion.
 	Learner base.ReplicaID
+	// SecondVoter is a further, log-only voter, or zero; see second_voter.go. It is on none of excludedHosts.
+	SecondVoter   base.ReplicaID
+	excludedHosts []base.NodeID
 	// Undo, unless zero, removes the writes that a consistent promotion does not keep.
 	Undo command.Undo
 	// firstRemoved is raft.Recovery.FirstRemoved.
@@ -108,6 +111,7 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: c.IsVoter(id), LogOnly: id == c.Log.ID && group.IsLogOnly()})
 		}
 	}
+	appendSecondVoter(config, c.SecondVoter, cluster)
 	if err := config.Validate(); err != nil {
 		return fmt.Errorf("shard=%d: %w", c.Log.Shard, err)
 	}
@@ -187,6 +191,9 @@ func DecodeChoices(message *failoverpb.Choices, shardCount int) ([]*Choice, erro
 		choices[log.Shard] = &Choice{Log: log, Partner: base.ReplicaID(message.Partners[i]), MinEpoch: base.Epoch(message.MinEpoch)}
 		if i < len(message.Learners) {
 			choices[log.Shard].Learner = base.ReplicaID(message.Learners[i])
+		}
+		if i < len(message.SecondVoters) {
+			choices[log.Shard].SecondVoter = base.ReplicaID(message.SecondVoters[i])
 		}
 		if i < len(message.MinRecoveryNumbers) {
 			choices[log.Shard].MinRecoveryNumber = message.MinRecoveryNumbers[i]

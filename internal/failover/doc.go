@@ -15,8 +15,8 @@
 //  4. participant.go accepts the plan on each node, and then has the node start the new generation.
 //  5. Package controller shows how the controllers follow. record.go gives them the report.
 //
-// majority.go plans the recovery of shards that have lost their majority, and force.go executes it. lineage.go compares
-// logs across promotions, forced recoveries and imports.
+// majority.go plans the recovery of shards that have lost their majority, and force.go executes it. second_voter.go keeps
+// their majorities in the primary site. lineage.go compares logs across promotions, forced recoveries and imports.
 //
 // Guarantees:
 //   - Promotion needs a fence and a majority of the secondary site's storage nodes, but no controller.

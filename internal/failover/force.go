@@ -49,8 +49,12 @@ func (c *Coordinator) forceChoices(view *clusterView, choices []Choice, options 
 		choices = choices[len(logs):]
 		message := &failoverpb.Choices{MinRecoveryNumbers: response.RecoveryEpochs, MinEpoch: uint64(minEpoch)}
 		for index := range batch {
-			batch[index].Log = logs[index]
-			message.Learners = append(message.Learners, uint64(batch[index].Learner))
+			batch[index].Log, batch[index].MinRecoveryNumber = logs[index], response.RecoveryEpochs[index]
+		}
+		c.addSecondVoters(view, batch)
+		for _, choice := range batch {
+			message.Learners = append(message.Learners, uint64(choice.Learner))
+			message.SecondVoters = append(message.SecondVoters, uint64(choice.SecondVoter))
 		}
 		addChoices(message, batch)
 		_, err = c.runStep(view, view.listIntact(0, 1), &failoverpb.Request{Step: &failoverpb.Request_Force{Force: message}})

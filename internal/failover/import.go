@@ -260,7 +260,9 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 	if err != nil {
 		return err
 	}
+	secondVoters := c.createImportVoters(view, plan, recoveryNumbers)
 	send := func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
+		chunk.SecondVoter = uint64(secondVoters[shard])
 		chunk.MinRecoveryNumber, chunk.MinEpoch = recoveryNumbers[shard], uint64(minEpoch)
 		_, err := c.runStep(view, []nodeResponse{plan.targets[shard]},
 			&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})

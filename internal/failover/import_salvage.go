@@ -44,10 +44,12 @@ type shardCopies struct {
 	runningNodes []base.NodeID
 	// learner is the running replica that stays a member, or zero. It cannot follow a salvaged image, which may lack records.
 	learner base.ReplicaID
+	// excludedHosts must not have the second voter.
+	excludedHosts []base.NodeID
 }
 
 func listCopies(ranked []ReplicaLog, storeIndexes map[base.StoreID]int) *shardCopies {
-	copies := &shardCopies{best: ranked[0]}
+	copies := &shardCopies{best: ranked[0], excludedHosts: listExcludedHosts(ranked)}
 	for _, log := range ranked {
 		if index, isStored := storeIndexes[log.ID.GetStore()]; isStored {
 			copies.storeIndexes = append(copies.storeIndexes, index)

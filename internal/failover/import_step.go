@@ -18,10 +18,10 @@ type ImportedShard struct {
 	Log *ReplicaLog
 	// Meta is that of the image.
 	Meta raft.ImageMeta
-	// Term is that of the forced configuration, whose only voter is the new replica.
+	// Term is that of the forced configuration, whose only voter with data is the new replica.
 	Term base.Term
-	// Learner is the other member of that configuration, or zero.
-	Learner base.ReplicaID
+	// Learner and SecondVoter are the other members of that configuration, or zero.
+	Learner, SecondVoter base.ReplicaID
 	// MinSerial exceeds the serial number of every earlier member.
 	MinSerial uint32
 	// MinEpoch is a lower bound for the forced configuration.
@@ -38,6 +38,7 @@ func (s *ImportedShard) MakeConfig(id base.ReplicaID, cluster *topology.Topology
 	if node := cluster.FindNode(s.Learner.GetNode()); node != nil && node.ID != id.GetNode() {
 		config.Members = append(config.Members, raft.Member{ID: s.Learner, Site: node.Site})
 	}
+	appendSecondVoter(config, s.SecondVoter, cluster)
 	return config
 }
 
@@ -78,7 +79,7 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 		meta := log.computeLatest()
 		p.installers[log.Shard] = p.host.BeginImport(ImportedShard{
 			Shard: log.Shard, Log: log, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*serialGap,
-			MinEpoch: minEpoch, Learner: base.ReplicaID(chunk.Learner),
+			MinEpoch: minEpoch, Learner: base.ReplicaID(chunk.Learner), SecondVoter: base.ReplicaID(chunk.SecondVoter),
 		})
 	}
 	installer := p.installers[log.Shard]

@@ -21,7 +21,8 @@ var ErrLogDisconnected = errors.New("a third voter's log does not connect to any
 func listLongerLogs(ranked []ReplicaLog) []ReplicaLog {
 	logs := ranked[:1:1]
 	for _, log := range ranked[1:] {
-		if log.Committed.IsLogOnly && log.GetRecoveryNumber() >= ranked[0].GetRecoveryNumber() && log.GetLastID() != ranked[0].GetLastID() {
+		if log.Committed.IsLogOnly && !log.IsUnusedSecondVoter() &&
+			log.GetRecoveryNumber() >= ranked[0].GetRecoveryNumber() && log.GetLastID() != ranked[0].GetLastID() {
 			logs = append(logs, log)
 		}
 	}

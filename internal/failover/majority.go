@@ -179,6 +179,7 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 			continue
 		}
 		choice := makeRecoveryChoice(logs)
+		choice.excludedHosts = listExcludedHosts(logs)
 		if choice.hasUnlistedVoter(logs, view.Topology) {
 			choice.Partner = 0
 		}

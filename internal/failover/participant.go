@@ -56,6 +56,9 @@ type Host interface {
 	StartGeneration(promotion *agent.Promotion, choices []*Choice, done func(error))
 	// ForceShards forces the chosen replicas, and calls done when that is durable.
 	ForceShards(choices []*Choice, done func(error))
+	// ProvideSecondVoters calls done with the durable logs of those of voters that the node can host. It hosts none while its disk is
+	// stalled or low on space, or while it shuts down.
+	ProvideSecondVoters(voters []SecondVoter, done func([]ReplicaLog))
 	// ReapplyCommands proposes the commands in order. After a refusal it proposes no more of that shard.
 	ReapplyCommands(commands []*failoverpb.ShardCommand, done func(*failoverpb.ReapplyResult))
 	// BeginImport starts to replace the node's replica of a shard, if it has one.
@@ -274,6 +277,8 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 		p.reapplyCommands(state, step.Reapply.GetCommands(), response, done)
 	case *failoverpb.Request_Force:
 		p.forceShards(state, step.Force, done)
+	case *failoverpb.Request_SecondVoters:
+		p.provideSecondVoters(state, step.SecondVoters, response, done)
 	case *failoverpb.Request_Import:
 		p.importChunk(state, step.Import, done)
 	case *failoverpb.Request_Amend:

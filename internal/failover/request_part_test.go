@@ -86,7 +86,8 @@ func TestRecoveryOfEveryShardStaysBelowMessageLimits(t *testing.T) {
 	}
 	options := RecoverOptions{PlaceShards: func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
 		require.Less(t, proto.Size(request), 2*maxLogBatchSize)
-		return &twinkvv1.OperationResponse{}, nil
+		logs, err := DecodeLogs(request.ForcedLogs, config.MaxShardCount)
+		return &twinkvv1.OperationResponse{RecoveryEpochs: make([]uint32, len(logs))}, err
 	}}
 	require.NoError(t, coordinator.forceChoices(view, choices, options, ""))
 	require.Equal(t, len(choices), node.forcedCount)

@@ -145,6 +145,10 @@ func (h *recoveryHost) ForceShards(choices []*failover.Choice, done func(error))
 	h.partition.ForceShards(choices, done)
 }
 
+func (h *recoveryHost) ProvideSecondVoters(voters []failover.SecondVoter, done func([]failover.ReplicaLog)) {
+	h.partition.ProvideSecondVoters(voters, done)
+}
+
 func (h *recoveryHost) BeginImport(shard failover.ImportedShard) failover.ShardInstaller {
 	return h.partition.BeginImport(shard)
 }

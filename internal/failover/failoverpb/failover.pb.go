@@ -47,6 +47,7 @@ type Request struct {
 	//	*Request_Reapply
 	//	*Request_Part
 	//	*Request_ForwardRecord
+	//	*Request_SecondVoters
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
 	Witnesses []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -242,6 +243,15 @@ func (x *Request) GetForwardRecord() *controlpb.PromotionRecord {
 	return nil
 }
 
+func (x *Request) GetSecondVoters() *SecondVoters {
+	if x != nil {
+		if x, ok := x.Step.(*Request_SecondVoters); ok {
+			return x.SecondVoters
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWitnesses() []*controlpb.Witness {
 	if x != nil {
 		return x.Witnesses
@@ -296,7 +306,7 @@ type Request_Amend struct {
 }
 
 type Request_Import struct {
-	// Stages part of a shard. After the last chunk, the node is the shard's only voter.
+	// Stages part of a shard. After the last chunk, the node is the shard's only voter with data.
 	Import *ImportChunk `protobuf:"bytes,21,opt,name=import,proto3,oneof"`
 }
 
@@ -335,6 +345,11 @@ type Request_ForwardRecord struct {
 	ForwardRecord *controlpb.PromotionRecord `protobuf:"bytes,90,opt,name=forward_record,json=forwardRecord,proto3,oneof"`
 }
 
+type Request_SecondVoters struct {
+	// Creates log-only replicas, and returns their logs. The node omits each that it cannot host.
+	SecondVoters *SecondVoters `protobuf:"bytes,210,opt,name=second_voters,json=secondVoters,proto3,oneof"`
+}
+
 func (*Request_Fence) isRequest_Step() {}
 
 func (*Request_Prepare) isRequest_Step() {}
@@ -364,6 +379,8 @@ func (*Request_Reapply) isRequest_Step() {}
 func (*Request_Part) isRequest_Step() {}
 
 func (*Request_ForwardRecord) isRequest_Step() {}
+
+func (*Request_SecondVoters) isRequest_Step() {}
 
 type RequestPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -572,7 +589,9 @@ type ImportChunk struct {
 	// As in Choices.
 	MinEpoch uint64 `protobuf:"varint,6,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
 	// A running replica that stays a member, or zero.
-	Learner       uint64 `protobuf:"fixed64,7,opt,name=learner,proto3" json:"learner,omitempty"`
+	Learner uint64 `protobuf:"fixed64,7,opt,name=learner,proto3" json:"learner,omitempty"`
+	// A result of SecondVoters, or zero.
+	SecondVoter   uint64 `protobuf:"fixed64,210,opt,name=second_voter,json=secondVoter,proto3" json:"second_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +671,13 @@ func (x *ImportChunk) GetMinEpoch() uint64 {
 func (x *ImportChunk) GetLearner() uint64 {
 	if x != nil {
 		return x.Learner
+	}
+	return 0
+}
+
+func (x *ImportChunk) GetSecondVoter() uint64 {
+	if x != nil {
+		return x.SecondVoter
 	}
 	return 0
 }
@@ -2261,7 +2287,9 @@ type Choices struct {
 	// The lowest epoch of a forced entry. No snapshot that has been published has a higher one.
 	MinEpoch uint64 `protobuf:"varint,5,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
 	// Empty, or parallel to partners: a further replica that stays a member, or zero.
-	Learners      []uint64 `protobuf:"varint,6,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Learners []uint64 `protobuf:"varint,6,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// Empty, or parallel to partners: a result of SecondVoters, or zero.
+	SecondVoters  []uint64 `protobuf:"varint,210,rep,packed,name=second_voters,json=secondVoters,proto3" json:"second_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2334,6 +2362,13 @@ func (x *Choices) GetMinEpoch() uint64 {
 func (x *Choices) GetLearners() []uint64 {
 	if x != nil {
 		return x.Learners
+	}
+	return nil
+}
+
+func (x *Choices) GetSecondVoters() []uint64 {
+	if x != nil {
+		return x.SecondVoters
 	}
 	return nil
 }
@@ -2510,7 +2545,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\x8f\b\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\x1a/internal/failover/failoverpb/second_voter.proto\"\xd6\b\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2531,7 +2566,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x13read_removed_writes\x18) \x01(\v2\".twinkv.recovery.ReadRemovedWritesH\x00R\x11readRemovedWrites\x124\n" +
 	"\areapply\x18\x19 \x01(\v2\x18.twinkv.recovery.ReapplyH\x00R\areapply\x122\n" +
 	"\x04part\x18F \x01(\v2\x1c.twinkv.recovery.RequestPartH\x00R\x04part\x12H\n" +
-	"\x0eforward_record\x18Z \x01(\v2\x1f.twinkv.control.PromotionRecordH\x00R\rforwardRecord\x125\n" +
+	"\x0eforward_record\x18Z \x01(\v2\x1f.twinkv.control.PromotionRecordH\x00R\rforwardRecord\x12E\n" +
+	"\rsecond_voters\x18\xd2\x01 \x01(\v2\x1d.twinkv.recovery.SecondVotersH\x00R\fsecondVoters\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12!\n" +
 	"\vcertificate\x18\xaa\x01 \x01(\tR\vcertificateB\x06\n" +
 	"\x04stepJ\x04\b(\x10)\"i\n" +
@@ -2550,7 +2586,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\x129\n" +
 	"\n" +
 	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\x12%\n" +
-	"\x0efence_revision\x18F \x01(\rR\rfenceRevision\"\xc4\x01\n" +
+	"\x0efence_revision\x18F \x01(\rR\rfenceRevision\"\xe8\x01\n" +
 	"\vImportChunk\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
@@ -2558,7 +2594,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x12.\n" +
 	"\x13min_recovery_number\x18\x05 \x01(\rR\x11minRecoveryNumber\x12\x1b\n" +
 	"\tmin_epoch\x18\x06 \x01(\x04R\bminEpoch\x12\x18\n" +
-	"\alearner\x18\a \x01(\x06R\alearner\"U\n" +
+	"\alearner\x18\a \x01(\x06R\alearner\x12\"\n" +
+	"\fsecond_voter\x18\xd2\x01 \x01(\x06R\vsecondVoter\"U\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\bR\bproposal\x12\x1d\n" +
@@ -2708,14 +2745,15 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x12retained_snapshots\x18\x14 \x01(\v2\".twinkv.recovery.RetainedSnapshotsR\x11retainedSnapshots\"=\n" +
 	"\x11RetainedSnapshots\x12\x14\n" +
 	"\x05first\x18\x01 \x03(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x03(\x04R\x04last\"\xd1\x01\n" +
+	"\x04last\x18\x02 \x03(\x04R\x04last\"\xf7\x01\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
 	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\x120\n" +
 	"\x14min_recovery_numbers\x18\x04 \x03(\rR\x12minRecoveryNumbers\x12\x1b\n" +
 	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\x12\x1a\n" +
-	"\blearners\x18\x06 \x03(\x04R\blearners\"\x90\x04\n" +
+	"\blearners\x18\x06 \x03(\x04R\blearners\x12$\n" +
+	"\rsecond_voters\x18\xd2\x01 \x03(\x04R\fsecondVoters\"\x90\x04\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +
@@ -2781,15 +2819,16 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*controlpb.PromotionRecord)(nil),  // 29: twinkv.control.PromotionRecord
 	(*ReadChanges)(nil),                // 30: twinkv.recovery.ReadChanges
 	(*ReadRemovedWrites)(nil),          // 31: twinkv.recovery.ReadRemovedWrites
-	(*controlpb.Witness)(nil),          // 32: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 33: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 34: twinkv.recovery.ChangePage
-	(*RemovedWrites)(nil),              // 35: twinkv.recovery.RemovedWrites
-	(*v1.NodeSpec)(nil),                // 36: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 37: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 38: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 39: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 40: twinkv.recovery.Undo
+	(*SecondVoters)(nil),               // 32: twinkv.recovery.SecondVoters
+	(*controlpb.Witness)(nil),          // 33: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 34: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 35: twinkv.recovery.ChangePage
+	(*RemovedWrites)(nil),              // 36: twinkv.recovery.RemovedWrites
+	(*v1.NodeSpec)(nil),                // 37: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 38: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 39: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 40: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 41: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	28, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
@@ -2807,50 +2846,51 @@ var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	10, // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
 	29, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
-	32, // 15: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	28, // 16: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	33, // 17: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	19, // 18: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	21, // 19: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	16, // 20: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	34, // 21: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	35, // 22: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
-	12, // 23: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
-	6,  // 24: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
-	9,  // 25: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
-	8,  // 26: twinkv.recovery.Response.unerased:type_name -> twinkv.recovery.UnerasedReplicas
-	29, // 27: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
-	27, // 28: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
-	11, // 29: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
-	13, // 30: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	14, // 31: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	18, // 32: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	17, // 33: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	36, // 34: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	20, // 35: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	28, // 36: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	37, // 37: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	38, // 38: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	32, // 39: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	3,  // 40: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	29, // 41: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	33, // 42: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	33, // 43: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	37, // 44: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	24, // 45: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	39, // 46: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	23, // 47: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
-	40, // 48: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	28, // 49: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	26, // 50: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	3,  // 51: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 52: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	7,  // 53: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	53, // [53:54] is the sub-list for method output_type
-	52, // [52:53] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	32, // 15: twinkv.recovery.Request.second_voters:type_name -> twinkv.recovery.SecondVoters
+	33, // 16: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	28, // 17: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	34, // 18: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	19, // 19: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	21, // 20: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	16, // 21: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	35, // 22: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	36, // 23: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
+	12, // 24: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	6,  // 25: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
+	9,  // 26: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
+	8,  // 27: twinkv.recovery.Response.unerased:type_name -> twinkv.recovery.UnerasedReplicas
+	29, // 28: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
+	27, // 29: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
+	11, // 30: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
+	13, // 31: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	14, // 32: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	18, // 33: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	17, // 34: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
+	37, // 35: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	20, // 36: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	28, // 37: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	38, // 38: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	39, // 39: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	33, // 40: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	3,  // 41: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	29, // 42: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	34, // 43: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	34, // 44: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	38, // 45: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	24, // 46: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	40, // 47: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	23, // 48: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
+	41, // 49: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	28, // 50: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	26, // 51: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 52: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 53: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 54: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	54, // [54:55] is the sub-list for method output_type
+	53, // [53:54] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2859,6 +2899,7 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		return
 	}
 	file_internal_failover_failoverpb_removal_proto_init()
+	file_internal_failover_failoverpb_second_voter_proto_init()
 	file_internal_failover_failoverpb_failover_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Fence)(nil),
 		(*Request_Prepare)(nil),
@@ -2875,6 +2916,7 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Reapply)(nil),
 		(*Request_Part)(nil),
 		(*Request_ForwardRecord)(nil),
+		(*Request_SecondVoters)(nil),
 	}
 	file_internal_failover_failoverpb_failover_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}

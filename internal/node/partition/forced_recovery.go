@@ -111,6 +111,7 @@ func (p *Partition) forceReplicas(choices []*failover.Choice, cluster *topology.
 		}
 		p.catchUp.Cancel(r.shard)
 		r.reattachToGroup()
+		choice.DemoteUnreachablePartner(cluster, r.IsReachable)
 		failure = cmp.Or(failure, choice.ForceGroup(&r.group, cluster))
 		r.updateLeadership()
 		r.markDirty()
