@@ -9,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // readServedNumbers returns, for each shard, a lower bound of the recovery number in which it last served. The voters of a
@@ -31,9 +30,6 @@ func (c *Coordinator) readServedNumbers(view *clusterView, options RecoverOption
 				numbers[shard] = computeFirstRecoveryNumber(view.Generation - 1)
 			}
 		}
-	}
-	if view.ClusterVersion < version.V4 {
-		return numbers, nil
 	}
 	response, err := options.PlaceShards(&twinkvv1.PlaceShardsRequest{ListServedEpochs: true})
 	if err != nil {

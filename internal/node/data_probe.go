@@ -2,13 +2,12 @@ package node
 
 import (
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
 )
 
 func (n *Node) sendDueProbes() {
-	if n.topology == nil || n.topology.ClusterVersion < version.V4 {
+	if n.topology == nil {
 		return
 	}
 	for _, p := range n.peers.sorted {

@@ -9,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
@@ -36,7 +35,7 @@ type heartbeatState struct {
 type heartbeat struct {
 	liveness.Heartbeat
 	storage diskhealth.Report
-	// topologyVersion and retiringStores are zero, and not encoded, before version.V3.
+	// topologyVersion and retiringStores are zero, and not encoded, while the sender has no topology.
 	topologyVersion uint64
 	retiringStores  []base.StoreID
 }
@@ -129,7 +128,7 @@ func (n *Node) sendHeartbeat(to *peer) {
 		IsStopping:  n.isStopping,
 		SyncLatency: max(n.log.GetSyncLatency(), n.log.GetWriteDuration(n.now)),
 	}}
-	if n.topology != nil && n.topology.ClusterVersion >= version.V3 {
+	if n.topology != nil {
 		h.topologyVersion, h.retiringStores = n.topology.Version, n.partition.ListRetiringStores(to.topologyVersion)
 	}
 	n.peers.detector.PrepareHeartbeat(n.now, &to.Peer, &h.Heartbeat)

@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // A secondary node that restarts without the primary site is admitted by no controller, and takes no part in Raft. It
@@ -30,7 +29,7 @@ type snapshotOnlyState struct {
 // saveShardMap persists the topology of a secondary node, at most once per timing.SnapshotInterval.
 func (n *Node) saveShardMap() {
 	current := n.topology
-	if current == n.savedTopology || current.ClusterVersion < version.V3 || current.PrimarySite == n.options.Self.Site ||
+	if current == n.savedTopology || current.PrimarySite == n.options.Self.Site ||
 		n.savedTopology != nil && n.now.Sub(n.savedTopologyAt) < timing.SnapshotInterval {
 		return
 	}

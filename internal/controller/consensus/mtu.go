@@ -8,7 +8,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
 )
@@ -64,7 +63,7 @@ func (r *Replica) addMTUState(message *controlpb.PeerMessage) {
 
 // sendMTUProbes probes the controllers of each suspected site in turn.
 func (r *Replica) sendMTUProbes() {
-	if r.getClusterVersion() < version.V4 || !r.isVoter(r.group.GetID().GetStore()) {
+	if !r.isVoter(r.group.GetID().GetStore()) {
 		return
 	}
 	for site := range base.SiteID(base.SiteCount) {

@@ -31,7 +31,7 @@ func (l *Leader) makeModeInput() *mode.Input {
 	input := &mode.Input{
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
-		Arbiter: l.getArbiterSession().reply, ClusterVersion: l.state.Topology.ClusterVersion,
+		Arbiter:      l.getArbiterSession().reply,
 		LaggingCount: l.countLaggingShards(),
 	}
 	roles := l.state.Stored.Roles
@@ -112,7 +112,7 @@ func (l *Leader) areShardsIndependentOf(id base.NodeID) bool {
 // addModeProgress adds the consent to sync and the barrier to directive.
 func (l *Leader) addModeProgress(directive *controlpb.Directive) {
 	state := &l.state.Mode
-	directive.ProposedSyncId = uint64(state.GetProposedSyncID(l.state.Topology.ClusterVersion))
+	directive.ProposedSyncId = uint64(state.GetProposedSyncID())
 	directive.BarrierPhase = controlpb.BarrierPhase(l.modeMachine.GetBarrierPhase(state))
 	directive.CompleteBarrierId = uint64(state.CompleteBarrierID)
 }

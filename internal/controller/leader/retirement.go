@@ -5,7 +5,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -20,9 +19,6 @@ func (l *Leader) retireStore(record *controlpb.NodeRecord) {
 
 // decideRetirements confirms one retirement.
 func (l *Leader) decideRetirements() *controlpb.Change {
-	if l.state.Topology.ClusterVersion < version.V4 { // An earlier controller records no unconfirmed retirement.
-		return nil
-	}
 	for node := range l.iterateStorageNodes {
 		if record := l.state.FindRecord(node.ID); record.UnconfirmedRetirementId != 0 && l.isNodeTableStored(node.Site) {
 			record = proto.CloneOf(record)

@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
@@ -67,8 +66,8 @@ func (l *Leader) getSecondarySnapshot() *secondarySnapshot {
 		if node.Site == current.PrimarySite {
 			continue
 		}
-		// A report says nothing about a shard that a later topology has assigned to its node. Version 2 reports no version.
-		if reported := load.GetSnapshotTopologyVersion(); reported == current.Version || current.ClusterVersion < version.V3 {
+		// A report says nothing about a shard that a later topology has assigned to its node.
+		if reported := load.GetSnapshotTopologyVersion(); reported == current.Version {
 			progress[node.ID] = epoch.Progress{Snapshot: l.parseSnapshot(load.GetCompleteSnapshot()), Missing: load.GetIncompleteShards()}
 		} else if reported != 0 && l.isUp(s) {
 			isAwaitingReport = true
@@ -86,9 +85,6 @@ func (l *Leader) getSecondarySnapshot() *secondarySnapshot {
 	}
 	if slices.ContainsFunc(current.Layouts, lacksSecondary) {
 		cached.retainedEpoch = base.MaxEpoch
-	}
-	if current.ClusterVersion < version.V3 { // An older binary could promote, and would ignore the floor.
-		cached.floor = floorState{}
 	}
 	cached.validUntil = l.now.Add(timing.HeartbeatInterval)
 	return cached

@@ -30,11 +30,7 @@ func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 // SendRequest queues a copy of request and never blocks. It ignores request.Responder, and its Tag must have none of optionTagBits.
 func (c *Client) SendRequest(request *command.Request) {
 	tagged := *request
-	tagged.Tag |= expiryTagBit | stallTagBit | encodeTagClaim(request.Claim)
-	if scanTag, isCancellation := request.Query.GetCanceledTag(); isCancellation {
-		// A server that does not know stallTagBit keeps it in the tag by which it finds the scan.
-		tagged.Query = command.MakeScanCancellation(scanTag | stallTagBit)
-	}
+	tagged.Tag |= expiryTagBit | releaseTagBit | encodeTagClaim(request.Claim)
 	if request.Command != nil || request.Query.Kind == command.QueryGet {
 		tagged.Tag |= tokenTagBit
 	}

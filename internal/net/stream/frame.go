@@ -48,7 +48,7 @@ const (
 // scopedScanKind replaces command.QueryScan in a query that has a scope.
 const scopedScanKind = 0x80 | command.QueryScan
 
-// expiryTagBit is set in the tag of a request whose client can decode the expiry times of items. Every server returns a tag
+// expiryTagBit asks a server of cluster version 4 for the expiry times of items. Every server returns a tag
 // unchanged, so old and new programs need no negotiation.
 const expiryTagBit = 1 << 63
 
@@ -58,14 +58,14 @@ const (
 	// recoveryTagBits hold Claim.RecoveryID.
 	recoveryTagShift = 57
 	recoveryTagBits  = deferralTagBit - 1<<recoveryTagShift
-	// generationTagBits hold the generation of Claim.Token. A client that sets them can decode revivalFlag and claimRefusalFlag.
+	// generationTagBits hold the generation of Claim.Token.
 	generationTagShift = 42
 	generationTagBits  = 1<<recoveryTagShift - 1<<generationTagShift
-	// stallTagBit is set by a client that can decode kindMaxWriteStall.
-	stallTagBit = 1 << 41
+	// releaseTagBit is set by every client of cluster version 4 or later. A request without it is refused.
+	releaseTagBit = 1 << 41
 	// tokenTagBit is set in the writes and gets of a client that can decode kindRecoveryToken.
 	tokenTagBit   = 1 << 40
-	optionTagBits = expiryTagBit | deferralTagBit | generationTagBits | stallTagBit | recoveryTagBits | tokenTagBit
+	optionTagBits = expiryTagBit | deferralTagBit | generationTagBits | releaseTagBit | recoveryTagBits | tokenTagBit
 	// deferralFlag replaces the encoded Response.BothSites, and precedes the Deferral.
 	deferralFlag = 2
 	// revivalFlag replaces it for Response.MayBeRevived.
@@ -244,9 +244,9 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 	buffer = codec.AppendUvarint(buffer, response.StateID)
 	if deferral := response.Deferral; deferral != nil {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, deferralFlag), deferral.Shard), deferral.Epoch)
-	} else if response.MayBeRevived && tag&generationTagBits != 0 {
+	} else if response.MayBeRevived {
 		buffer = append(buffer, revivalFlag)
-	} else if refusal := response.ClaimRefusal; refusal.Age > 0 && tag&generationTagBits != 0 {
+	} else if refusal := response.ClaimRefusal; refusal.Age > 0 {
 		buffer = append(codec.AppendUvarint(append(buffer, claimRefusalFlag), refusal.Age), byte(refusal.RecoveryID))
 	} else {
 		buffer = codec.AppendBool(buffer, response.BothSites)
@@ -260,7 +260,7 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 		buffer = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(buffer, item.Key), item.Value), item.Version)
 	}
 	// The remaining fields are optional. No request of the first release's client leads to them.
-	hasExpiry := tag&expiryTagBit != 0 && slices.ContainsFunc(response.Page.Items, func(item command.Item) bool { return item.Expiry.IsSet() })
+	hasExpiry := slices.ContainsFunc(response.Page.Items, func(item command.Item) bool { return item.Expiry.IsSet() })
 	if hasExpiry || response.Result.Counters != "" || len(response.Page.RefusedShards) > 0 {
 		buffer = appendShards(codec.AppendBytes(buffer, response.Result.Counters), response.Page.RefusedShards)
 	}

@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestRequestRoundTrip(t *testing.T) {
@@ -78,23 +76,7 @@ func TestResponseRoundTrip(t *testing.T) {
 		}
 		require.NoError(t, decodeResponse(appendResponse(nil, optionTagBits, &expected)[headerSize:], &decoded))
 		require.Equal(t, expected, decoded)
-
-		forOldClient := appendResponse(nil, 1, &expected)
-		expected.MayBeRevived, expected.ClaimRefusal = false, recoverytoken.Refusal{}
-		for index := range items {
-			items[index].Expiry = command.Expiry{}
-		}
-		require.Equal(t, appendResponse(nil, 1, &expected), forOldClient)
-		require.NoError(t, decodeResponse(appendResponse(nil, 1, &expected)[headerSize:], &decoded))
-		require.Equal(t, expected, decoded)
 	})
-}
-
-func TestKnownIssueEarlierClientTakesRevivableRejectionAsFinal(t *testing.T) {
-	rejection := command.Response{Result: command.Result{Status: command.StatusConditionFailed}}
-	finalFrame := appendResponse(nil, 1, &rejection)
-	rejection.MayBeRevived = true
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, finalFrame, appendResponse(nil, 1, &rejection)) })
 }
 
 func FuzzDecodeFrame(f *testing.F) {

@@ -26,7 +26,7 @@ func TestRequestAfterLongSilenceIsNotExecuted(t *testing.T) {
 		server.AddConnection(serverEnd)
 		require.NoError(t, ExchangeHello(clientEnd, backend.GetTopology().ClusterID))
 		go func() { _, _ = io.Copy(io.Discard, clientEnd) }()
-		frame := appendRequest(nil, &command.Request{
+		frame := appendClientRequest(nil, &command.Request{
 			Command: command.AppendCommand(nil, &command.Command{RequestID: []byte("debit"), Writes: []command.Write{{Key: []byte("key")}}}),
 		})
 		for _, silence := range []time.Duration{2 * time.Minute, 2 * time.Minute, 2 * time.Minute, inputage.MaxAge} {

@@ -37,7 +37,7 @@ func TestClientThatDoesNotReadDelaysNoOther(t *testing.T) {
 		}
 	}
 	other, reader := f.connectPolled(sockets)
-	f.send(other, appendRequest(nil, &command.Request{Command: []byte("malformed")}))
+	f.send(other, appendClientRequest(nil, &command.Request{Command: []byte("malformed")}))
 	_, response := f.receive(reader)
 	require.Equal(t, command.CodeInvalid, response.Code)
 	for range sentSize / headerSize {

@@ -45,20 +45,20 @@ func TestExcessScansAreRefusedInsteadOfTimingOut(t *testing.T) {
 
 func TestCanceledScanEndsWithoutItsShards(t *testing.T) {
 	checkScanCancellation(t, 1)
-	checkScanCancellation(t, 1|stallTagBit)
+	checkScanCancellation(t, 1|releaseTagBit) // A client of cluster version 4 sends this.
 }
 
 func checkScanCancellation(t *testing.T, scanTag uint64) {
 	f := newFixture(t)
 	connection, reader := f.connect(testClusterID)
 	query := command.Query{Kind: command.QueryScan, Limit: 1, Scope: &command.ScanScope{Shards: []base.ShardID{0}}}
-	f.send(connection, appendRequest(nil, &command.Request{Tag: 1 | optionTagBits, Query: query}))
+	f.send(connection, appendClientRequest(nil, &command.Request{Tag: 1 | optionTagBits, Query: query}))
 	<-f.requests
-	f.send(connection, appendRequest(nil, &command.Request{Tag: 2, Query: command.MakeScanCancellation(scanTag)}))
+	f.send(connection, appendClientRequest(nil, &command.Request{Tag: 2, Query: command.MakeScanCancellation(scanTag)}))
 	codesByTag := map[uint64]command.Code{}
 	for range 2 {
 		tag, response := f.receive(reader)
 		codesByTag[tag] = response.Code
 	}
-	require.Equal(t, map[uint64]command.Code{1 | optionTagBits: command.CodeTimeout, 2: command.CodeOK}, codesByTag)
+	require.Equal(t, map[uint64]command.Code{1 | optionTagBits&^releaseTagBit: command.CodeTimeout, 2: command.CodeOK}, codesByTag)
 }

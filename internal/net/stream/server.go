@@ -29,7 +29,8 @@ type Server struct {
 	GetShardMap func() []byte
 	// GetMaxWriteStall, if set before the first connection, returns the setting that the Server announces to clients.
 	GetMaxWriteStall func() time.Duration
-	// RecordRefusal, if set before the first connection, learns of each write by a client without that role.
+	// RecordRefusal, if set before the first connection, learns of each write by a client without that role,
+	// and of each request by a client of an unsupported release.
 	RecordRefusal func(remoteAddress net.Addr, reason error)
 
 	backend Backend

@@ -81,7 +81,7 @@ func (f *fixture) receive(reader *frameReader) (tag uint64, response command.Res
 		require.NoError(f.t, err)
 	}
 	require.NoError(f.t, readResponse(reader, header.payloadSize, &response))
-	return header.tag, response
+	return header.tag &^ releaseTagBit, response
 }
 
 func (f *fixture) waitUntilDisconnected() {
@@ -92,8 +92,14 @@ func encodePut(valueSize int) []byte {
 	return command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: []byte("key"), Value: make([]byte, valueSize)}}})
 }
 
+// appendClientRequest adds releaseTagBit, which fixture.receive removes.
+func appendClientRequest(buffer []byte, request *command.Request) []byte {
+	request.Tag |= releaseTagBit
+	return appendRequest(buffer, request)
+}
+
 func appendPut(buffer []byte, tag uint64, valueSize int) []byte {
-	return appendRequest(buffer, &command.Request{Tag: tag, Command: encodePut(valueSize)})
+	return appendClientRequest(buffer, &command.Request{Tag: tag, Command: encodePut(valueSize)})
 }
 
 var largePage = &command.Response{Page: command.Page{Items: []command.Item{{Value: make([]byte, command.MaxValueSize)}}}}
@@ -109,7 +115,7 @@ func TestCommandsDoNotShareBuffers(t *testing.T) {
 	f.send(connection, frames)
 	for tag, size := range sizes {
 		request := <-f.requests
-		require.Equal(t, uint64(tag), request.Tag)
+		require.Equal(t, uint64(tag)|releaseTagBit, request.Tag)
 		require.Equal(t, encodePut(size), request.Command)
 		require.Less(t, cap(request.Command), size+64)
 	}
@@ -120,7 +126,7 @@ func TestRefusalsKeepTheConnection(t *testing.T) {
 	connection, reader := f.connect(testClusterID)
 	require.True(t, f.memory.TryAcquire(testMemorySize))
 	defer f.memory.Release(testMemorySize)
-	frames := appendRequest(nil, &command.Request{Tag: 1, Command: []byte("malformed")})
+	frames := appendClientRequest(nil, &command.Request{Tag: 1, Command: []byte("malformed")})
 	frames = appendPut(appendPut(frames, 2, command.MaxValueSize), 3, 700)
 	f.send(connection, frames)
 	for index, expected := range []command.Code{command.CodeInvalid, command.CodeOverloaded} {
@@ -128,7 +134,16 @@ func TestRefusalsKeepTheConnection(t *testing.T) {
 		require.Equal(t, uint64(index+1), tag)
 		require.Equal(t, expected, response.Code)
 	}
-	require.Equal(t, uint64(3), (<-f.requests).Tag, "a small request needs no reservation")
+	require.Equal(t, uint64(3|releaseTagBit), (<-f.requests).Tag, "a small request needs no reservation")
+}
+
+func TestClientOfEarlierReleaseIsRefused(t *testing.T) {
+	f := newFixture(t)
+	connection, reader := f.connect(testClusterID)
+	f.send(connection, appendPut(appendRequest(nil, &command.Request{Tag: 1 | expiryTagBit, Command: encodePut(1)}), 2, 1))
+	require.Equal(t, uint64(2|releaseTagBit), (<-f.requests).Tag)
+	_, response := f.receive(reader)
+	require.Equal(t, command.CodeInvalid, response.Code)
 }
 
 func TestOtherClusterIsRefused(t *testing.T) {

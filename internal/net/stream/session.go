@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -141,13 +142,10 @@ func (s *session) readFrame() error {
 		return s.readStateReport(header)
 	case header.kind != kindCommand && header.kind != kindQuery:
 		return fmt.Errorf("%w: frame kind=%d, expected a request", codec.ErrMalformed, header.kind)
+	case header.tag&releaseTagBit == 0:
+		return s.refuseAndRecord(header, command.CodeInvalid, errEarlierClient)
 	case header.kind == kindCommand && s.writeRefusal != nil:
-		if s.server.RecordRefusal != nil {
-			s.detachReader() // The log may block.
-			s.server.RecordRefusal(s.reader.connection.RemoteAddr(), s.writeRefusal)
-		}
-		s.refuseRequest(header.tag, command.CodeForbidden)
-		return s.reader.discardPayload(header.payloadSize)
+		return s.refuseAndRecord(header, command.CodeForbidden, s.writeRefusal)
 	case header.payloadSize > unreservedSize:
 		if !s.server.memory.TryAcquire(int64(header.payloadSize)) {
 			s.refuseRequest(header.tag, command.CodeOverloaded)
@@ -163,15 +161,25 @@ func (s *session) readFrame() error {
 	return s.updateDeferral(header.kind == kindQuery)
 }
 
+// errEarlierClient refuses a client that would drop a ttl, or take a rejection for final that a promotion can revive.
+var errEarlierClient = errors.New("the Go client or proxy is of cluster version 3 or earlier; upgrade it")
+
+func (s *session) refuseAndRecord(header frameHeader, code command.Code, reason error) error {
+	if s.server.RecordRefusal != nil {
+		s.detachReader() // The log may block.
+		s.server.RecordRefusal(s.reader.connection.RemoteAddr(), reason)
+	}
+	s.refuseRequest(header.tag, code)
+	return s.reader.discardPayload(header.payloadSize)
+}
+
 func (s *session) addRequest(header frameHeader, payload []byte) {
 	current := s.server.backend.GetTopology()
 	if current == nil || current.ClusterID != s.clusterID {
 		s.refuseRequest(header.tag, command.CodeNotServing)
 		return
 	}
-	if header.tag&stallTagBit != 0 {
-		s.announceMaxWriteStall()
-	}
+	s.announceMaxWriteStall()
 	request, err := decodeRequest(header, payload)
 	if err == nil && s.answerStreamQuery(&request) {
 		return

@@ -32,9 +32,6 @@ type leadership struct {
 	// tokenEvidence caches the result of readTokenEvidence.
 	tokenEvidence    recoverytoken.LogEvidence
 	hasTokenEvidence bool
-	// timestamp is the Time of the commands that are proposed before nextTimestampAt, below version.V4.
-	timestamp       uint32
-	nextTimestampAt env.Instant
 	// retriedAt starts the wait for the next probe of the members that have not acknowledged.
 	retriedAt env.Instant
 	// transferAt is when the last leadership transfer began, or zero.

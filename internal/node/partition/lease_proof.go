@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
@@ -77,7 +76,7 @@ func (p *Partition) hasLeaseBefore(asyncID base.StateID) bool {
 func (p *Partition) SetLease(stateID base.StateID, expiresAt env.Instant, consentedSyncID base.StateID) {
 	l := &p.lease
 	l.asyncID, l.expiresAt = stateID.GetNextAsync(), expiresAt
-	if !p.hasLeaseBefore(l.asyncID) || p.topology == nil || p.topology.ClusterVersion < version.V3 {
+	if !p.hasLeaseBefore(l.asyncID) || p.topology == nil {
 		return
 	}
 	if proof := l.findProof(l.asyncID); proof != nil {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -204,10 +203,8 @@ func (r *replica) buildView() *membership.View {
 }
 
 // hasOlderTopology reports whether remote, which may be nil, has yet to announce this node's topology version.
-// Heartbeats carry that version from version.V3 on.
 func (p *Partition) hasOlderTopology(remote *peer) bool {
-	return remote != nil && p.topology != nil && p.topology.ClusterVersion >= version.V3 &&
-		remote.TopologyVersion < p.topology.Version
+	return remote != nil && p.topology != nil && remote.TopologyVersion < p.topology.Version
 }
 
 // isCurrent reports whether a member is reachable and replicates from the leader's memory with a small lag.

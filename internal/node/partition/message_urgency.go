@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -30,9 +29,6 @@ func (r *replica) getUrgency(message *raft.Message) urgency {
 	case raft.MessageRead:
 		if !r.isPromptForRead(message.To) {
 			return urgencyLazy
-		}
-		if cluster := r.partition.topology; cluster == nil || cluster.ClusterVersion < version.V3 {
-			return urgencyNow // An older node answers every message of a lazy frame lazily.
 		}
 		return urgencyNowWithoutSync
 	case raft.MessageReadResponse:

@@ -3,9 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -40,17 +38,4 @@ func (c *proposalClock) getTimestamp(now env.Instant, wallTime time.Time) uint32
 		c.origin, c.nextForwardStepAt = c.origin.Add(step), now.Add(forwardStepInterval)
 	}
 	return uint32(c.origin.Add(time.Duration(now)).Unix())
-}
-
-// proposeWithTimestamp appends a command whose timestamp makes every replica, of any release, remember request IDs for
-// the deduplication window plus the longest delay of a request.
-func (r *replica) proposeWithTimestamp(data []byte) (base.LogIndex, error) {
-	p, l := r.partition, r.leadership
-	if p.topology.ClusterVersion >= version.V4 {
-		return r.group.ProposeWithExactTime(data, p.proposalTime)
-	}
-	if p.now >= l.nextTimestampAt {
-		l.timestamp, l.nextTimestampAt = p.proposalTime, p.now.Add(kv.TimestampInterval)
-	}
-	return r.group.Propose(data, l.timestamp)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -160,8 +159,6 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return code
 	case p.topology == nil && command.NeedsStamp(request.Command):
 		return command.CodeNotServing
-	case p.topology != nil && p.topology.ClusterVersion < version.V3 && command.NeedsStamp(request.Command):
-		return command.CodeInvalid
 	case r.lacksSpaceFor(request.Command):
 		return command.CodeDiskFull
 	// A shard that has been blocked for the whole window must not use up the node's memory limit.
@@ -178,7 +175,7 @@ func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 		r.startExpiryClock()
 		data = command.AddStamp(data, r.partition.proposalStamp)
 	}
-	index, err := r.proposeWithTimestamp(data)
+	index, err := r.group.ProposeWithExactTime(data, r.partition.proposalTime)
 	if err == nil {
 		r.recordArrival(r.group.GetEpoch())
 		r.leadership.deletionWatch.observeCommand(data)

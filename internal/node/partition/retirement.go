@@ -5,7 +5,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -50,9 +49,9 @@ func (r *replica) mayBeRetired(store base.StoreID) bool {
 	})
 }
 
-// announcesSurvey reports whether the heartbeats of remote list all surveyed nodes, or cannot list any.
+// announcesSurvey reports whether the heartbeats of remote list all surveyed nodes.
 func (p *Partition) announcesSurvey(remote *peer) bool {
-	return p.topology.ClusterVersion < version.V3 || !slices.ContainsFunc(p.disk.SurveyedNodes, func(id base.NodeID) bool {
+	return !slices.ContainsFunc(p.disk.SurveyedNodes, func(id base.NodeID) bool {
 		node := p.topology.FindNode(id)
 		return node == nil || !remote.announcesRetirement(node.GetStore())
 	})

@@ -9,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 )
@@ -223,9 +222,6 @@ func (h epochHost) ListReachableNodes() (nodes []base.NodeID) {
 
 // ListRelayTargets implements epoch.Host.
 func (h epochHost) ListRelayTargets() (nodes []base.NodeID) {
-	if h.topology.ClusterVersion < version.V4 {
-		return nil
-	}
 	h.collectCoordinatorNeighbors(func(id base.NodeID) {
 		if id != h.options.Self.ID && !h.IsNodeReachable(id) {
 			nodes = append(nodes, id)

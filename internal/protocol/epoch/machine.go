@@ -28,7 +28,7 @@ type Host interface {
 	GetStateID() base.StateID
 	// ListReachableNodes returns the other storage nodes that may answer a message, in a deterministic order.
 	ListReachableNodes() []base.NodeID
-	// ListRelayTargets returns the unreachable nodes that may lead, in a deterministic order. It is empty below version.V4.
+	// ListRelayTargets returns the unreachable nodes that may lead, in a deterministic order.
 	ListRelayTargets() []base.NodeID
 	IsNodeReachable(node base.NodeID) bool
 	// SendMessage passes a copy of data to ReceiveMessage on another node, if that is reachable.

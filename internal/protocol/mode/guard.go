@@ -8,7 +8,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // Guard is the controllers' promise about async states that no majority of a node set has prepared. The zero value
@@ -159,8 +158,7 @@ func (m *Machine) announceAsync(input *Input, id base.StateID) (waitingFor strin
 // with the current version, so the state cannot start on the strength of an announcement that a node may forget.
 func (m *Machine) withdrawAnnouncement(input *Input) *State {
 	state := input.State
-	if input.ClusterVersion < version.V4 || !state.Guard.IsManual || state.ActiveID.GetMode() == base.ModeAsync ||
-		findOperatorCause(&state) != "" {
+	if !state.Guard.IsManual || state.ActiveID.GetMode() == base.ModeAsync || findOperatorCause(&state) != "" {
 		return nil
 	}
 	hasSetVersion := m.makeSetVersionTest(&state)

@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 const (
@@ -64,8 +63,6 @@ type Input struct {
 	// RemovedNodes are gone for good, so a change of a set does not wait for them.
 	RemovedNodes []base.NodeID
 	Arbiter      ArbiterReply
-	// ClusterVersion is version.V3 or higher once every node supports the consent to sync and the barrier.
-	ClusterVersion version.Version
 	// BarrierNodes are the storage nodes that may append writes without a lease. It is empty if they are not known.
 	BarrierNodes []base.NodeID
 	// LaggingCount is the number of shards that no leader reports as current in both sites.
@@ -296,7 +293,7 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 	if !state.Maintenance {
 		state.RelapseCount = min(state.RelapseCount+1, maxRelapseCount)
 	}
-	state.ProposedSyncID = input.State.GetProposedSyncID(input.ClusterVersion)
+	state.ProposedSyncID = input.State.GetProposedSyncID()
 	state.IsBarrierPending = state.ProposedSyncID+1 == state.ActiveID && m.canCompleteBarrier(input)
 	return &state, cause
 }
@@ -402,7 +399,7 @@ func (m *Machine) decideEntryIntoSync(input *Input) (*State, string) {
 	case missingCount > 0:
 		m.waitingFor = fmt.Sprintf("%d shards to commit their recovery marker in both sites", missingCount)
 		return nil, ""
-	case input.ClusterVersion >= version.V3:
+	default:
 		state.ProposedSyncID = syncID
 		return &state, ""
 	}

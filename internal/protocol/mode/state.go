@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // NodeSet is the set of a site's storage nodes that hold leases and prepared states, and of which a
@@ -96,8 +95,8 @@ func (s *State) GetVisibleID() base.StateID {
 
 // GetProposedSyncID returns the sync state that the nodes should store as consented, or zero. Unlike ProposedSyncID, it
 // covers the first state of a cluster and a sync state that started at an earlier cluster version.
-func (s *State) GetProposedSyncID(clusterVersion version.Version) base.StateID {
-	if clusterVersion >= version.V3 && s.ActiveID.GetMode() == base.ModeSync {
+func (s *State) GetProposedSyncID() base.StateID {
+	if s.ActiveID.GetMode() == base.ModeSync {
 		return s.ActiveID
 	}
 	return s.ProposedSyncID

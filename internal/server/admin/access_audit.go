@@ -11,7 +11,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node"
 )
 
@@ -49,8 +48,7 @@ func (a *accessAuditor) reportAccess(ctx context.Context, method string) {
 // submitEvent runs on the node's thread.
 func (a *accessAuditor) submitEvent(access shardAccess) {
 	a.logger.Info("received a call that copies or imports a shard", "actor", access.actor, "method", access.method)
-	// An earlier controller would add the event of every node to each backup.
-	if current := a.node.GetTopology(); current == nil || current.ClusterVersion < version.V4 {
+	if a.node.GetTopology() == nil {
 		return
 	}
 	request := &twinkvv1.RecordBackupEventRequest{Detail: controlpb.ShardAccessPrefix + access.method + " outside a recorded command"}

@@ -7,16 +7,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 // RegisterBackup implements adminpb.BackupServer.
 func (s *backupService) RegisterBackup(ctx context.Context, request *adminpb.SnapshotRequest) (*adminpb.RegisterBackupResponse, error) {
 	return &adminpb.RegisterBackupResponse{}, s.awaitSnapshotTarget(ctx, request.Snapshot, func(snapshot base.Snapshot, done func(error)) {
-		switch lineage, clusterVersion := s.node.GetSnapshotLineage(), s.node.GetTopology().ClusterVersion; {
-		case clusterVersion < version.V4: // An earlier node may drop entries of snapshot in a forced recovery, without a record of that.
-			done(status.Errorf(codes.FailedPrecondition, "cluster version=%d, expected at least %d", clusterVersion, version.V4))
+		switch lineage := s.node.GetSnapshotLineage(); {
 		case !lineage.HasSnapshot(snapshot):
 			done(status.Errorf(codes.Unavailable, "node does not know snapshot=%s", snapshot))
 		default:
