@@ -13,23 +13,34 @@ import (
 func init() { registerCommand(newUpgradeCommand) }
 
 func newUpgradeCommand(globals *globalFlags) *cobra.Command {
-	command := &cobra.Command{Use: "upgrade", Short: "Finish an upgrade"}
-	command.AddCommand(&cobra.Command{
+	finalize := &cobra.Command{
 		Use: "finalize", Short: "Raise the cluster version once every process runs the new binary", Args: cobra.NoArgs,
-		Long: "Enables the features of the new release. Afterwards no process can return to an earlier binary.",
-		RunE: func(command *cobra.Command, _ []string) error { return runOperation(globals, command, finalizeUpgrade) },
-	})
+		Long: "Enables the features of the new release, and the recovery and bulk commands.\n" +
+			"Afterwards no process can return to an earlier binary.",
+	}
+	request := &twinkvv1.FinalizeUpgradeRequest{}
+	finalize.Flags().BoolVar(&request.AllowMissingNodes, "allow-missing-nodes", false,
+		"proceed without the processes that do not answer, such as a whole site; they can return only with the new binary")
+	finalize.RunE = func(command *cobra.Command, _ []string) error {
+		return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+			return finalizeUpgrade(ctx, admin, request)
+		})
+	}
+	command := &cobra.Command{Use: "upgrade", Short: "Finish an upgrade"}
+	command.AddCommand(finalize)
 	return command
 }
 
-func finalizeUpgrade(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-	// The controller checks this too, but a process with an earlier binary does not know the request.
+func finalizeUpgrade(
+	ctx context.Context, admin twinkvv1.AdminClient, request *twinkvv1.FinalizeUpgradeRequest,
+) (*twinkvv1.OperationResponse, error) {
+	// The controller checks this too, but one with an earlier binary ignores AllowMissingNodes.
 	current, err := admin.GetStatus(ctx, &twinkvv1.GetStatusRequest{})
 	if err != nil {
 		return nil, err
 	}
-	if blocker := controlpb.FindUpgradeBlocker(current); blocker != "" && !current.Stale {
+	if blocker := controlpb.FindFinalizationBlocker(current, request.AllowMissingNodes); blocker != "" && !current.Stale {
 		return nil, errors.New(blocker)
 	}
-	return admin.FinalizeUpgrade(ctx, &twinkvv1.FinalizeUpgradeRequest{})
+	return admin.FinalizeUpgrade(ctx, request)
 }

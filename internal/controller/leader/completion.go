@@ -7,7 +7,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -42,17 +41,7 @@ func (l *Leader) findCompletionBlocker(request proto.Message) string {
 			return "the controllers may still need its vote; keep it running, start those that are down"
 		}
 	case *twinkvv1.FinalizeUpgradeRequest:
-		hasStoredVersion := func(id base.NodeID) bool {
-			s := l.getSession(id)
-			return s.isAdmitted && s.report.StoredClusterVersion >= uint32(l.state.Topology.ClusterVersion)
-		}
-		// A promotion reads a majority of a set.
-		for site, set := range l.state.Mode.Sets {
-			if len(set.Nodes) > 0 && !set.HasMajority(hasStoredVersion) {
-				return "site " + l.state.Topology.SiteNames[site] +
-					" has not stored it, so a promotion could return to the earlier one; check the link and those nodes"
-			}
-		}
+		return l.findUnstoredVersion(request)
 	}
 	return ""
 }

@@ -1,11 +1,8 @@
 package leader
 
 import (
-	"fmt"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/consensus"
@@ -64,17 +61,4 @@ func (l *Leader) decideRelocations() *controlpb.Change {
 	}
 	l.nextRelocationAt = l.now.Add(relocationInterval)
 	return change
-}
-
-// finalizeUpgrade raises the cluster version to the highest that this binary supports. A process that does not answer
-// may have any binary, so it prevents that until it returns or is removed.
-func (l *Leader) finalizeUpgrade() (*controlpb.Change, string, error) {
-	current, next := uint32(l.state.Topology.ClusterVersion), uint32(l.options.Drift.GetSupportedVersions().Max)
-	if blocker := controlpb.FindUpgradeBlocker(l.buildStatus()); blocker != "" {
-		return nil, "", status.Error(codes.FailedPrecondition, blocker)
-	}
-	if next == current {
-		return nil, fmt.Sprintf("the cluster version is already %d", current), nil
-	}
-	return &controlpb.Change{ClusterVersion: next}, fmt.Sprintf("raised the cluster version from %d to %d", current, next), nil
 }

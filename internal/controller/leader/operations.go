@@ -26,6 +26,9 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 		// This may be the former primary site, where the action would be accepted and have no effect.
 		return nil, "", status.Error(codes.FailedPrecondition, coldStartRefusal)
 	}
+	if err := checkOperationVersion(request, l.state.Topology.ClusterVersion); err != nil {
+		return nil, "", err
+	}
 	switch request := request.(type) {
 	case *twinkvv1.AddNodeRequest:
 		return l.addNode(request.Node, request.SiteName)
@@ -38,7 +41,7 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	case *twinkvv1.TrustDiskRequest:
 		return l.trustDisk(request)
 	case *twinkvv1.FinalizeUpgradeRequest:
-		return l.finalizeUpgrade()
+		return l.finalizeUpgrade(request)
 	case *twinkvv1.PlaceShardsRequest:
 		return l.placeShards(request)
 	case *twinkvv1.SetMaintenanceRequest:
