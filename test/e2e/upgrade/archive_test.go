@@ -6,36 +6,36 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
 )
 
 func TestArchiveOfVersion2ServesCatchUp(t *testing.T) {
 	c := startMixedCluster(t, version.Negotiated, 4)
-	c.restartProcesses(c.newRelease, "west-1", "west-2")
 	require.NoError(t, c.Cluster.CutLink(c.Context, link.Cut{}))
 	c.WaitForMode("async")
 	marker := []byte("archived.")
 	_, err := c.ConnectClient().Put(c.Context, marker, bytes.Repeat(marker, 100))
 	require.NoError(t, err)
 	writeRound(t, c.Fixture, 1)
-	writeCheckpoints := func() {
-		c.runOldCommand("bench", "--workload=unique-records", "--rate=1500", "--value-size=8000", "--duration=4s", "--verify=values")
-	}
-	writeCheckpoints()
+	checkpointLoad := []string{"bench", "--workload=unique-records", "--rate=1500", "--value-size=8000", "--duration=4s", "--verify=values"}
+	c.runOldCommand(checkpointLoad...)
 
-	require.NoError(t, c.oldRelease.TerminateProcesses(c.Context, "east-1", "east-2"))
+	require.NoError(t, c.oldRelease.TerminateProcesses(c.Context, devcluster.SiteEast, devcluster.SiteWest))
 	for _, name := range []string{"east-1", "east-2"} {
 		require.Regexp(t, `"archive_bytes": ?\d{7}`, c.RunCommand("inspect", c.getNodePath(name), "--verify", "--output=json"))
 	}
-	require.NoError(t, c.newRelease.StartProcesses(c.Context, "east-1", "east-2"))
+	require.NoError(t, c.newRelease.StartProcesses(c.Context, devcluster.SiteEast, devcluster.SiteWest))
+	require.Eventually(t, func() bool { return c.TryCommand("dr", "confirm-no-promotion", "dev").ExitCode == 0 }, time.Minute, 100*time.Millisecond)
 	c.WaitForStatus(func(status *twinkvv1.Status) bool { return status.Mode == "async" && status.UnavailableShardCount == 0 })
 	writeRound(t, c.Fixture, lastRound)
-	writeCheckpoints() // Each archive now has records of both versions.
+	c.RunCommand(checkpointLoad...) // Each archive now has records of both versions.
 	require.NoError(t, c.Cluster.HealLink(c.Context))
 	c.WaitUntilSettled()
 

@@ -53,7 +53,7 @@ func (c *mixedCluster) interruptConversions(interrupt func(), afterExit func()) 
 
 // finishConversion requires that the node keeps its store, and then equals the other replicas.
 func (c *mixedCluster) finishConversion() {
-	c.startAndSettle(c.newRelease, convertedName)
+	c.restartTogether(devcluster.SiteEast, devcluster.SiteWest)
 	c.WaitUntilSettled()
 	c.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Alarms) == 0 })
 	c.RunCommand("verify")
@@ -113,7 +113,7 @@ func TestConversionOfDamagedFileKeepsStore(t *testing.T) {
 // A named pipe in the place of a file that Pebble reads makes the conversion wait.
 func TestConvertingNodeIsHealthyButNotReady(t *testing.T) {
 	t.Parallel()
-	f := extractCluster(t, getFailedBackPath(version.Negotiated), version2Options)
+	f := extractCluster(t, getFailedBackPath(version.Negotiated), failedBackOptions)
 	c := &mixedCluster{Fixture: f, t: t}
 	pipePath := slices.Max(c.listStateFiles(convertedName, "OPTIONS-*"))
 	require.NoError(t, errors.Join(os.Remove(pipePath), syscall.Mkfifo(pipePath, 0o600)))
@@ -134,7 +134,7 @@ func TestConvertingNodeIsHealthyButNotReady(t *testing.T) {
 
 func TestProcessOnWrongVolumeConvertsNothing(t *testing.T) {
 	t.Parallel()
-	f := extractCluster(t, getFailedBackPath(version.Negotiated), version2Options)
+	f := extractCluster(t, getFailedBackPath(version.Negotiated), failedBackOptions)
 	c := &mixedCluster{Fixture: f, t: t}
 	require.NoError(t, f.Cluster.ExchangeDisks(f.Context, convertedName, "east-2"))
 	expectedPaths := c.listStateFiles(convertedName, "../*/*")

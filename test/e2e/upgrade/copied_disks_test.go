@@ -3,13 +3,11 @@ package upgrade
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/test/e2e"
 )
@@ -46,42 +44,9 @@ func (c *mixedCluster) restartFromCopiedDisks(release *devcluster.Cluster) (back
 	}
 }
 
-func TestEarlierCommandCannotContinueSkippedBase(t *testing.T) {
-	c := startMixedCluster(t, version.V3, 4)
-	fullPath, _ := c.restartFromCopiedDisks(c.newRelease)
-	output, err := makeCommand(c.oldBinaryPath, c.Cluster.GetDirectory(), "backup", t.TempDir(), "--incremental-from", fullPath).CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(output), "take a full backup")
-	fullPath = t.TempDir()
-	c.runOldCommand("backup", fullPath)
-	c.runOldCommand("backup", t.TempDir(), "--incremental-from", fullPath)
-}
-
-func TestBackupCopiesWholeShardsFromEarlierNodes(t *testing.T) {
-	c := startMixedCluster(t, version.V3, 4)
-	fullPath, _ := c.restartFromCopiedDisks(c.oldRelease)
-	summary := e2e.RunJSON[backup.Summary](c.Fixture, "backup", t.TempDir(), "--incremental-from", fullPath)
-	require.Equal(t, summary.ShardCount, summary.ScannedShardCount)
-	require.Equal(t, e2e.RunJSON[backup.Summary](c.Fixture, "backup", t.TempDir()).DataSize, summary.DataSize)
-}
-
 func TestCopiedDisksRefuseLaterToken(t *testing.T) {
 	c := startMixedCluster(t, version.V3, 4)
 	_, token := c.restartFromCopiedDisks(c.newRelease)
 	c.RequireRefusal(1, "snapshot_expired", "scan", "lost", "--snapshot", token)
 	c.RequireRefusal(1, "no replica has the history", "backup", t.TempDir(), "--snapshot", token)
-}
-
-func TestKnownIssueEarlierNodeServesLostSnapshot(t *testing.T) {
-	c := startMixedCluster(t, version.V3, 4)
-	_, token := c.restartFromCopiedDisks(c.oldRelease)
-	result := c.TryCommand("scan", "lost", "--snapshot", token)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, result.ExitCode) })
-}
-
-func TestKnownIssueVersion3IncrementalBackupIsFull(t *testing.T) {
-	c, fullPath := startMixedCluster(t, version.V3, 4), t.TempDir()
-	c.RunCommand("backup", fullPath)
-	summary := e2e.RunJSON[backup.Summary](c.Fixture, "backup", t.TempDir(), "--incremental-from", fullPath)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, summary.ScannedShardCount) })
 }

@@ -4,7 +4,6 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,14 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/test/e2e"
-)
-
-var (
-	oldBinaryPath  = flag.String("old-binary", "", "absolute path of a twinkv executable of cluster version 1")
-	writesFixtures = flag.Bool("write-fixtures", false, "let the selected tests replace their fixtures in testdata")
 )
 
 const (
@@ -40,7 +35,7 @@ type storedValue struct {
 }
 
 func runOldBinary(t *testing.T, directory string, arguments ...string) []byte {
-	return runBinary(t, *oldBinaryPath, directory, arguments...)
+	return runBinary(t, getReleasedBinary(t, version.Initial), directory, arguments...)
 }
 
 // runBinary returns the standard output of a command that must succeed on the local cluster in directory.
@@ -69,9 +64,6 @@ func putWithOldClient(t *testing.T, directory, key, value string) uint64 {
 
 // startOldCluster returns a running cluster of the old binary. Processes that the caller starts run the new one.
 func startOldCluster(t *testing.T, generation uint32) (*e2e.Fixture, map[string]storedValue) {
-	if *oldBinaryPath == "" {
-		t.Skip("-old-binary is not set")
-	}
 	directory, contents := t.TempDir(), map[string]storedValue{}
 	runOldBinary(t, directory, "dev", "up", "--dir", directory, "--nodes=4", fmt.Sprint("--shards=", shardCount), "--detach")
 	opened, err := devcluster.Open(directory, devtest.GetBinaryPath(t))
@@ -101,20 +93,22 @@ func getDataPath(f *e2e.Fixture) string {
 	return filepath.Join(f.Cluster.GetDirectory(), "data")
 }
 
-func getFixturePath(name string) string { return filepath.Join("testdata", name+"-v1.zip") }
+func getArchivePath(name string, release version.Version) string {
+	return fmt.Sprintf("testdata/%s-v%d.zip", name, release)
+}
 
 func writeFixture(t *testing.T, name string, f *e2e.Fixture, contents map[string]storedValue) {
 	encoded, err := json.Marshal(contents)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(getDataPath(f), contentsName), encoded, 0o644))
-	archiveDataDirectories(t, f, getFixturePath(name))
+	archiveDirectory(t, getDataPath(f), getArchivePath(name, version.Initial))
 }
 
-func archiveDataDirectories(t *testing.T, f *e2e.Fixture, archivePath string) {
+func archiveDirectory(t *testing.T, directory, archivePath string) {
 	file, err := os.Create(archivePath)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
-	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(getDataPath(f))), archive.Close(), file.Close()))
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), file.Close()))
 }
 
 // extractCluster returns a stopped cluster with the data directories in archivePath. All its addresses are new to them.
@@ -128,7 +122,7 @@ func extractCluster(t *testing.T, archivePath string, options devcluster.Options
 }
 
 func loadFixture(t *testing.T, name string) (f *e2e.Fixture, contents map[string]storedValue) {
-	f = extractCluster(t, getFixturePath(name), devcluster.Options{ShardCount: shardCount})
+	f = extractCluster(t, getArchivePath(name, version.Initial), devcluster.Options{ShardCount: shardCount})
 	encoded, err := os.ReadFile(filepath.Join(getDataPath(f), contentsName))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &contents))

@@ -23,15 +23,20 @@ import (
 	"github.com/puvela/twinkv/test/e2e"
 )
 
-var (
-	version2BinaryPath = flag.String("version2-binary", "", "absolute path of a twinkv executable of cluster version 2")
-	version3BinaryPath = flag.String("version3-binary", "", "absolute path of a twinkv executable of cluster version 3")
-)
+var releasedBinaryDirectory = flag.String("released-binaries", "", "absolute path of a directory with twinkv-vN for each earlier cluster version N")
 
-// runForEachRelease runs test for each cluster version that this binary upgrades node by node.
+// getReleasedBinary returns the path of an earlier executable, or skips the test.
+func getReleasedBinary(t *testing.T, release version.Version) string {
+	if *releasedBinaryDirectory == "" {
+		t.Skip("-released-binaries is not set")
+	}
+	return filepath.Join(*releasedBinaryDirectory, fmt.Sprint("twinkv-v", release))
+}
+
+// runForEachRelease runs test for each earlier cluster version from 2 on.
 func runForEachRelease(t *testing.T, test func(*testing.T, version.Version)) {
 	t.Parallel()
-	for _, oldVersion := range []version.Version{version.Negotiated, version.V3} {
+	for oldVersion := version.Negotiated; oldVersion < version.Latest; oldVersion++ {
 		t.Run(fmt.Sprint("version ", oldVersion), func(t *testing.T) { test(t, oldVersion) })
 	}
 }
@@ -45,22 +50,23 @@ type mixedCluster struct {
 	oldRelease, newRelease *devcluster.Cluster
 }
 
+// startReleasedCluster returns an empty cluster whose processes all run the binary of oldVersion.
+func startReleasedCluster(t *testing.T, oldVersion version.Version, options devcluster.Options) *mixedCluster {
+	options.BinaryPath, options.Directory = getReleasedBinary(t, oldVersion), t.TempDir()
+	t.Parallel()
+	f := e2e.Start(t, options)
+	newRelease, err := devcluster.Open(options.Directory, devtest.GetBinaryPath(t))
+	require.NoError(t, err)
+	return &mixedCluster{Fixture: f, t: t, oldBinaryPath: options.BinaryPath, oldRelease: f.Cluster, newRelease: newRelease}
+}
+
 // startMixedCluster returns a cluster with round 0 of the writes. At version 2 it has enough others that each node has
 // flushed tables to convert.
 func startMixedCluster(t *testing.T, oldVersion version.Version, nodeCount int) *mixedCluster {
-	binaryPath := map[version.Version]string{version.Negotiated: *version2BinaryPath, version.V3: *version3BinaryPath}[oldVersion]
-	if binaryPath == "" {
-		t.Skipf("-version%d-binary is not set", oldVersion)
-	}
-	t.Parallel()
-	f := e2e.Start(t, devcluster.Options{
-		BinaryPath: binaryPath, Directory: t.TempDir(), NodeCount: nodeCount, ShardCount: 16, CacheSize: 32 << 20,
-		Settings: topology.Settings{RecoverAfter: time.Second},
+	c := startReleasedCluster(t, oldVersion, devcluster.Options{
+		NodeCount: nodeCount, ShardCount: 16, CacheSize: 32 << 20, Settings: topology.Settings{RecoverAfter: time.Second},
 	})
-	newRelease, err := devcluster.Open(f.Cluster.GetDirectory(), devtest.GetBinaryPath(t))
-	require.NoError(t, err)
-	c := &mixedCluster{Fixture: f, t: t, oldBinaryPath: binaryPath, oldRelease: f.Cluster, newRelease: newRelease}
-	writeRound(t, f, 0)
+	writeRound(t, c.Fixture, 0)
 	for _, name := range c.listNames(devcluster.RoleStorage) {
 		for oldVersion == version.Negotiated && len(c.listStateFiles(name, "*.blob")) == 0 {
 			c.runOldCommand("bench", "--workload=unique-records", "--rate=2000", "--value-size=4000", "--duration=1s", "--verify=values")
@@ -103,6 +109,23 @@ func (c *mixedCluster) restartProcesses(release *devcluster.Cluster, names ...st
 	}
 }
 
+// restartTogether stops the named processes or sites, and then starts them with the new binary.
+func (c *mixedCluster) restartTogether(targets ...string) {
+	require.NoError(c.t, c.Cluster.KillProcesses(c.Context, targets...))
+	require.NoError(c.t, c.newRelease.StartProcesses(c.Context, targets...))
+}
+
+// requireExit starts a process with the binary of release, and requires that it stops itself with cause in its log.
+func (c *mixedCluster) requireExit(release *devcluster.Cluster, name, cause string) {
+	_ = release.StartProcesses(c.Context, name) // The process may exit before it listens.
+	c.waitForExit(name, cause)
+}
+
+func (c *mixedCluster) waitForExit(name, cause string) {
+	c.WaitForLogText(name, cause)
+	require.NoError(c.t, c.Cluster.WaitForExit(c.Context, name))
+}
+
 func (c *mixedCluster) startAndSettle(release *devcluster.Cluster, name string) {
 	c.WaitForNode(name, func(node *twinkvv1.NodeStatus) bool { return node.Health != "up" })
 	require.NoError(c.t, release.StartProcesses(c.Context, name))
@@ -139,7 +162,13 @@ func waitForNotice(f *e2e.Fixture, text string) {
 
 func finalizeUpgrade(f *e2e.Fixture) {
 	waitForNotice(f, "every process supports cluster version 5")
-	oldVersion := f.WaitForStatus(func(*twinkvv1.Status) bool { return true }).ClusterVersion
-	require.Contains(f.T, f.RunCommand("upgrade", "finalize"), fmt.Sprintf("raised the cluster version from %d to 4", oldVersion))
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ClusterVersion == uint32(version.V4) })
+	require.Contains(f.T, f.RunCommand("upgrade", "finalize"), "raised the cluster version from 4 to 5")
+}
+
+// requireLatestVersion finalizes a cluster of version 4. An earlier one must have finalized itself.
+func requireLatestVersion(f *e2e.Fixture, oldVersion version.Version) {
+	if oldVersion == version.V4 {
+		finalizeUpgrade(f)
+	}
+	require.EqualValues(f.T, version.Latest, f.WaitForStatus(func(*twinkvv1.Status) bool { return true }).ClusterVersion)
 }

@@ -10,18 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
 )
 
 func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
-	runForEachRelease(t, checkLoadedClusterUpgradesNodeByNode)
-}
-
-func checkLoadedClusterUpgradesNodeByNode(t *testing.T, oldVersion version.Version) {
-	c := startMixedCluster(t, oldVersion, 6)
+	c := startMixedCluster(t, version.V4, 6)
 	backupPath := t.TempDir()
 	c.runOldCommand("backup", backupPath)
 	oldSnapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
@@ -29,7 +24,7 @@ func checkLoadedClusterUpgradesNodeByNode(t *testing.T, oldVersion version.Versi
 	stateID := c.WaitForStatus(func(*twinkvv1.Status) bool { return true }).StateId
 	verifyLoads := c.startBothLoads()
 
-	c.restartProcesses(c.newRelease, "east-1", "west-1", "east-2")
+	c.restartProcesses(c.newRelease, "west-1", "west-2", "west-3", "east-1")
 	writeRound(t, c.Fixture, 1)
 	mixedSnapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
 	require.NoError(t, err)
@@ -37,14 +32,12 @@ func checkLoadedClusterUpgradesNodeByNode(t *testing.T, oldVersion version.Versi
 	c.runOldCommand("verify")
 	incrementalPath := t.TempDir()
 	c.RunCommand("backup", incrementalPath, "--incremental-from", backupPath)
-	c.restartProcesses(c.newRelease, append(c.listNames(devcluster.RoleController), "west-2", "east-3")...)
+	c.restartProcesses(c.newRelease, append(c.listNames(devcluster.RoleController), "east-2")...)
 
-	waitForNotice(c.Fixture, "is unfinished: upgrade west-3; then run `twinkv upgrade finalize`")
-	c.RequireRefusal(1, "upgrade west-3;", "upgrade", "finalize")
-	if oldVersion < version.V3 {
-		c.RequireRefusal(1, "twinkv upgrade finalize", "restore", backupPath, "--overwrite")
-	}
-	c.restartProcesses(c.newRelease, "west-3")
+	waitForNotice(c.Fixture, "is unfinished: upgrade east-3; then run `twinkv upgrade finalize`")
+	c.RequireRefusal(1, "upgrade east-3;", "upgrade", "finalize")
+	requireFinalizationRefusals(c, backupPath)
+	c.restartProcesses(c.newRelease, "east-3")
 	finalizeUpgrade(c.Fixture)
 	writeRound(t, c.Fixture, lastRound)
 	c.RunCommand("verify")
@@ -63,13 +56,28 @@ func checkLoadedClusterUpgradesNodeByNode(t *testing.T, oldVersion version.Versi
 	require.Equal(t, computeContents(1), scanRoundValues(t, connected))
 }
 
-// Each shard has a replica of each release in each site, so every kind of transfer runs in both directions.
-func TestMixedVersionsCatchUpAndRepair(t *testing.T) {
-	runForEachRelease(t, checkMixedVersionsCatchUpAndRepair)
+// requireFinalizationRefusals runs each recovery and bulk command on a cluster of version 4.
+func requireFinalizationRefusals(c *mixedCluster, backupPath string) {
+	filePath := filepath.Join(c.t.TempDir(), keyExportName)
+	require.NoError(c.t, os.WriteFile(filePath, []byte(`{"key":"imported","value":"1"}`+"\n"), 0o600))
+	for _, arguments := range [][]string{
+		{"restore", backupPath, "--overwrite"},
+		{"revert", "--as-of", time.Now().Format(time.RFC3339), "--all-keys", "--confirm=dev"},
+		{"import", filePath},
+		{"salvage"},
+		{"dr", "recover", "--dead-nodes=west-1", "--confirm-nodes-dead=dev"},
+		{"dr", "readmit", "west-1"},
+		{"dr", "reconcile", "apply", filePath},
+		{"dr", "resume-writes"},
+		{"dr", "rejoin"},
+	} {
+		c.RequireRefusal(1, "`twinkv upgrade finalize`", arguments...)
+	}
 }
 
-func checkMixedVersionsCatchUpAndRepair(t *testing.T, oldVersion version.Version) {
-	c := startMixedCluster(t, oldVersion, 4)
+// Each shard has a replica of each release in each site, so every kind of transfer runs in both directions.
+func TestMixedVersionsCatchUpAndRepair(t *testing.T) {
+	c := startMixedCluster(t, version.V4, 4)
 	verifyLoads := c.startBothLoads()
 	c.restartProcesses(c.newRelease, "east-1", "west-2", "east-controller-1", "west-controller-1")
 	snapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
@@ -99,104 +107,29 @@ func checkMixedVersionsCatchUpAndRepair(t *testing.T, oldVersion version.Version
 	require.Equal(t, computeContents(lastRound), scanValues(t, c.Fixture))
 }
 
-func TestMixedVersionsPromoteAndRejoin(t *testing.T) {
-	runForEachRelease(t, checkMixedVersionsPromoteAndRejoin)
-}
-
-func checkMixedVersionsPromoteAndRejoin(t *testing.T, oldVersion version.Version) {
-	t.Parallel()
-	westControllers := []string{"west-controller-1", "west-controller-2", "west-controller-3"}
-	for name, test := range map[string]struct {
-		upgradedNames []string
-		isConsistent  bool
-	}{
-		"old controllers": {upgradedNames: []string{"east-1", "west-2"}},
-		"new controllers": {upgradedNames: append([]string{"east-1", "west-2"}, westControllers...)},
-		"consistent":      {upgradedNames: []string{"east-1", "west-1", "west-2"}, isConsistent: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startMixedCluster(t, oldVersion, 4)
-			c.restartProcesses(c.newRelease, test.upgradedNames...)
-			c.WaitUntilSettled()
-			c.promoteAndRejoin(test.isConsistent)
-			oldNames := slices.DeleteFunc(append(c.listNames(devcluster.RoleStorage), c.listNames(devcluster.RoleController)...),
-				func(name string) bool { return slices.Contains(test.upgradedNames, name) })
-			c.restartProcesses(c.newRelease, oldNames...)
-			finalizeUpgrade(c.Fixture)
-			c.WaitUntilSettled()
-			c.RunCommand("verify")
-			requireCounterReplay(t, c.ConnectClient())
-			expected := computeContents(0)
-			expected[droppedKey] = "value"
-			require.Equal(t, expected, scanValues(t, c.Fixture))
-		})
-	}
-}
-
-// promoteAndRejoin loses site east in async mode, and follows the runbook. Of that site, only east-1 has the new binary.
-func (c *mixedCluster) promoteAndRejoin(isConsistent bool) {
-	t, load := c.t, c.StartLoad(200)
-	c.RunCommand("maintenance", "start")
-	asyncTime := time.Now()
-	c.WaitForStatus(func(status *twinkvv1.Status) bool {
-		snapshot, err := base.ParseSnapshot(status.SecondarySnapshot)
-		return err == nil && snapshot.GetTime().After(asyncTime)
-	})
-	require.NoError(t, c.Cluster.CutLink(c.Context, link.Cut{}))
-	dropped, err := c.ConnectClient().Put(c.Context, []byte(droppedKey), []byte("value"))
-	require.NoError(t, err)
-	require.NoError(t, c.Cluster.KillProcesses(c.Context, devcluster.SiteEast))
-	c.RunCommand("dr", "fence", "--confirm-primary-fenced=dev", "--no-evidence")
-	exportDirectory, arguments := t.TempDir(), []string{"dr", "promote", "--hold-writes"}
-	if isConsistent {
-		arguments = append(arguments, "--consistent", "--export-directory", exportDirectory)
-	}
-	c.RunCommand(arguments...)
-	load.VerifyHistory(base.StateID(dropped.StateID))
-	exportPath := filepath.Join(exportDirectory, droppedExportName)
-	require.NoError(t, os.WriteFile(exportPath, []byte(c.RunCommand("dr", "reconcile", c.getNodePath("east-1"), c.getNodePath("east-2"))), 0o600))
-	exportPaths, err := filepath.Glob(filepath.Join(exportDirectory, "*.jsonl"))
-	require.NoError(t, err)
-	c.RunCommand(append([]string{"dr", "reconcile", "apply"}, exportPaths...)...)
-	c.RunCommand("dr", "resume-writes")
-
-	verifyLoads := c.startBothLoads()
-	require.NoError(t, c.Cluster.HealLink(c.Context))
-	require.NoError(t, c.newRelease.StartProcesses(c.Context, "east-1"))
-	require.NoError(t, c.oldRelease.StartProcesses(c.Context, devcluster.SiteEast))
-	c.RunCommand("dr", "rejoin")
-	c.WaitUntilSettled()
-	c.RunCommand("verify")
-	verifyLoads()
-}
-
 func TestEveryProcessReturnsToOldBinary(t *testing.T) {
-	runForEachRelease(t, checkEveryProcessReturnsToOldBinary)
-}
-
-func checkEveryProcessReturnsToOldBinary(t *testing.T, oldVersion version.Version) {
-	c := startMixedCluster(t, oldVersion, 4)
+	c := startMixedCluster(t, version.V4, 6)
 	verifyLoads := c.startBothLoads()
 	nodeNames, controllerNames := c.listNames(devcluster.RoleStorage), c.listNames(devcluster.RoleController)
 	c.restartProcesses(c.newRelease, slices.Concat(nodeNames, controllerNames)...)
 	waitForNotice(c.Fixture, "every process supports cluster version 5")
 	snapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
 	require.NoError(t, err)
+	// An outage and a drain in each site add and remove replicas.
+	require.NoError(t, c.Cluster.CutLink(c.Context, link.Cut{}))
+	c.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ThirdVoterShardCount == status.ShardCount })
 	writeRound(t, c.Fixture, 1)
+	require.NoError(t, c.Cluster.HealLink(c.Context))
+	c.WaitUntilSettled()
+	for _, name := range []string{"east-3", "west-3"} {
+		c.RunCommand("node", "drain", name)
+		c.RunCommand("node", "drain", name, "--cancel")
+	}
+	c.WaitUntilSettled()
 
 	c.restartProcesses(c.oldRelease, controllerNames...)
-	if oldVersion >= version.V3 { // These stores need no rebuild.
-		c.restartProcesses(c.oldRelease, nodeNames[1:]...)
-		nodeNames = nodeNames[:1]
-		c.WaitUntilSettled()
-	}
-	for _, name := range nodeNames {
-		require.NoError(t, c.Cluster.TerminateProcesses(c.Context, name))
-		c.RunWithClusterFile("node", "rebuild", name)
-		c.startAndSettle(c.oldRelease, name)
-		c.WaitUntilSettled()
-		require.Contains(t, c.RunWithClusterFile("node", "purge", name), "deleted")
-	}
+	c.restartProcesses(c.oldRelease, nodeNames...)
+	c.WaitUntilSettled()
 	verifyLoads()
 	c.runOldCommand("verify")
 	requireNoQuarantine(t, c.Fixture)

@@ -1,8 +1,8 @@
 package upgrade
 
 import (
-	"encoding/json"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/test/e2e"
 )
@@ -64,47 +65,6 @@ func TestOfflineToolsReadPrimaryOfVersion1(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(firstPath, "store", "state", "engine.manifest"))
 }
 
-func TestOldClientWorksAfterFullStop(t *testing.T) {
-	t.Parallel()
-	for name, generation := range generations {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f, expected := startOldCluster(t, generation)
-			directory := f.Cluster.GetDirectory()
-			require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.TargetAll))
-			if *writesFixtures {
-				writeFixture(t, name, f, expected)
-			}
-			finishUpgrade(t, f, generation, expected)
-			for key, stored := range expected {
-				require.Equal(t, stored.Version, putWithOldClient(t, directory, key, stored.Value), "replay of request ID %s", key)
-				require.Contains(t, string(runOldBinary(t, directory, "get", key)), " "+stored.Value+"\n")
-			}
-			require.Contains(t, string(runOldBinary(t, directory, "scan", "east/")), "east/17")
-			require.Contains(t, string(runOldBinary(t, directory, "status")), "sync")
-			var report map[string]any
-			require.NoError(t, json.Unmarshal(runOldBinary(t, directory, "bench", "--workload=mixed", "--rate=200", "--duration=2s", "-o", "json"), &report))
-			require.Positive(t, report["writes_per_second"])
-			require.EqualValues(t, 0, report["error_count"])
-			require.EqualValues(t, 0, report["wrong_answer_count"])
-		})
-	}
-}
-
-func TestOldBackupRestores(t *testing.T) {
-	t.Parallel()
-	source, expected := startOldCluster(t, 1)
-	backupPath := t.TempDir()
-	runOldBinary(t, source.Cluster.GetDirectory(), "backup", backupPath)
-	target := e2e.Start(t, devcluster.Options{ShardCount: shardCount})
-	target.RunCommand("restore", backupPath)
-	actual := scanContents(t, target)
-	require.Len(t, actual, len(expected))
-	for key, stored := range expected {
-		require.Equal(t, stored.Value, actual[key].Value)
-	}
-}
-
 func TestVersionsRefuseEachOtherWithoutHarm(t *testing.T) {
 	t.Parallel()
 	f, expected := startOldCluster(t, 1)
@@ -122,7 +82,7 @@ func TestVersionsRefuseEachOtherWithoutHarm(t *testing.T) {
 	}
 
 	require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.TargetAll))
-	oldCluster, err := devcluster.Open(f.Cluster.GetDirectory(), *oldBinaryPath)
+	oldCluster, err := devcluster.Open(f.Cluster.GetDirectory(), getReleasedBinary(t, version.Initial))
 	require.NoError(t, err)
 	for _, name := range upgraded {
 		_ = oldCluster.StartProcesses(t.Context(), name) // The process may listen before it exits.
@@ -130,4 +90,18 @@ func TestVersionsRefuseEachOtherWithoutHarm(t *testing.T) {
 	}
 	require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.TargetAll))
 	finishUpgrade(t, f, 1, expected)
+}
+
+func TestBackupOfVersion1Restores(t *testing.T) {
+	t.Parallel()
+	dataPath := extractFiles(t, getArchivePath("files", version.Initial))
+	f := e2e.Start(t, devcluster.Options{ShardCount: shardCount})
+	f.RunCommand("restore", filepath.Join(dataPath, fullBackupName))
+	restored := scanValues(t, f)
+	require.Len(t, restored, keyCount-1)
+	require.Equal(t, strings.Repeat("east/17", 18), restored["east/17"])
+
+	f = e2e.Start(t, devcluster.Options{ShardCount: shardCount})
+	f.RunCommand("import", filepath.Join(dataPath, keyExportName))
+	require.Equal(t, restored, scanValues(t, f))
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/watermark"
@@ -49,7 +48,7 @@ const (
 	revertedKey = "reverted"
 )
 
-var version2Options = devcluster.Options{
+var failedBackOptions = devcluster.Options{
 	ShardCount: shardCount, HasArbiter: true, CacheSize: 8 << 20, Settings: topology.Settings{RecoverAfter: time.Second},
 }
 
@@ -88,12 +87,12 @@ func scanValues(t *testing.T, f *e2e.Fixture) map[string]string {
 	return scanRoundValues(t, f.ConnectClient())
 }
 
-// scanRoundValues omits the keys of the load generator.
+// scanRoundValues omits the keys of the load generator and of makeLargeValues.
 func scanRoundValues(t *testing.T, connected *client.Client) map[string]string {
 	values := map[string]string{}
 	for item, err := range connected.ScanAll(t.Context(), nil) {
 		require.NoError(t, err)
-		if key := string(item.Key); !strings.Contains(key, "bench/") {
+		if key := string(item.Key); !strings.Contains(key, "bench/") && !strings.HasPrefix(key, largeKeyPrefix) {
 			values[key] = string(item.Value)
 		}
 	}
@@ -116,21 +115,8 @@ func writeRound(t *testing.T, f *e2e.Fixture, round int) {
 	}
 }
 
-// rejoinAndFailBack makes site east primary again. Its nodes install a copy of each shard, so their applied state
-// holds all earlier writes without the 16 MiB of log that a checkpoint needs.
-func rejoinAndFailBack(t *testing.T, f *e2e.Fixture) {
-	require.NoError(t, f.Cluster.HealLink(t.Context()))
-	require.NoError(t, f.Cluster.StartProcesses(t.Context(), devcluster.SiteEast))
-	f.RunCommand("dr", "rejoin")
-	f.WaitUntilSettled()
-	f.RunCommand("dr", "switchover", "--to", devcluster.SiteEast)
-	for _, path := range listQuarantinedStores(t, f) {
-		require.NoError(t, os.RemoveAll(path))
-	}
-}
-
 func visitPrimaryStore(t *testing.T, dataPath string, visit func(*offline.Store)) {
-	sources, err := offline.FindSources([]string{filepath.Join(dataPath, "east-1")})
+	sources, err := offline.FindSources([]string{filepath.Join(dataPath, "east-1", "store")})
 	require.NoError(t, err)
 	require.Len(t, sources, 1)
 	require.NoError(t, offline.VisitStore(sources[0], func(store *offline.Store) error {
@@ -139,57 +125,18 @@ func visitPrimaryStore(t *testing.T, dataPath string, visit func(*offline.Store)
 	}))
 }
 
-// The fixture has the cluster version of this binary, so it never replaces that of an earlier release.
-func TestWriteLatestFixture(t *testing.T) {
-	if !*writesFixtures {
-		t.Skip("-write-fixtures is not set")
-	}
-	f := e2e.Start(t, version2Options)
-	getPath := func(name string) string { return filepath.Join(getDataPath(f), name) }
-	writeFile := func(name, text string) { require.NoError(t, os.WriteFile(getPath(name), []byte(text), 0o644)) }
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.SyncProvable && status.PromotionReady })
-	require.NoError(t, f.Cluster.CutLink(t.Context(), link.Cut{}))
-	f.RunCommand("put", droppedKey, "value")
-	f.RunCommand("put", tombstoneKey, "value")
-	require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.SiteEast))
-	f.RunCommand("dr", "fence", "--confirm-primary-fenced=dev", "--no-evidence")
-	f.RunCommand("dr", "promote")
-	writeFile(droppedExportName, f.RunCommand("dr", "reconcile", getPath("east-1"), getPath("east-2")))
-	f.RunCommand("delete", tombstoneKey)
+func getFailedBackPath(release version.Version) string { return getArchivePath("failed-back", release) }
 
-	f.RunCommand("snapshot", "create")
-	revertTime := time.Now().Format(time.RFC3339Nano)
-	f.RunCommand("put", revertedKey, "value", "--request-id", revertedKey)
-	f.RunCommand("revert", "--as-of", revertTime, "--prefix", revertedKey, "--confirm=dev", "--allow-partial-transactions")
-
-	writeRound(t, f, 0)
-	f.RunCommand("backup", getPath(fullBackupName))
-	snapshot, err := f.ConnectClient().CreateSnapshot(t.Context())
-	require.NoError(t, err)
-	writeRound(t, f, 1)
-	rejoinAndFailBack(t, f)
-	writeRound(t, f, lastRound)
-	f.RunCommand("backup", getPath(incrementalBackupName), "--incremental-from", getPath(fullBackupName))
-	writeFile(keyExportName, f.RunCommand("export"))
-	require.NoError(t, f.Cluster.TerminateProcesses(t.Context(), devcluster.TargetAll))
-
-	metadata := fixtureMetadata{Snapshot: snapshot.String()}
-	visitPrimaryStore(t, getDataPath(f), func(store *offline.Store) { metadata.ClusterID = uint64(store.Identity.ClusterID) })
-	encoded, err := json.Marshal(metadata)
-	require.NoError(t, err)
-	writeFile(metadataName, string(encoded))
-	archiveDataDirectories(t, f, getFailedBackPath(version.Latest))
-}
-
-func getFailedBackPath(clusterVersion version.Version) string {
-	return fmt.Sprintf("testdata/failed-back-v%d.zip", clusterVersion)
-}
-
-func extractFixtureFiles(t *testing.T, oldVersion version.Version) (dataPath string, metadata fixtureMetadata) {
-	archive, err := zip.OpenReader(getFailedBackPath(oldVersion))
+func extractFiles(t *testing.T, archivePath string) (dataPath string) {
+	archive, err := zip.OpenReader(archivePath)
 	require.NoError(t, err)
 	dataPath = t.TempDir()
 	require.NoError(t, errors.Join(os.CopyFS(dataPath, archive), archive.Close()))
+	return dataPath
+}
+
+func extractFixtureFiles(t *testing.T, oldVersion version.Version) (dataPath string, metadata fixtureMetadata) {
+	dataPath = extractFiles(t, getFailedBackPath(oldVersion))
 	encoded, err := os.ReadFile(filepath.Join(dataPath, metadataName))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &metadata))
@@ -242,7 +189,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 
 func checkReleasedClusterOpensWhole(t *testing.T, oldVersion version.Version) {
 	t.Parallel()
-	f := extractCluster(t, getFailedBackPath(oldVersion), version2Options)
+	f := extractCluster(t, getFailedBackPath(oldVersion), failedBackOptions)
 	require.NoError(t, f.Cluster.StartProcesses(t.Context(), devcluster.TargetAll))
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		return !status.Stale && status.Generation == 2 && status.ServingShardCount == shardCount
@@ -256,6 +203,7 @@ func checkReleasedClusterOpensWhole(t *testing.T, oldVersion version.Version) {
 	require.Contains(t, f.RunCommand("history"), incrementalBackupName)
 	require.Contains(t, f.RunCommand("dr", "report"), "possible-data-loss")
 
+	requireLatestVersion(f, oldVersion)
 	result := f.TryCommand("dr", "reconcile", "apply", filepath.Join(getDataPath(f), droppedExportName))
 	require.Equal(t, 5, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stdout, "key_changed", "key=%s must have a tombstone", tombstoneKey)
