@@ -352,3 +352,12 @@ func TestJobConflictsWithOtherJob(t *testing.T) {
 	require.Equal(t, command.StatusApplied, f.runJob(first))
 	require.Equal(t, command.StatusConditionFailed, f.runJob(second))
 }
+
+func TestRewindOfUnchangedShardNeedsOneStepForEachPart(t *testing.T) {
+	f := newJobFixture(t)
+	writer := f.beginJob(1)
+	f.stageParts(writer, f.makePart("a", "value"), f.makePart("b", "value"))
+	commitIndex := len(f.log) + 1
+	require.Equal(t, command.StatusApplied, f.runJob(writer))
+	require.Len(t, f.log, commitIndex+2)
+}

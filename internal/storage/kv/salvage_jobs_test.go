@@ -21,7 +21,7 @@ const (
 	salvagedJobID     = command.JobID(7)
 	salvagedPartCount = 3
 	// The log of makeSalvagedJobLog has this many entries through the commit, and through the validation.
-	salvagedCommitCount    = 2*salvagedPartCount + 3
+	salvagedCommitCount    = 2*salvagedPartCount + 4
 	salvagedValidatedCount = salvagedCommitCount + salvagedPartCount
 )
 
@@ -33,6 +33,7 @@ func makeSalvagedJobLog(t *testing.T) []raft.Entry {
 	}
 	appendJobCommand := func(c *command.JobCommand) { log.appendCommand(command.AppendJobCommand(nil, c)) }
 	appendJobCommand(&command.JobCommand{Operation: command.JobBegin, ID: salvagedJobID, Kind: command.JobRewind, Prefix: []byte("key")})
+	log.appendCommand(log.entries[0].Data) // The job then needs its validation.
 	writer := command.JobWriter{ID: salvagedJobID}
 	for index := range salvagedPartCount {
 		write := command.RewindWrite{

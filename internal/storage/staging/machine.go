@@ -33,6 +33,7 @@ func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*
 		return t, command.Result{Status: command.StatusJobUnknown}, nil
 	case !isKnown:
 		job = Job{ID: c.ID, Kind: c.Kind, Prefix: string(c.Prefix), Descriptor: string(c.Descriptor), BeginEpoch: entry.Epoch}
+		job.SkipsValidation = policies[c.Kind].IsValidWithoutChange
 	case c.Operation == command.JobAbort && !job.IsRunning() && job.Phase != PhaseInstalled:
 		shard.DeleteRecords(&job)
 		return t.RemoveJob(job.ID), command.Result{Status: command.StatusJobUnknown}, nil

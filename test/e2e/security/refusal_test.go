@@ -47,7 +47,7 @@ var (
 // callersByMethod lists the gRPC methods that are not for operators only.
 var callersByMethod = map[string][]string{
 	"Get": readers, "Scan": readers, "Batch": readers, "GetShardMap": readers, "Put": writers, "Delete": writers, "Commit": writers,
-	"CreateSnapshot": readers, "GetUsage": readers, "HoldHistory": readers,
+	"CreateSnapshot": readers, "GetUsage": readers, "HoldHistory": readers, "ListInstalledRewinds": readers, "ReadLossMarker": readers,
 	"GetStatus": readers, "GetHistory": readers, "ListShards": readers, "ListShardLevels": readers,
 	"Check": readers, "List": readers, "Watch": readers, "ServerReflectionInfo": readers,
 }
