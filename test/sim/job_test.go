@@ -5,12 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -52,7 +56,9 @@ func (s *reconciledShard) stageLargeJob() *command.JobCommand {
 	for index := range largeJobKeyCount {
 		writes = append(writes, s.makePut(fmt.Sprintf("job%d/0", index), 100))
 	}
-	return s.stageRewind("job", s.CreateSnapshot(time.Minute).Epoch, writes...)
+	commit := s.stageRewind("job", s.CreateSnapshot(time.Minute).Epoch, writes...)
+	s.commitTransaction(command.Write{Key: s.makeKey("other0"), Delete: true}) // The job then needs its validation.
+	return commit
 }
 
 // commitUntilStep sends commit once, and returns when at most remainingStepCount steps are left at the leader.
@@ -177,5 +183,28 @@ func TestLeaderAbortsAbandonedJob(t *testing.T) {
 		s.RunFor(staging.AbandonTimeout + time.Minute)
 		require.Equal(t, command.StatusJobUnknown, s.runJobCommand(commit).Status)
 		require.Empty(t, s.readContents())
+	})
+}
+
+func TestKnownIssueLinkCutDuringJobBlocksSecondarySnapshot(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		const partCount = 4000 // The steps then outlast a snapshot round.
+		var writes []command.Write
+		for index := range partCount {
+			writes = append(writes, s.makePut(fmt.Sprintf("job%d/0", index), 0))
+		}
+		commit := s.stageRewind("job", 0, writes...)
+		s.commitTransaction(s.makePut("other0", 0))
+		s.commitUntilStep(commit, 3*partCount)
+		snapshot, secondary := s.CreateSnapshot(time.Minute), s.GetLayout(0)[topology.SlotSecondaryVoter]
+		s.WaitUntil("the secondary snapshot", time.Minute, func() bool { return secondary.GetNode().GetSnapshotProgress().Snapshot.Epoch >= snapshot.Epoch })
+		s.cutLinkUntilAsync()
+		code := command.CodeTimeout
+		secondary.Call(func() {
+			secondary.GetNode().ReadAtSnapshot(0, snapshot, (*kv.Image).Close, func(result command.Code) { code = result })
+		})
+		s.RunFor(time.Second)
+		require.Contains(t, []command.Code{command.CodeOK, command.CodeSnapshotUnavailable}, code)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code) })
 	})
 }
