@@ -153,6 +153,7 @@ func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {
 		return nil
 	}
 	p := n.peers.getPeer(header.From.GetNode())
+	n.exchangeRetirement(p, header.From, &h)
 	if p.Site != n.options.Self.Site {
 		n.remoteStateID = max(n.remoteStateID, header.StateID)
 	}

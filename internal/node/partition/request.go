@@ -119,6 +119,8 @@ func (p *Partition) checkLeader(r *replica) command.Code {
 		return command.CodeNotLeader // It hands over as soon as an intact voter is current.
 	case !r.group.HasReachableQuorum():
 		return command.CodeNoMajority
+	case r.awaitsEchoAfterPause():
+		return command.CodeNotServing
 	default:
 		return command.CodeOK
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -47,6 +48,27 @@ func (r *replica) mayBeRetired(store base.StoreID) bool {
 		remote := r.partition.findPeer(member.ID.GetNode())
 		return remote != nil && remote.announcesRetirement(store) && r.IsReachable(member.ID)
 	})
+}
+
+// retirementNoticeTimeout bounds awaitsEchoAfterPause. It counts from the last echo, without the pause.
+const retirementNoticeTimeout = 3 * timing.HeartbeatInterval
+
+// awaitsEchoAfterPause reports whether a voter counts as reachable only because this process has paused. That voter
+// may know of a forced recovery that has retired this store meanwhile.
+func (r *replica) awaitsEchoAfterPause() bool {
+	p := r.partition
+	for _, member := range r.getMembers() {
+		remote := p.findPeer(member.ID.GetNode())
+		if !member.Voter || remote == nil || p.now.Sub(remote.UnshiftedEchoedAt) < timing.AppendEchoTimeout {
+			continue
+		}
+		isPauseDiscounted := remote.EchoedAt != remote.UnshiftedEchoedAt
+		isOverdue := isPauseDiscounted && p.now.Sub(remote.EchoedAt) >= retirementNoticeTimeout
+		if !isOverdue && member.ID != r.group.GetID() && r.IsReachable(member.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 // announcesSurvey reports whether the heartbeats of remote list all surveyed nodes.
