@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -167,5 +169,21 @@ func TestUnusedSecondVoterNeedsNoConfirmation(t *testing.T) {
 		c.RestoreSite(east)
 		c.Converge()
 		require.Nil(t, c.findSecondVoter())
+	})
+}
+
+// The command succeeds before the primary site has any copy of the shard.
+func TestKnownIssueRecoveryFromSecondaryReplicasNeedsLink(t *testing.T) {
+	runRecoveryTest(t, func(c *Cluster, layout shardLayout) {
+		deadNodes := holdDownNodes(layout[:topology.SlotSecondaryVoter]...)
+		c.RunFor(2 * time.Second)
+		c.recoverShards(t, deadNodes)
+		heal := c.Network.CutLink()
+		c.RunFor(time.Minute)
+		leader := c.FindLeader(0)
+		isServing := leader != nil && leader.GetGroup(0).HasCommittedInTerm()
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServing) })
+		heal()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
 	})
 }

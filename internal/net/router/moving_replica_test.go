@@ -11,13 +11,12 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/stream"
 )
 
 // Nodes 3 and 4 of the secondary site have left the layout, and are the only ones that serve the snapshot.
-func TestKnownIssueSnapshotReadOmitsReplicasOutsideLayout(t *testing.T) {
+func TestSnapshotReadFindsReplicasOutsideLayout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		holder := &testCluster{answer: func(*command.Request) *command.Response { return &command.Response{} }}
 		holderServer := stream.NewServer(holder, semaphore.NewWeighted(1<<30))
@@ -38,10 +37,6 @@ func TestKnownIssueSnapshotReadOmitsReplicasOutsideLayout(t *testing.T) {
 			Request: command.Request{Query: command.Query{Kind: command.QueryGet, Key: []byte("key"), Snapshot: &base.Snapshot{Generation: 1, Epoch: 1}}},
 			Handler: handlerFunc(func(outcome router.Outcome) { failures <- outcome.Err }),
 		})
-		err := <-failures
-		if err != nil {
-			assert.ErrorContains(t, err, "holds the whole snapshot")
-		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		assert.NoError(t, <-failures)
 	})
 }

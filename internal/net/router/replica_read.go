@@ -28,6 +28,10 @@ var (
 	primaryFirst   = [...]int{topology.SlotPrimaryVoter, topology.SlotLeader, topology.SlotLearner, topology.SlotSecondaryVoter}
 )
 
+// Each pass with a multiple of sitePassPeriod as its number also asks the rest of the secondary site. A layout changes before
+// its new nodes have copied the shard, so that site's only copies may be outside it.
+const sitePassPeriod = 4
+
 func (c *Call) isReplicaRead() bool { return c.Request.Query.Snapshot != nil }
 
 // selectTarget returns the node for the next attempt of call, or nil.
@@ -60,7 +64,15 @@ func (r *Router) listReplicas(table *routingTable, shard base.ShardID) []base.No
 
 func (r *Router) findUntriedReplica(call *Call) *peer {
 	table := r.table.Load()
-	for _, id := range r.listReplicas(table, call.Request.Shard) {
+	ids := r.listReplicas(table, call.Request.Shard)
+	if call.expiry != nil && call.expiry.passCount%sitePassPeriod == sitePassPeriod-1 {
+		for _, node := range table.topology.Nodes {
+			if node.Site != table.topology.PrimarySite {
+				ids = append(ids, node.ID)
+			}
+		}
+	}
+	for _, id := range ids {
 		if slices.Contains(call.triedNodes, id) {
 			continue
 		}
@@ -80,6 +92,8 @@ type expiryEvidence struct {
 	isClusterWide bool
 	// isRetained is set if a replica has refused for another reason in the current pass, and so may serve a later attempt.
 	isRetained bool
+	// passCount counts the finished passes since the first refusal.
+	passCount int
 }
 
 // recordSnapshotRefusal returns the reason to retry the Call.
@@ -121,5 +135,6 @@ func (r *Router) finishReplicaPass(call *Call) (isExpired bool) {
 	mayHoldSnapshot := func(id base.NodeID) bool { return id != 0 && !slices.Contains(e.expiredNodes, id) }
 	isExpired = e.response != nil && !e.isRetained && (e.isClusterWide || !slices.ContainsFunc(layout[:], mayHoldSnapshot))
 	e.isRetained = false
+	e.passCount++
 	return isExpired
 }

@@ -118,7 +118,7 @@ func (f *nodeCaller) callLeader(ctx context.Context, shard int, call func(*nodeA
 	return f.tryNodesInRounds(ctx, shard, false, callAndRecordLeader)
 }
 
-// tryNodesInRounds repeats tryNodes. After layoutTimeout it includes the rest of the primary site: a layout changes before
+// tryNodesInRounds repeats tryNodes. After layoutTimeout it includes nodes outside the layout: a layout changes before
 // its new nodes have copied the shard, so it may name neither the leader nor any replica with data.
 func (f *nodeCaller) tryNodesInRounds(ctx context.Context, shard int, prefersSecondary bool, call func(*nodeAttempt) error) error {
 	startedAt := time.Now()
@@ -313,9 +313,9 @@ func (f *nodeCaller) adoptLatestGeneration(ctx context.Context) {
 
 // listCandidates returns the shard's nodes, with those that were silent recently last. The others are in layout
 // order after the last known leader, or else in the opposite order, which starts with the secondary site's learner:
-// no write waits for that replica. includesPrimarySite adds the other nodes of the primary site, except the silent ones.
-// They are also added if a node of the layout is silent, so that they precede the wait for it.
-func (f *nodeCaller) listCandidates(shard int, prefersSecondary, includesPrimarySite bool) (*topology.Topology, []*topology.Node) {
+// no write waits for that replica. isLayoutExhausted adds the other nodes of the primary site, and with prefersSecondary those of
+// both sites, except the silent ones. The former are also added if a node of the layout is silent, so that they precede the wait for it.
+func (f *nodeCaller) listCandidates(shard int, prefersSecondary, isLayoutExhausted bool) (*topology.Topology, []*topology.Node) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	ids := slices.Clone(f.topology.Layouts[shard][:])
@@ -325,9 +325,10 @@ func (f *nodeCaller) listCandidates(shard int, prefersSecondary, includesPrimary
 		ids = slices.Insert(slices.DeleteFunc(ids, func(id base.NodeID) bool { return id == leader }), 0, leader)
 	}
 	isSilent := func(id base.NodeID) bool { return f.failedAt[id].After(f.succeededAt[id]) }
-	includesPrimarySite = includesPrimarySite || slices.ContainsFunc(ids, isSilent)
+	includesPrimarySite := isLayoutExhausted || slices.ContainsFunc(ids, isSilent)
 	for _, node := range f.topology.Nodes {
-		if includesPrimarySite && node.Site == f.topology.PrimarySite && node.Role == topology.RoleStorage &&
+		isSiteIncluded := includesPrimarySite && node.Site == f.topology.PrimarySite || isLayoutExhausted && prefersSecondary
+		if isSiteIncluded && node.Role == topology.RoleStorage &&
 			node.State != topology.NodeRemoved && !slices.Contains(ids, node.ID) && !isSilent(node.ID) {
 			ids = append(ids, node.ID)
 		}

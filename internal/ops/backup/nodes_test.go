@@ -62,6 +62,10 @@ func TestCallerFindsShardOutsideLayout(t *testing.T) {
 			return nil
 		}
 		require.NoError(t, caller.callReplica(t.Context(), 0, time.Time{}, call))
+		require.Contains(t, calledNodes, secondaryNode, "a replica outside the layout may have the secondary site's only copy")
+		require.Subset(t, []base.NodeID{layoutNode, secondaryNode, leader}, calledNodes)
+
+		calledNodes = nil
 		require.NoError(t, caller.callLeader(t.Context(), 0, call))
 		require.Subset(t, []base.NodeID{layoutNode, leader}, calledNodes)
 

@@ -1,0 +1,32 @@
+# Detached replicas
+
+## Problem
+
+Membership decided whether a copy was kept. Three simulations showed the result: a salvaging import deleted both secondary replicas before that site had
+a new one; `node remove` in async gave up the site's only copy of sync writes; and the first chunk of an import deleted the voter that proved the import complete.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep more members in each forced configuration | The earlier approach. A replica cannot follow a salvaged image, so it cannot be a member |
+| A durable detached state, with its own log record and rules in each recovery command | Not built. A node that is down never learns of its removal, so every reader must be safe without the flag anyway |
+| The leader withholds the release, and the flag is only in memory | Chosen. No log record changes, and recoveries read such a replica as they always did |
+
+A store has one log and one applied state for each shard. A new member on the same node therefore exists only in memory until its image is durable. If a crash follows,
+the old replica has a newer committed state, which is harmless. An imported image has uncommitted entries, so the import logs its intent first.
+
+The rules that keep a lagging learner as a member remain. A member needs only the later entries and can be a source of repairs, whereas a detached replica costs a copy.
+
+## What the model found
+
+`spec/detachment.pml` has 977,919 states, and takes 7 s of CPU with its compilation. Its first version violated I8. One recovery makes a suspended learner the voter, and a second one
+takes back the omitted replica. That replica then replicates up to the suspension, and a promotion from it misses no voter. So an omitted replica never returns as a partner.
+Likewise, a recovery keeps voters in both sites only if the other logs show that they can vote.
+
+## Limits
+
+- A node that starts on an empty directory is admitted without the test of `node remove`. A site whose disks are all lost could otherwise never get a copy again.
+- A leader does not know where detached replicas are. After a forced recovery it presumes one on any node, so `node remove` may need a confirmation that a full record would spare.
+- The simulation checks each deletion and removal, and scripted tests catch the removal of either rule. Random schedules rarely reach them: 100 seeds of forced recoveries
+  passed with immediate deletion, and 150 seeds of operator errors without the test of `node remove`.

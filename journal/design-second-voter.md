@@ -1,0 +1,27 @@
+# The second voter of a forced shard
+
+## Problem
+
+A forced or imported shard with one primary replica got its second vote from the secondary site. A link cut then stopped it, and async did not help. With no secondary
+replica, it acknowledged writes from one disk.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Name an empty replica as a voter | Only a leader's message creates it, so it cannot vote in the first election |
+| Force a sole voter, and give two learners their votes in one step | A prototype passed the three scenarios. It needs a timeout and a rule in the membership plan, holds or endangers writes meanwhile, and cannot commit in sync |
+| The command first creates a log-only replica at the end of the chosen log | Chosen. The forced configuration is complete at once, and a shard with a voter in each site stays in sync |
+
+The host decides about its own health and space. The command asks up to four nodes, and otherwise forces the shard without a second voter.
+
+## Measurement
+
+One run with 8 storage processes and 20,000 shards on one shared machine, after the loss of one node in each site: `dr recover` forced 5,000 shards in 3.4 s. The link
+was cut at once. All shards served in async, and 4 s of load at 1,000 requests/s had no error. Sync returned 14 s after the link.
+
+## Limits
+
+- A shard whose only survivors are in the secondary site needs the link until a primary node has copied it.
+- With only two voters, the loss of either needs another recovery. That is the price of a second disk for each write.
+- A node that resumes a shard by itself after a promotion has no coordinator, and starts as the only voter.
