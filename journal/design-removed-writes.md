@@ -35,3 +35,19 @@ write ran after the undo. So a replica still stops before a held entry, until a 
 - Two replicas without the history repaired each other every 150 ms, each failing as soon as it led. Such an image no longer ends the damage.
 - An abandoned job keeps the old values of its remaining keys, and lists them. Treating them as lost would delete a whole prefix for one unreadable part.
 
+
+## Measurements
+
+The benchmarks of `test/e2e/removal` on 8 real nodes of one shared 32-core machine, with the 1 MB cases reduced to 500 keys. Commits f9047694 and b12471a9 ran alternately, three times each.
+
+| Removed writes | Shard serves: before | After | Command exits: before | After |
+|---|---|---|---|---|
+| 250,000 overwrites of 100 bytes | 9.8 to 11.6 s | 3.7 to 4.6 s | 9.7 to 11.8 s | 6.9 to 8.1 s |
+| 500 inserts of 1 MB | 3.9 to 5.2 s | 0.3 to 0.4 s | 4.1 to 5.4 s | 4.0 to 4.7 s |
+| 500 deletes of 1 MB | 0.8 to 1.2 s | 0.2 s | 0.1 s | 0.1 s |
+| One write in each of 16,667 of 20,000 shards, until all serve | 2.1 to 4.7 s | 2.2 to 3.3 s | 1.1 to 2.5 s | 1.2 to 1.7 s |
+
+The highest peak of a node was 488 MiB before and 477 MiB after, and that of the command 136 and 103 MiB.
+
+The first driver planned on one queue. Small shards then waited behind the scan of a large one's request IDs, and stalled for 1.3 to 1.9 s instead of 0.9 s. 20,000 shards took 0.3 to 0.8 s
+longer than before. With one queue for long removals and two for short ones, small shards stall for 0.8 to 0.9 s.

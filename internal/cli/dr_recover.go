@@ -115,7 +115,7 @@ func newImportCommand(globals *globalFlags) *cobra.Command {
 		}
 		surveyor := &replicaSurveyor{globals: globals, context: command.Context(), connections: map[base.NodeID]*grpc.ClientConn{}}
 		defer surveyor.closeConnections()
-		options.SurveyReplica, options.FetchRequestImportTime = surveyor.surveyReplica, globals.makeImportTimeFetcher(command)
+		options.SurveyReplica = surveyor.surveyReplica
 		report, err := coordinator.ImportShards(options)
 		if report == nil {
 			return explainRecoveryError(err)

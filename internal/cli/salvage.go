@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -99,20 +98,6 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 		report.IsConfirmed = true
 	}
 	return globals.printResult(command, report, report.fillTable)
-}
-
-// makeImportTimeFetcher returns a salvage.Coordinator.FetchRequestImportTime that reads the audit log at its first call.
-func (g *globalFlags) makeImportTimeFetcher(command *cobra.Command) func() (time.Time, error) {
-	return sync.OnceValues(func() (time.Time, error) {
-		event, err := g.fetchLastEvent(command, adminTimeout, controlpb.IsRequestImportEvent)
-		if err != nil {
-			return time.Time{}, fmt.Errorf("read the audit log for the age of the lost request IDs: %w; repeat the command once a controller leads", err)
-		}
-		if event == nil {
-			return time.Time{}, nil
-		}
-		return event.Time.AsTime(), nil
-	})
 }
 
 func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]string) *salvageReport {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -53,8 +52,6 @@ type ImportOptions struct {
 	ConfirmLoss string
 	// SurveyReplica returns the replica of a running node as a source for a salvage, or nil if it has no data.
 	SurveyReplica func(*topology.Node, base.ShardID) (*kv.SalvageSource, error)
-	// FetchRequestImportTime returns the time of the last event with controlpb.IsRequestImportEvent, or zero.
-	FetchRequestImportTime func() (time.Time, error)
 }
 
 // importPlan lists the shards whose best log is in a stopped store.

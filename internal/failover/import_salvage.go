@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -79,22 +77,11 @@ func (s *importSalvage) importShards() error {
 		if len(image.Loss) == 0 {
 			return s.sendImage(shard, image)
 		}
-		end, err := image.ComputeUnprotectedRetryEnd(s.options.FetchRequestImportTime)
-		if err != nil {
-			return err
-		}
-		if end.After(s.coordinator.GetWallTime()) {
-			return fmt.Errorf("below cluster version %d, a retry with a lost request ID would apply again: repeat the command after %s",
-				version.V4, end.UTC().Format(time.RFC3339))
-		}
 		losses[shard] = image.Loss
 		return nil
 	})
 	if len(losses) == 0 {
 		return failure
-	}
-	if s.view.ClusterVersion < version.V3 { // An older controller would not record the loss.
-		return errors.Join(failure, version.MakeFeatureError("a salvage", s.view.ClusterVersion, version.V3))
 	}
 	report := s.plan.report
 	for _, affected := range report.Shards {
@@ -177,7 +164,7 @@ func (s *importSalvage) mergeCopies(copies *shardCopies) (*kv.MergedImage, error
 	}
 	var running []*kv.SalvageSource
 	for _, node := range s.view.listNodes() {
-		if !slices.Contains(copies.runningNodes, node.ID) || s.view.ClusterVersion < version.V3 {
+		if !slices.Contains(copies.runningNodes, node.ID) {
 			continue
 		}
 		source, err := s.options.SurveyReplica(&node, copies.best.Shard)

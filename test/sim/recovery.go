@@ -162,8 +162,7 @@ func (c *Cluster) MakeRecoverOptions(deadNodes ...string) failover.RecoverOption
 // MakeImportOptions returns the options of `dr import` for every former store. The stopped nodes are named as dead.
 func (c *Cluster) MakeImportOptions() failover.ImportOptions {
 	options := failover.ImportOptions{
-		RecoverOptions:         c.MakeRecoverOptions(),
-		FetchRequestImportTime: fetchNoImportTime,
+		RecoverOptions: c.MakeRecoverOptions(),
 		SurveyReplica: func(node *topology.Node, shard base.ShardID) (*kv.SalvageSource, error) {
 			return salvage.SurveySource(salvageNode{c.GetProcess(node.ID)}, shard)
 		},

@@ -32,9 +32,6 @@ func (c *Cluster) NewSalvageCoordinator() *salvage.Coordinator {
 	return coordinator
 }
 
-// fetchNoImportTime omits the audit log. The tests of package recovery run the command line, which reads it.
-func fetchNoImportTime() (time.Time, error) { return time.Time{}, nil }
-
 // awaitCall runs start on the node's thread, and the simulation until that has called done.
 func (n salvageNode) awaitCall(start func(running *node.Node, done func(error))) error {
 	running, isDone, result := n.GetNode(), false, errNodeStopped

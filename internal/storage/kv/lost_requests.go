@@ -6,7 +6,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -63,30 +62,6 @@ func computeRetryDuration(windowSeconds uint32) time.Duration {
 // GetLostRequestsDuration returns the rest of the deduplication window of the request IDs that a salvage has dropped, or zero.
 func (s *Image) GetLostRequestsDuration() time.Duration {
 	return time.Duration(s.record.clock.lost.remainingTime) * time.Millisecond
-}
-
-// ComputeLostRequestsEnd returns the end of the deduplication window of the request IDs in loss that the replica has applied or
-// logged, according to the wall clock of its leader. It is zero if loss has none.
-//
-// A reapplication and an import store request IDs without setting deduplicationClock.lastTime, which replicas of every release
-// must compute alike. fetchImportTime returns a time that follows the first call of each such ID, or zero if there is none.
-func (s *Survey) ComputeLostRequestsEnd(loss Loss, fetchImportTime func() (time.Time, error)) (time.Time, error) {
-	patch := SalvagePatch{Loss: loss, result: s.record}
-	if patch.computeLostRequests(s.windowSeconds).ranges == "" {
-		return time.Time{}, nil
-	}
-	importTime, err := fetchImportTime()
-	if err != nil {
-		return time.Time{}, err
-	}
-	lastTime := s.record.clock.lastTime
-	var decoded command.Command
-	for _, entry := range s.Entries {
-		if entry.Kind == raft.EntryNormal && command.DecodeCommand(entry.Data, &decoded) == nil && len(decoded.RequestID) > 0 {
-			lastTime = max(lastTime, entry.Time)
-		}
-	}
-	return time.Unix(max(int64(lastTime), importTime.Unix()), 0).Add(computeRetryDuration(s.windowSeconds)), nil
 }
 
 // computeLostRequests returns the lostRequests of the shard after p.

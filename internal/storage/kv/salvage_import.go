@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -88,15 +87,6 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 	record.clock.lost = merged.patch.computeLostRequests(merged.target.windowSeconds)
 	merged.header, merged.Loss = Image{record: record, windowSeconds: merged.target.windowSeconds}, merged.patch.Loss
 	return merged, nil
-}
-
-// ComputeUnprotectedRetryEnd returns the time until which a retry with a request ID in Loss would apply again. It is zero if the
-// image fails such retries, which needs version.V4. fetchImportTime is that of Survey.ComputeLostRequestsEnd.
-func (m *MergedImage) ComputeUnprotectedRetryEnd(fetchImportTime func() (time.Time, error)) (time.Time, error) {
-	if m.header.record.clock.lost == m.patch.computeLostRequests(m.target.windowSeconds) {
-		return time.Time{}, nil
-	}
-	return m.target.ComputeLostRequestsEnd(m.Loss, fetchImportTime)
 }
 
 func (m *MergedImage) mergeSources(sources []*SalvageSource, log *logSuffix) (err error) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/test/e2e"
 )
 
@@ -229,9 +231,12 @@ func TestLargeShardIsRemovedAndPutBack(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(f.exportDirectory, "*"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+	regenerated := e2e.RunJSON[failover.RemovedWritesSummary](f.Fixture, "dr", "reconcile", "removed", "--export-directory", t.TempDir())
+	f.RequireRefusal(1, "generation=3, expected 2 to 2", "dr", "reconcile", "removed", "--generation", "3")
 
 	require.NoError(t, f.commitWithRetries(client.NewDelete([]byte(f.prefix+"/000000007"))))
-	result := f.TryCommand("dr", "reconcile", "apply", paths[0])
+	result := f.TryCommand("dr", "reconcile", "apply", regenerated.ExportPath)
 	require.Equal(t, 5, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
 	f.requireValues(f.keyCount-1, 'n')
 }
