@@ -8,11 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/daemon/loop"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -52,7 +50,7 @@ func TestFailedStatDoesNotCountAsCorruptStore(t *testing.T) {
 	require.NotErrorIs(t, err, wal.ErrCorrupt)
 }
 
-func TestKnownIssueFailedStatCountsAsRollback(t *testing.T) {
+func TestFailedStatDoesNotCountAsRollback(t *testing.T) {
 	p := newTestProcess(t)
 	path := datadir.MakeQuarantinePath(p.Self.DataDirectory, time.Now())
 	for _, name := range []string{datadir.LogDirectory, datadir.StateDirectory} {
@@ -61,5 +59,7 @@ func TestKnownIssueFailedStatCountsAsRollback(t *testing.T) {
 	require.NoError(t, os.Symlink("rolled-back", filepath.Join(path, "rolled-back")))
 	sources := p.listResumerSources([]string{filepath.Base(path)})
 	require.Len(t, sources, 1)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, sources[0].IsRolledBack) })
+	require.False(t, sources[0].IsRolledBack)
+	_, err := offline.OpenStore(sources[0])
+	require.ErrorIs(t, err, syscall.ELOOP, "the store must not count as current either")
 }

@@ -142,11 +142,17 @@ func TestReplacedStoresDoNotLetOutdatedReplicasResumeShard(t *testing.T) {
 // runUnknownReplacementTest calls script once the late voter has lost its last store. The survivors were down during
 // the rebuild, so only the learner's log names that store.
 func runUnknownReplacementTest(t *testing.T, script func(c *Cluster, voter *Process)) {
+	runUnwitnessedReplacementTest(t, func(*Cluster) []*Process { return nil }, script)
+}
+
+// runUnwitnessedReplacementTest is runUnknownReplacementTest in which the result of listAbsent misses the replacement too.
+func runUnwitnessedReplacementTest(t *testing.T, listAbsent func(*Cluster) []*Process, script func(c *Cluster, voter *Process)) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 9, ShardCount: 1}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		layout := c.GetLayout(0)
 		survivors := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(west)), func(p *Process) bool { return slices.Contains(layout[:], p) })
+		survivors = append(survivors, listAbsent(c)...)
 		holdDownNodes(survivors...)
 		layout[2].rebuildStore()
 		c.runPuts(1)

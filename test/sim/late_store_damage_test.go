@@ -7,10 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -100,7 +98,7 @@ func TestFailedReadDoesNotCountAsCorruptStore(t *testing.T) {
 }
 
 // The node restarts after its offer, and every later read of the store's state fails with EIO.
-func TestKnownIssueUnreadableSectorKeepsImportGrant(t *testing.T) {
+func TestUnreadableSectorReleasesImportGrant(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, voter, _ *Process) {
 		voter.release()
 		c.RunFor(10 * time.Second)
@@ -116,8 +114,49 @@ func TestKnownIssueUnreadableSectorKeepsImportGrant(t *testing.T) {
 		for range 30 {
 			c.Logf("round with a failed read: error=%v", voter.runResumerRound(resumer))
 		}
-		waitingFor := c.GetSummary().WaitingFor
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, waitingFor, "whose import has failed") })
+		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+	}, 0)
+}
+
+func TestUnreadableLogReleasesImportGrant(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, _ *Process) {
+		voter.release()
+		c.RunFor(10 * time.Second)
+		resumer := voter.newResumer(nil)
+		source := resumer.Sources[0]
+		resumer.Sources[0].Open = func() (disk.FS, engine.Engine, func(), error) { return source.Open() }
+		require.NoError(t, voter.runResumerRound(resumer))
+		require.NoError(t, c.readmitNode(voter))
+		c.RunFor(time.Second)
+		source = offline.MakeUnreadableSource("unreadable", disk.ErrReadFailed)
+		for range 6 {
+			require.NotContains(t, c.GetSummary().WaitingFor, "whose import has failed")
+			require.ErrorIs(t, voter.runResumerRound(resumer), disk.ErrReadFailed)
+		}
+		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+	}, 0)
+}
+
+func TestUnreadableStoreIsOfferedOnceReadsSucceed(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+		voter.release()
+		c.RunFor(10 * time.Second)
+		resumer := voter.newResumer(nil)
+		resumer.Sources = []offline.Source{offline.MakeUnreadableSource("unreadable", disk.ErrReadFailed)}
+		for range 10 {
+			require.ErrorIs(t, voter.runResumerRound(resumer), disk.ErrReadFailed)
+		}
+		require.NoError(t, c.readmitNode(voter), "the node has made an offer without logs")
+		require.Zero(t, c.GetTopology().Layouts[0], "the unreadable store has the last write of shard=0")
+		resumer.Sources = voter.listQuarantinedSources()
+		require.NoError(t, voter.runResumerRound(resumer))
+		require.NotZero(t, c.GetTopology().Layouts[0])
 		c.RunResumers(10*time.Second, nil)
 	}, 0)
 }

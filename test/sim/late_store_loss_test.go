@@ -88,8 +88,20 @@ func TestReadmissionRefusesReplacedStoreUnknownToSurvivors(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReadmissionGrantsStoreReplacedUnderEarlierRelease(t *testing.T) {
+func TestReadmissionRefusesReplacedStoreKnownOnlyToControllers(t *testing.T) {
 	runUnknownReplacementTest(t, func(c *Cluster, voter *Process) {
+		voter.admissions = nil // An earlier release records none.
+		voter.release()
+		c.RunResumers(10*time.Second, nil)
+		require.ErrorContains(t, c.readmitNode(voter), "dr import")
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+	})
+}
+
+func TestKnownIssueReadmissionGrantsStoreReplacedUnderEarlierRelease(t *testing.T) {
+	listControllers := func(c *Cluster) []*Process { return c.listSiteControllers(west) }
+	runUnwitnessedReplacementTest(t, listControllers, func(c *Cluster, voter *Process) {
 		voter.admissions = nil // An earlier release records none.
 		voter.release()
 		c.RunResumers(10*time.Second, nil)

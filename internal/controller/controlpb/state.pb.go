@@ -9,6 +9,7 @@ package controlpb
 import (
 	v1 "github.com/puvela/twinkv/api/twinkv/v1"
 	lossespb "github.com/puvela/twinkv/internal/controller/losses/lossespb"
+	storespb "github.com/puvela/twinkv/internal/controller/stores/storespb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -53,6 +54,8 @@ type ClusterState struct {
 	PromotionPlan []byte `protobuf:"bytes,40,opt,name=promotion_plan,json=promotionPlan,proto3" json:"promotion_plan,omitempty"`
 	// Unset below cluster version 5.
 	Losses *lossespb.Ledger `protobuf:"bytes,50,opt,name=losses,proto3" json:"losses,omitempty"`
+	// Unset below cluster version 5.
+	Stores *storespb.Table `protobuf:"bytes,60,opt,name=stores,proto3" json:"stores,omitempty"`
 	// See Envelope.promotion_unix_ns.
 	PromotionUnixNs int64              `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
 	StateIdGaps     []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
@@ -219,6 +222,13 @@ func (x *ClusterState) GetPromotionPlan() []byte {
 func (x *ClusterState) GetLosses() *lossespb.Ledger {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *ClusterState) GetStores() *storespb.Table {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -1374,7 +1384,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\"\x88\a\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\x1a0internal/controller/stores/storespb/stores.proto\"\xb6\a\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1399,7 +1409,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
 	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\x12%\n" +
 	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12-\n" +
-	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12+\n" +
+	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12,\n" +
+	"\x06stores\x18< \x01(\v2\x14.twinkv.stores.TableR\x06stores\x12+\n" +
 	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\x12<\n" +
 	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xa7\x04\n" +
 	"\x06Change\x120\n" +
@@ -1538,8 +1549,9 @@ var file_internal_controller_controlpb_state_proto_goTypes = []any{
 	(*v1.AuditEvent)(nil),   // 16: twinkv.v1.AuditEvent
 	(*PromotionState)(nil),  // 17: twinkv.control.PromotionState
 	(*lossespb.Ledger)(nil), // 18: twinkv.losses.Ledger
-	(*v1.StateIdRange)(nil), // 19: twinkv.v1.StateIdRange
-	(*v1.NodeSpec)(nil),     // 20: twinkv.v1.NodeSpec
+	(*storespb.Table)(nil),  // 19: twinkv.stores.Table
+	(*v1.StateIdRange)(nil), // 20: twinkv.v1.StateIdRange
+	(*v1.NodeSpec)(nil),     // 21: twinkv.v1.NodeSpec
 }
 var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	3,  // 0: twinkv.control.ClusterState.nodes:type_name -> twinkv.control.NodeRecord
@@ -1549,35 +1561,36 @@ var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	16, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
 	17, // 5: twinkv.control.ClusterState.promotion:type_name -> twinkv.control.PromotionState
 	18, // 6: twinkv.control.ClusterState.losses:type_name -> twinkv.losses.Ledger
-	19, // 7: twinkv.control.ClusterState.state_id_gaps:type_name -> twinkv.v1.StateIdRange
-	3,  // 8: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
-	5,  // 9: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
-	15, // 10: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
-	6,  // 11: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
-	10, // 12: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
-	16, // 13: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
-	4,  // 14: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
-	17, // 15: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
-	18, // 16: twinkv.control.Change.losses:type_name -> twinkv.losses.Ledger
-	20, // 17: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
-	2,  // 18: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
-	4,  // 19: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
-	4,  // 20: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
-	9,  // 21: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
-	8,  // 22: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
-	7,  // 23: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
-	7,  // 24: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
-	7,  // 25: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
-	0,  // 26: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
-	13, // 27: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
-	4,  // 28: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
-	14, // 29: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	11, // 30: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 7: twinkv.control.ClusterState.stores:type_name -> twinkv.stores.Table
+	20, // 8: twinkv.control.ClusterState.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	3,  // 9: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
+	5,  // 10: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
+	15, // 11: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
+	6,  // 12: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
+	10, // 13: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
+	16, // 14: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
+	4,  // 15: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
+	17, // 16: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
+	18, // 17: twinkv.control.Change.losses:type_name -> twinkv.losses.Ledger
+	21, // 18: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
+	2,  // 19: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
+	4,  // 20: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
+	4,  // 21: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
+	9,  // 22: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
+	8,  // 23: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
+	7,  // 24: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
+	7,  // 25: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
+	7,  // 26: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
+	0,  // 27: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
+	13, // 28: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
+	4,  // 29: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
+	14, // 30: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
+	11, // 31: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_state_proto_init() }

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/stores"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
@@ -30,7 +30,7 @@ type shardOffer struct {
 	importedShards []uint32
 	corruptShards  []uint32
 	isIncomplete   bool
-	// isReplaced is set if the node or mayBeReplacedStore reports that for the store of logs. It implies isIncomplete.
+	// isReplaced is set if the node or the table of stores cannot rule out a later store than that of logs. It implies isIncomplete.
 	isReplaced bool
 }
 
@@ -59,32 +59,6 @@ func findGrant(state *controlpb.PromotionState, store base.StoreID) *controlpb.I
 	return nil
 }
 
-// mayBeReplacedStore reports whether a late node may have had a later store than store in the fenced generation.
-// The promotion has added base.StoreSerialGap to the node's last store serial.
-func (l *Leader) mayBeReplacedStore(node *topology.Node, store base.StoreID) bool {
-	// Each store from after the promotion is an upper bound, for an audit log without the stores of the promotion.
-	promotedStore := node.GetStore() - 1
-	for _, event := range l.state.Stored.Audit {
-		if event.Generation != l.state.Stored.Generation {
-			continue
-		}
-		if name, serialText, _ := strings.Cut(event.Detail, newDiskDetail); event.Kind == controlpb.EventNode && name == node.Name {
-			if serial, err := strconv.ParseUint(serialText, 10, 16); err == nil {
-				promotedStore = min(promotedStore, base.MakeStoreID(node.ID, base.StoreSerial(serial))-1)
-			}
-		}
-		if event.Kind != controlpb.EventPromotion {
-			continue
-		}
-		for _, current := range controlpb.ConvertIDs[base.StoreID](event.CurrentStores) {
-			if current.GetNode() == node.ID {
-				promotedStore = min(promotedStore, current)
-			}
-		}
-	}
-	return store+base.StoreID(base.StoreSerialGap) < promotedStore
-}
-
 // receiveOffer notes an offer for the next decision, and returns the committed grant.
 func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
 	logs, err := failover.DecodeOfferedLogs(message.Logs, from, len(l.state.Topology.Layouts))
@@ -102,7 +76,8 @@ func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (
 	if len(logs) > 0 {
 		earlierStore = logs[0].ID.GetStore()
 	}
-	isReplaced := message.MayBeReplaced || earlierStore != 0 && l.mayBeReplacedStore(l.state.Topology.FindNode(from), earlierStore)
+	isReplaced := message.MayBeReplaced ||
+		earlierStore != 0 && l.state.GetStores().ClassifyStore(earlierStore, l.state.Topology.Generation-1) != stores.StatusCurrent
 	l.lateNodes.offers[from] = &shardOffer{
 		store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards,
 		isIncomplete: message.Incomplete || isReplaced, isReplaced: isReplaced,
@@ -301,8 +276,13 @@ func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb
 	unplaced := slices.DeleteFunc(slices.Clone(l.state.Topology.Layouts), func(layout topology.Layout) bool {
 		return layout != topology.Layout{}
 	})
-	return change, fmt.Sprintf("%d unavailable shards continue from %s, and %d remain unavailable",
-		shardCount, strings.Join(names, ", "), len(unplaced)-shardCount), nil
+	detail := fmt.Sprintf("%d unavailable shards continue from %s, and %d remain unavailable",
+		shardCount, strings.Join(names, ", "), len(unplaced)-shardCount)
+	if shardCount > 0 {
+		detail += "; the shards lack any write that only an absent node or a deleted later store held, even a sync write: " +
+			"keep the old site's disks for `twinkv dr reconcile`"
+	}
+	return change, detail, nil
 }
 
 // describeRecoveryStep returns what the cluster waits for after a promotion, with the operator's command, or "".

@@ -83,7 +83,7 @@ func (s *State) Encode() *controlpb.ClusterState {
 		Layouts: s.GetTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
 		Audit: stored.Audit, Promotion: stored.Promotion, FormerLayouts: stored.FormerLayouts, PromotionUnixNs: stored.PromotionUnixNs,
-		PromotionPlan: stored.PromotionPlan, Losses: stored.Losses,
+		PromotionPlan: stored.PromotionPlan, Losses: stored.Losses, Stores: stored.Stores,
 	}
 }
 
@@ -164,6 +164,7 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 	if err != nil {
 		return err
 	}
+	s.updateStores(change)
 	delta := topologyDelta{shards: change.Layouts.GetShards()}
 	for _, record := range change.Nodes {
 		index, found := s.searchRecord(base.NodeID(record.Node.Spec.Id))

@@ -10,14 +10,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/stores"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/datadir"
-	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/offline"
-	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // Resumer continues the shards that a promotion left unavailable, from the store that a node moved aside because
@@ -35,21 +34,26 @@ type Resumer struct {
 	fenced *fencedStore
 	// corruptShards are not read again, even for an outdated grant: an operator may be importing them.
 	corruptShards []uint32
-}
-
-// fencedStore is the latest of Resumer.Sources that has the fenced generation.
-type fencedStore struct {
-	// StoppedStore is zero if there is none, or its log is damaged. Its Logs omit the shards that were unreadable or had a layout.
-	failover.StoppedStore
-	// isLatest is set if it is intact, and mayBeReplaced is not set.
-	isLatest bool
-	// mayBeReplaced is set if a later store was admitted in its generation, or a later source is not known to be from after the promotion.
-	mayBeReplaced bool
+	// failedReadCount is the number of rounds with an I/O error since the last successful round.
+	failedReadCount int
 }
 
 // RunRound makes an offer, imports the granted shards, and releases the grants of the corrupt ones.
 // cluster is the topology of the serving node. It reports whether nothing remains to do.
 func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err error) {
+	isFinished, err = r.offerAndImport(cluster)
+	if r.fenced != nil && r.fenced.readError != nil {
+		err, r.fenced = errors.Join(err, r.fenced.readError), nil
+	}
+	if isReadFailure(err) {
+		r.failedReadCount++
+	} else if err == nil {
+		r.failedReadCount = 0
+	}
+	return isFinished, err
+}
+
+func (r *Resumer) offerAndImport(cluster *topology.Topology) (isFinished bool, err error) {
 	call := func(request *failoverpb.Request) failover.Reply {
 		request.ClusterId, request.Generation = uint64(cluster.ClusterID), uint32(cluster.Generation)
 		return r.CallNode(request)
@@ -121,48 +125,14 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 	if err := r.loadFencedStore(cluster); err != nil {
 		return nil, err
 	}
-	offer.EarlierStore, offer.Incomplete = uint32(r.fenced.ID), !r.fenced.isLatest || r.fenced.IsRolledBack
-	offer.MayBeReplaced = r.fenced.mayBeReplaced
+	offer.EarlierStore, offer.Incomplete = uint32(r.fenced.ID), r.fenced.status != stores.StatusCurrent || r.fenced.IsRolledBack
+	offer.MayBeReplaced = r.fenced.mayBeReplaced()
 	offer.Logs = failover.EncodeLogs(listUnplacedLogs(cluster, r.fenced.Logs)...)
 	return offer, nil
 }
 
 func listUnplacedLogs(cluster *topology.Topology, logs []failover.ReplicaLog) []failover.ReplicaLog {
 	return slices.DeleteFunc(slices.Clone(logs), func(log failover.ReplicaLog) bool { return cluster.Layouts[log.Shard] != topology.Layout{} })
-}
-
-// loadFencedStore sets r.fenced. It fails on an error that may be transient, because an earlier source may be outdated.
-func (r *Resumer) loadFencedStore(cluster *topology.Topology) error {
-	if r.fenced != nil {
-		return nil
-	}
-	admissions, err := r.ListAdmissions()
-	if err != nil {
-		return err
-	}
-	fenced, isLatest := &fencedStore{}, true
-	for _, source := range slices.Backward(r.Sources) {
-		stopped, err := ReadStoppedStore(source)
-		isSameCluster := stopped.ClusterID == cluster.ClusterID
-		isFenced := isSameCluster && stopped.Generation+1 == cluster.Generation
-		isLogRead := stopped.LastSequence != 0 || stopped.IsDamaged || errors.Is(err, wal.ErrCorrupt)
-		if err != nil && (isFenced && !isCorruption(err) || !isLogRead || errors.Is(err, disk.ErrReadFailed)) {
-			return err
-		}
-		if isFenced {
-			isLatest = isLatest && !slices.ContainsFunc(admissions, func(other datadir.Admission) bool {
-				return other.ClusterID == stopped.ClusterID && other.Generation == stopped.Generation && other.Store > stopped.ID
-			})
-			if !stopped.IsDamaged {
-				stopped.Logs = listUnplacedLogs(cluster, stopped.Logs)
-				fenced = &fencedStore{StoppedStore: stopped, isLatest: isLatest && err == nil, mayBeReplaced: !isLatest}
-			}
-			break
-		}
-		isLatest = isLatest && isSameCluster && stopped.Generation == cluster.Generation
-	}
-	r.fenced = fenced
-	return nil
 }
 
 // importShards returns the shards whose grants must be released, like failover.StoppedStore.SendShards.
@@ -173,7 +143,7 @@ func (r *Resumer) importShards(cluster *topology.Topology, granted []uint32, sen
 	if err := r.loadFencedStore(cluster); err != nil {
 		return nil, err
 	}
-	if !r.fenced.isLatest { // An earlier process may have offered a store that has been damaged since.
+	if r.fenced.status != stores.StatusCurrent { // An earlier process may have offered a store that has been damaged since.
 		unoffered := slices.DeleteFunc(slices.Clone(granted), func(shard uint32) bool {
 			return slices.ContainsFunc(r.fenced.Logs, func(log failover.ReplicaLog) bool { return uint32(log.Shard) == shard })
 		})
@@ -182,7 +152,7 @@ func (r *Resumer) importShards(cluster *topology.Topology, granted []uint32, sen
 		}
 	}
 	corruptShards, err = r.fenced.SendShards(controlpb.ConvertIDs[base.ShardID](granted), send)
-	if errors.Is(err, fs.ErrNotExist) { // The offered store has been deleted.
+	if errors.Is(err, fs.ErrNotExist) || len(corruptShards) == 0 && r.isPersistentReadFailure(err) { // The offered store is deleted or unreadable.
 		return granted, err
 	}
 	return corruptShards, err

@@ -24,10 +24,13 @@ func MarkRolledBack(storePath string) error {
 	return nil
 }
 
-// IsMarkedRolledBack reports whether MarkRolledBack may have been called for the store at storePath.
-func IsMarkedRolledBack(storePath string) bool {
+// IsMarkedRolledBack reports whether MarkRolledBack has been called for the store at storePath.
+func IsMarkedRolledBack(storePath string) (bool, error) {
 	_, err := os.Stat(filepath.Join(storePath, rollbackFile))
-	return !errors.Is(err, fs.ErrNotExist)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // MakeQuarantinePath returns the path for a store that is quarantined at now.

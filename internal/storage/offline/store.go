@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -59,14 +60,21 @@ func FindSources(directories []string) ([]Source, error) {
 }
 
 func makeSource(path string) Source {
+	isRolledBack, err := datadir.IsMarkedRolledBack(path)
+	if err != nil {
+		return MakeUnreadableSource(filepath.Clean(path), err)
+	}
 	return Source{
-		Name: filepath.Clean(path), IsRolledBack: datadir.IsMarkedRolledBack(path),
+		Name: filepath.Clean(path), IsRolledBack: isRolledBack,
 		Open: func() (disk.FS, engine.Engine, func(), error) { return openFiles(path) },
 	}
 }
 
 // MakeUnreadableSource returns a Source whose Open fails with cause.
 func MakeUnreadableSource(name string, cause error) Source {
+	if errors.Is(cause, syscall.EIO) {
+		cause = fmt.Errorf("%w: %w", disk.ErrReadFailed, cause)
+	}
 	return Source{Name: name, Open: func() (disk.FS, engine.Engine, func(), error) { return nil, nil, nil, cause }}
 }
 

@@ -1,0 +1,69 @@
+package metadata
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/stores"
+	"github.com/puvela/twinkv/internal/controller/stores/storespb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
+)
+
+// GetStores returns the table of stores, which the caller must not modify.
+func (s *State) GetStores() stores.Table { return stores.NewTable(s.loadStores()) }
+
+// loadStores returns the stored table. Below cluster version 5 there is none, so it derives one from the audit log
+// and the node records.
+func (s *State) loadStores() *storespb.Table {
+	if s.Stored.Stores != nil {
+		return s.Stored.Stores
+	}
+	derived := &storespb.Table{}
+	table := stores.NewTable(derived)
+	for _, event := range s.Stored.Audit {
+		generation := base.Generation(event.Generation)
+		if event.Kind == controlpb.EventPromotion {
+			table.RecordPromotion(controlpb.ConvertIDs[base.StoreID](event.CurrentStores), generation)
+		} else if name, serial := controlpb.DecodeAdmission(event); serial != 0 {
+			index := slices.IndexFunc(s.Topology.Nodes, func(node topology.Node) bool {
+				return node.Name == name && node.Role == topology.RoleStorage
+			})
+			if index >= 0 {
+				table.RecordAdmission(base.MakeStoreID(s.Topology.Nodes[index].ID, serial), generation)
+			}
+		}
+	}
+	for _, record := range s.Stored.Nodes {
+		s.recordNodeChange(table, nil, record)
+	}
+	return derived
+}
+
+// updateStores runs before change replaces any node record. The change that finalizes version 5 stores the table.
+func (s *State) updateStores(change *controlpb.Change) {
+	if version.DecodeStored(max(s.Stored.ClusterVersion, change.ClusterVersion)) < version.V5 {
+		return
+	}
+	s.Stored.Stores = s.loadStores()
+	for _, record := range change.Nodes {
+		s.recordNodeChange(s.GetStores(), s.FindRecord(base.NodeID(record.Node.Spec.Id)), record)
+	}
+}
+
+// recordNodeChange adds to table what follows if next replaces previous, which may be nil.
+func (s *State) recordNodeChange(table stores.Table, previous, next *controlpb.NodeRecord) {
+	node, generation := controlpb.DecodeNode(next.Node), base.Generation(s.Stored.Generation)
+	if node.Role != topology.RoleStorage {
+		return
+	}
+	if serial := base.StoreSerial(previous.GetNode().GetStoreSerial()); serial != 0 && serial < node.StoreSerial {
+		table.RecordRetirement(base.MakeStoreID(node.ID, serial), generation)
+	}
+	if node.State == topology.NodeRemoved {
+		table.RecordRetirement(node.GetStore(), generation)
+	} else if next.DiskId != 0 && !next.Retired {
+		table.RecordAdmission(node.GetStore(), generation)
+	}
+}

@@ -1,0 +1,72 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/stores"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
+)
+
+var fencedStore = base.MakeStoreID(1, 2)
+
+// makeStateAfterPromotion returns the first state of generation 2, whose plan names fencedStore.
+func makeStateAfterPromotion(t *testing.T, clusterVersion version.Version) *State {
+	promoted := &topology.Topology{
+		Generation: 2, ClusterVersion: clusterVersion, Layouts: make([]topology.Layout, 1),
+		Nodes: []topology.Node{{ID: 1, Name: "west-1", Role: topology.RoleStorage, StoreSerial: 2 + base.StoreSerialGap}},
+	}
+	event := &twinkvv1.AuditEvent{Kind: controlpb.EventPromotion, Generation: 2}
+	state, err := DecodeState(new(Spec).MakePromotedState(promoted, &controlpb.Promotion{Event: event}))
+	require.NoError(t, err)
+	return state
+}
+
+func admitNextStore(t *testing.T, state *State, events ...*twinkvv1.AuditEvent) {
+	record := proto.CloneOf(state.FindRecord(1))
+	record.Node.StoreSerial++
+	record.DiskId++
+	require.NoError(t, state.ApplyChange(&controlpb.Change{Nodes: []*controlpb.NodeRecord{record}, Events: events}))
+}
+
+// trimAuditLog replaces every event of state, and returns the result of decoding its image.
+func trimAuditLog(t *testing.T, state *State) *State {
+	require.NoError(t, state.ApplyChange(&controlpb.Change{Events: slices.Repeat([]*twinkvv1.AuditEvent{{Generation: 2}}, MaxAuditCount)}))
+	decoded, err := DecodeState(proto.CloneOf(state.Encode()))
+	require.NoError(t, err)
+	return decoded
+}
+
+func TestStoreStatusOutlastsAuditLog(t *testing.T) {
+	state := makeStateAfterPromotion(t, version.V5)
+	admitNextStore(t, state)
+	admitNextStore(t, state)
+	table := trimAuditLog(t, state).GetStores()
+	require.Equal(t, stores.StatusCurrent, table.ClassifyStore(fencedStore, 1))
+	require.Equal(t, stores.StatusSuperseded, table.ClassifyStore(fencedStore-1, 1))
+}
+
+func TestFinalizationConvertsAdmissionEvents(t *testing.T) {
+	for detail, expected := range map[string]stores.Status{
+		"west-1 joined with a new disk, epoch 11":  stores.StatusCurrent,
+		"west-11 joined with a new disk, epoch 11": stores.StatusUnknown,
+	} {
+		state := makeStateAfterPromotion(t, version.V4)
+		state.Stored.Audit[0].CurrentStores = nil // A controller of cluster version 3 records none.
+		admitNextStore(t, state, &twinkvv1.AuditEvent{Kind: controlpb.EventNode, Generation: 2, Detail: detail})
+		admitNextStore(t, state)
+		require.Nil(t, state.Stored.Stores, "a controller of version 4 would not update the table")
+		require.Equal(t, expected, state.GetStores().ClassifyStore(fencedStore, 1), detail)
+		require.NoError(t, state.ApplyChange(&controlpb.Change{ClusterVersion: uint32(version.V5)}))
+		table := trimAuditLog(t, state).GetStores()
+		require.Equal(t, expected, table.ClassifyStore(fencedStore, 1), detail)
+		require.Equal(t, stores.StatusUnknown, table.ClassifyStore(fencedStore-1, 1), detail)
+	}
+}

@@ -1,0 +1,36 @@
+# The table of stores
+
+This analysis is model-labelled.
+
+## Problem
+
+Readmission must know whether an offered store was its node's last one before the promotion. The leader inferred that from the
+text of audit events. The audit log keeps 10,000 events, so an intact store could later count as replaced. The inference also used only
+the promotion's plan, although the promoted site's controllers can know of a replacement that the plan's nodes missed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Exempt some events from trimming | Not built: the decision would still parse text |
+| The leader proposes each change of a table | Not built: every decision that changes a node record could omit it |
+| `State.ApplyChange` derives the table from the node records | Chosen. It needs no new log entry, and the entry that finalizes version 5 converts the audit log on every controller |
+
+A promoted generation starts a new table from its plan and the audit log. The plan does not hold it, because storage nodes write the plan without a controller.
+The loss ledger records exports. Open recovery plans remain in `PromotionState`, which is not trimmed.
+An event that was trimmed before finalization cannot be converted. Its store is then unknown, and needs `dr import`.
+
+## Unreadable sources
+
+A node retried an I/O error for ever, made no offer, and so blocked every shard. Treating the first error as corruption would release a grant after a transient
+fault. The store now counts as unreadable after five failed rounds, which the backoff spreads over about 30 s. Each later round reads it again.
+
+## A replacement without a witness
+
+Store A of a secondary node is quarantined. Every node and controller that later takes part in the promotion is down.
+
+1. In one history the node is admitted with store B under a release that records no admission outside the store. B acknowledges sync writes. The primary site is lost, and B is deleted.
+2. In the other the primary site is lost before any store replaces A.
+
+The disks of the promoted site are the same in both. `dr readmit` must refuse A in the first, and accept it in the second, where A is the node's last store.
+Always refusing would disable the command for every store that an earlier release quarantined. So it accepts, and its output says which writes may be missing.
