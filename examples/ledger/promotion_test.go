@@ -119,7 +119,7 @@ func (f *fixture) runPromotion(arguments ...string) (report promotionReport) {
 // waitForHeldWrites waits until all shards serve reads after a promotion with --hold-writes.
 func (f *fixture) waitForHeldWrites() {
 	_, err := f.cluster.WaitForStatus(f.t.Context(), func(status *twinkvv1.Status) bool {
-		return status.Headline == "Writes are held" && status.ServingShardCount == status.ShardCount
+		return !status.Stale && status.Settings.GetWritesHeld() && status.ServingShardCount == status.ShardCount
 	})
 	require.NoError(f.t, err)
 }

@@ -5,18 +5,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/controller/nextstep"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
-// This file holds the order of docs/operating/runbook-primary-loss.md. Each function returns the steps that may follow
-// one command. The first of them preserves the most data.
+// Each function of this file returns the steps that may follow one command, as command lines. The first of them preserves the
+// most data. Package nextstep chooses all that depend on the state of the cluster.
 
 // printResultAndSteps is printResult followed by printNextSteps.
 func (g *globalFlags) printResultAndSteps(command *cobra.Command, value any, steps []nextStep, fillTable func(*table)) error {
@@ -44,8 +46,8 @@ func listStepsAfterFence(command *cobra.Command) []nextStep {
 	sharedFlags := listChangedFlags(command, func(name string) bool {
 		return slices.Contains([]string{"confirm-data-loss", "operator", "probe-timeout"}, name)
 	})
-	arguments := append([]string{"dr", "promote", "--dry-run"}, sharedFlags...)
-	return []nextStep{{"see what a promotion may lose, and choose its kind", formatCommandLine(command, arguments...)}}
+	step := nextstep.ListSteps(&twinkvv1.Status{Fenced: true})[0]
+	return []nextStep{{step.Description, formatAction(command, step.Action, sharedFlags...)}}
 }
 
 func listPromotionChoices(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
@@ -75,104 +77,92 @@ func listStepsAfterPromotion(command *cobra.Command, report *twinkvv1.PromotionR
 	if report.UnavailableShardCount > 0 {
 		return []nextStep{{"see which nodes or disks the unavailable shards need", formatCommandLine(command, "status")}}
 	}
-	withoutExport := makeApplyStep(command, report)
-	hasAttestedDisks := report.Basis == failover.BasisAttested && len(report.RestartedNodes) > 0
-	if report.Verdict != failover.VerdictPossibleDataLoss && !hasAttestedDisks {
-		return []nextStep{withoutExport}
-	}
-	withoutExport.description = "if none of those disks is readable, " + withoutExport.description
-	return []nextStep{{
-		"export the dropped writes; first set the Bash array OLD_DATA_DIRECTORIES to the data directories of the stopped nodes of site " +
-			report.Fence.FencedSite,
-		fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > dropped-%d.jsonl`, formatCommandLine(command, "dr", "reconcile"), report.Generation-1),
-	}, withoutExport}
+	// The controllers of the new generation may not have a leader yet, so this is the status that they will start with.
+	verdict := failover.DescribeLoss(&controlpb.PromotionRecord{Report: report})
+	return listRecoverySteps(command, &twinkvv1.Status{
+		ClusterName: report.ClusterName, Generation: report.Generation, SecondarySite: report.Fence.FencedSite, AwaitingRejoin: true,
+		Settings:      &twinkvv1.Settings{WritesHeld: &report.HoldWrites},
+		MissingWrites: losses.Ledger{}.SetVerdict(report.Generation, verdict).ListMissingWrites(),
+	})
 }
 
-// makeStepAfterExport names the file to which stdout is redirected.
-func makeStepAfterExport(command *cobra.Command, report *twinkvv1.PromotionReport) nextStep {
+// listRecoverySteps returns the advice of current, which may be nil. Without any, it returns makeStatusStep.
+func listRecoverySteps(command *cobra.Command, current *twinkvv1.Status) []nextStep {
+	return listStepsWithExport(command, current, "")
+}
+
+// listStepsWithExport is listRecoverySteps for a caller that may know the file with the dropped writes.
+func listStepsWithExport(command *cobra.Command, current *twinkvv1.Status, exportPath string) (steps []nextStep) {
+	for _, step := range nextstep.ListSteps(current) {
+		steps = append(steps, formatStep(command, step, current.ClusterName, exportPath))
+	}
+	if len(steps) == 0 {
+		return []nextStep{makeStatusStep(command)}
+	}
+	return steps
+}
+
+func formatAction(command *cobra.Command, action nextstep.Action, arguments ...string) string {
+	return formatCommandLine(command, append(strings.Fields(string(action)), arguments...)...)
+}
+
+// formatStep uses a shell variable for each operand that only the operator knows.
+func formatStep(command *cobra.Command, step nextstep.Step, clusterName, exportPath string) nextStep {
+	switch step.Action {
+	case nextstep.Export:
+		return nextStep{step.Description + "; first set the Bash array OLD_DATA_DIRECTORIES to their data directories",
+			fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > dropped-%d.jsonl`, formatAction(command, step.Action), step.Missing.Generation-1)}
+	case nextstep.Apply:
+		return formatApplyStep(command, step, exportPath)
+	case nextstep.AcceptLoss:
+		return nextStep{step.Description + "; first set REASON to the text for the audit log",
+			formatAction(command, step.Action, "--recovery", step.Missing.Id, "--confirm-data-loss", clusterName) + ` --reason "${REASON:?}"`}
+	default:
+		return nextStep{step.Description, formatAction(command, step.Action)}
+	}
+}
+
+func formatApplyStep(command *cobra.Command, step nextstep.Step, exportPath string) nextStep {
+	var paths []string
+	if path := step.Missing.UnappliedRemovalPath; path != "" {
+		paths = append(paths, path)
+	}
+	switch {
+	case !step.Missing.HasUnappliedExport:
+	case exportPath != "":
+		paths = append(paths, exportPath)
+	default:
+		return nextStep{fmt.Sprintf("%s; first set DROPPED_FILE to the output of 'dr reconcile' for %s", step.Description, step.Missing.Id),
+			formatAction(command, step.Action, paths...) + ` "${DROPPED_FILE:?}"`}
+	}
+	return nextStep{step.Description, formatAction(command, step.Action, paths...)}
+}
+
+// findOutputPath returns the regular file to which stdout is redirected, or "".
+func findOutputPath(command *cobra.Command) string {
 	if output, isFile := command.OutOrStdout().(*os.File); isFile {
 		path, _ := filepath.EvalSymlinks(output.Name()) // A pipe has no path, and Stat then fails too.
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
-			return makeApplyStep(command, report, quoteWord(path))
+			return path
 		}
 	}
-	step := makeApplyStep(command, report, `"${DROPPED_FILE:?}"`)
-	step.description += "; first set DROPPED_FILE to a file with the output of this command"
-	return step
+	return ""
 }
 
-// makeApplyStep applies the promotion's own export and the shell words droppedFiles. Without either, it returns the
-// step after that.
-func makeApplyStep(command *cobra.Command, report *twinkvv1.PromotionReport, droppedFiles ...string) nextStep {
-	arguments := []string{"dr", "reconcile", "apply"}
-	if path := report.Removal.GetExportPath(); path != "" {
-		arguments = append(arguments, path)
-	} else if len(droppedFiles) == 0 {
-		return makeResumeOrRejoinStep(command, report)
-	}
-	step := nextStep{"apply the exported writes", formatCommandLine(command, arguments...)}
-	for _, word := range droppedFiles {
-		step.commandLine += " " + word
-	}
-	return step
-}
-
-func makeResumeOrRejoinStep(command *cobra.Command, report *twinkvv1.PromotionReport) nextStep {
-	if report.HoldWrites {
-		return makeResumeStep(command)
-	}
-	return makeRejoinStep(command, report.Fence.FencedSite)
-}
-
-func makeResumeStep(command *cobra.Command) nextStep {
-	return nextStep{"let clients write", formatCommandLine(command, "dr", "resume-writes")}
-}
-
-// listStepsAfterApply takes the hold and the rejoin from report only if current is nil or stale, because an apply can follow both.
-func listStepsAfterApply(
-	command *cobra.Command, report *twinkvv1.PromotionReport, current *twinkvv1.Status, conflicts []reconcile.Conflict,
-) []nextStep {
-	step := makeStepAfterResume(command, current)
-	if current == nil || current.Stale {
-		step = makeResumeOrRejoinStep(command, report)
-	} else if current.Settings.GetWritesHeld() {
-		step = makeResumeStep(command)
-	}
-	if len(conflicts) > 0 {
-		step.description = "keep the list of conflicts, which only the application can resolve; then " + step.description
-	}
-	if !slices.ContainsFunc(conflicts, func(conflict reconcile.Conflict) bool { return conflict.Reason == reconcile.ReasonEarlierExport }) {
-		return []nextStep{step}
-	}
-	step.description = "if that export was applied before this run, " + step.description
-	return []nextStep{{
-		fmt.Sprintf("apply the export of generation %d, and then these files again; first set the Bash array EARLIER_FILES to its files",
-			report.Generation-2),
-		formatCommandLine(command, "dr", "reconcile", "apply") + ` "${EARLIER_FILES[@]:?}"; ` + formatWithoutDryRun(command),
-	}, step}
-}
-
-func makeRejoinStep(command *cobra.Command, site string) nextStep {
-	return nextStep{"start the nodes and controllers of site " + site + ", and let it rejoin", formatCommandLine(command, "dr", "rejoin")}
-}
-
-func makeStepAfterResume(command *cobra.Command, current *twinkvv1.Status) nextStep {
-	if current.GetAwaitingRejoin() {
-		return makeRejoinStep(command, current.SecondarySite)
-	}
-	return makeStatusStep(command)
-}
-
-func makeStepAfterRejoin(command *cobra.Command, current *twinkvv1.Status) nextStep {
+// listStepsAfterRejoin offers the failback once the cluster is in sync.
+func listStepsAfterRejoin(command *cobra.Command, current *twinkvv1.Status) (steps []nextStep) {
 	if current.GetStale() || current.GetMode() != base.ModeSync.String() {
-		return nextStep{"once the site is running, wait for sync", formatCommandLine(command, "dr", "rejoin")}
+		return []nextStep{{"once the site is running, wait for sync", formatAction(command, nextstep.Rejoin)}}
+	}
+	if len(losses.ListOpen(current)) > 0 {
+		steps = listRecoverySteps(command, current)
 	}
 	description := "compare the replicas, and make site " + current.SecondarySite + " the primary"
 	if names := listUnhealthyNames(current, controlpb.RoleStorage, controlpb.RoleController); len(names) > 0 {
 		description = "start or remove " + formatList(names) + "; then " + description
 	}
-	return nextStep{description,
-		formatCommandLine(command, "verify") + " && " + formatCommandLine(command, "dr", "switchover", "--to", current.SecondarySite)}
+	return append(steps, nextStep{description,
+		formatCommandLine(command, "verify") + " && " + formatCommandLine(command, "dr", "switchover", "--to", current.SecondarySite)})
 }
 
 func makeStepAfterDryRun(command *cobra.Command) nextStep {
@@ -188,11 +178,16 @@ func printStatusStep(command *cobra.Command, _ []string) {
 	printNextSteps(command, makeStatusStep(command))
 }
 
-// makeStepPrinter returns the PostRun of a command whose next step depends on the resulting status. makeStep gets nil if
+// makeStepPrinter returns the PostRun of a command whose next steps depend on the resulting status. listSteps gets nil if
 // no node answers, because that must not fail a command that has succeeded.
-func makeStepPrinter(globals *globalFlags, makeStep func(*cobra.Command, *twinkvv1.Status) nextStep) func(*cobra.Command, []string) {
+func makeStepPrinter(globals *globalFlags, listSteps func(*cobra.Command, *twinkvv1.Status) []nextStep) func(*cobra.Command, []string) {
 	return func(command *cobra.Command, _ []string) {
 		current, _, _ := globals.fetchStatus(command.Context())
-		printNextSteps(command, makeStep(command, current))
+		printNextSteps(command, listSteps(command, current)...)
 	}
+}
+
+// printCurrentSteps is the PostRun that prints the advice of the resulting status.
+func (g *globalFlags) printCurrentSteps(command *cobra.Command, arguments []string) {
+	makeStepPrinter(g, listRecoverySteps)(command, arguments)
 }

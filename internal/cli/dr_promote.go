@@ -131,14 +131,21 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 }
 
 func newReportCommand(globals *globalFlags) *cobra.Command {
-	command := &cobra.Command{Use: "report", Short: "Print the stored report of the last promotion", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "report", Short: "Print the report of the last promotion, and which writes are still missing", Args: cobra.NoArgs}
 	flags := addCoordinatorFlags(command, globals)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		_, plan, err := flags.readPlan(command)
 		if err != nil {
 			return err
 		}
-		return globals.printResult(command, plan.Report, func(t *table) { fillPromotionTable(t, plan.Report) })
+		current, _, _ := globals.fetchStatus(command.Context()) // The stored report needs no controller.
+		if current != nil && !current.Stale && current.Generation == plan.Report.Generation {
+			plan.Report.MissingWrites, plan.Report.WritesHeld = current.MissingWrites, new(current.Settings.GetWritesHeld())
+		}
+		return globals.printResult(command, plan.Report, func(t *table) {
+			addProgressRows(t, plan.Report)
+			fillPromotionTable(t, plan.Report)
+		})
 	}
 	return command
 }
@@ -201,8 +208,8 @@ func addConsistencyRows(t *table, report *twinkvv1.PromotionReport) {
 	if path := removal.GetExportPath(); path != "" {
 		t.addRow("Exported to:", path)
 	}
-	if report.HoldWrites {
-		t.addRow("Client writes:", "held until 'twinkv dr resume-writes'")
+	if report.HoldWrites && report.WritesHeld == nil {
+		t.addRow("Client writes:", "held from the promotion until 'twinkv dr resume-writes'")
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -42,7 +43,8 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return explainRecoveryError(err)
 		}
-		output := exportfile.NewWriter(command.OutOrStdout(), exportfile.MakeOrigin(plan))
+		var checksum losses.Checksum
+		output := exportfile.NewWriter(io.MultiWriter(command.OutOrStdout(), &checksum), exportfile.MakeOrigin(plan))
 		summary, err := reconcile.ExportWrites(plan, sources, promoted, func(write *reconcile.Write) error {
 			return errors.Join(command.Context().Err(), output.WriteDropped(write))
 		})
@@ -53,14 +55,20 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 			return fmt.Errorf("store the export; no disk counts as exported: %w", err)
 		}
 		exportError := reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1)
-		amendment, err := reconcile.RecordExport(coordinator, plan, summary)
-		if amendment != nil && err == nil {
+		recorded, err := reconcile.RecordExport(coordinator, plan, summary)
+		if err != nil {
+			return errors.Join(exportError, explainRecoveryError(err))
+		}
+		if amendment := recorded.Amendment; amendment != nil {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: these stores disprove the promotion report, which is now amended: %s.\n", amendment.Change)
 		}
-		if exportError == nil && err == nil {
-			printNextSteps(command, makeStepAfterExport(command, plan.Report))
+		if summary.StoreCount > 0 && !summary.IsDiscarded {
+			recorded.Description.Checksum = checksum.GetSum()
+			globals.recordExport(command, recorded.Description)
+			current, _, _ := globals.fetchStatus(command.Context()) // A missing status must not fail the finished export.
+			printNextSteps(command, listStepsWithExport(command, current, findOutputPath(command))...)
 		}
-		return errors.Join(exportError, explainRecoveryError(err))
+		return exportError
 	}
 	return command
 }
@@ -73,7 +81,7 @@ type outputFile interface {
 	Sync() error
 }
 
-// syncExport makes stdout and its directory entry durable, if it is a regular file. The disks may be purged afterwards.
+// syncExport makes stdout and its directory entry durable, if it is a regular file. The disks may rejoin afterwards.
 func syncExport(command *cobra.Command, summary *reconcile.Summary) error {
 	file, isFile := command.OutOrStdout().(outputFile)
 	if !isFile {
@@ -84,11 +92,9 @@ func syncExport(command *cobra.Command, summary *reconcile.Summary) error {
 		return err
 	case info.Mode()&fs.ModeCharDevice != 0 && summary.WriteCount > 0:
 		fmt.Fprintln(command.ErrOrStderr(), "Warning: stdout is a terminal or a device, so no disk counts as exported. Redirect it to a file.")
-		summary.ExportedStores = nil
+		summary.ExportedStores, summary.IsDiscarded = nil, true
 		return nil
 	case !info.Mode().IsRegular():
-		fmt.Fprintln(command.ErrOrStderr(), "Stdout is no regular file, so 'node purge' keeps disks with dropped writes until they are exported to one.")
-		summary.IsPiped = summary.WriteCount > 0
 		return nil
 	}
 	if err := file.Sync(); err != nil {

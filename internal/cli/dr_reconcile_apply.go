@@ -91,8 +91,9 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		if err := recordEvent("started to apply exports"); err != nil {
 			return fmt.Errorf("record the start in the audit log: %w; nothing is applied", err)
 		}
+		coverage := reconcile.NewApplyCoverage(plan.Report)
 		transactions := func(yield func(*reconcile.Transaction, error) bool) {
-			index.IterateTransactions(func(next *reconcile.Transaction, err error) bool {
+			coverage.ObserveTransactions(index.IterateTransactions)(func(next *reconcile.Transaction, err error) bool {
 				return yield(next, cmp.Or(err, command.Context().Err()))
 			})
 		}
@@ -124,9 +125,9 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		}
 		if err == nil && options.DryRun {
 			defer printNextSteps(command, makeStepAfterDryRun(command))
-		} else if err == nil && (plan.Report.Fence != nil || plan.Report.HoldWrites) { // An outline follows the rejoin.
-			current, _, _ := globals.fetchStatus(command.Context()) // A missing status must not fail the finished run.
-			defer printNextSteps(command, listStepsAfterApply(command, plan.Report, current, summary.Conflicts)...)
+		} else if err == nil {
+			globals.recordApply(command, paths, coverage, summary.Conflicts)
+			defer globals.printCurrentSteps(command, paths)
 		}
 		if err == nil && len(summary.Conflicts) > 0 {
 			err = attachExitCode(exitConditionFailed, fmt.Errorf("%d transactions have a conflict", len(summary.Conflicts)))

@@ -32,8 +32,8 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 		Long: "Each node with a disk from before the promotion moves it to a quarantine directory, and builds new replicas\n" +
 			"from that directory and from the changes since. Only the changes cross the link.\n" +
 			"A disk that may hold dropped writes rejoins only after 'dr reconcile' has exported them.\n" +
-			"If nodes of that site are running, the command waits until the cluster is in sync.",
-		Args: cobra.NoArgs, PostRun: makeStepPrinter(globals, makeStepAfterRejoin),
+			"The command waits until the cluster is in sync, and fails if no process of that site is reachable.",
+		Args: cobra.NoArgs, PostRun: makeStepPrinter(globals, listStepsAfterRejoin),
 	}
 	allowsUnavailable := command.Flags().Bool("allow-unavailable-shards", false, "proceed although nodes that missed the promotion may hold the only replicas of shards")
 	request := &twinkvv1.RejoinRequest{}
@@ -54,13 +54,14 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 		if current.ServingShardCount < current.ShardCount && *allowsUnavailable {
 			fmt.Fprintln(command.ErrOrStderr(), "The cluster cannot return to sync while a shard is unavailable.")
 			condition = nil
-		} else if !isSecondarySiteReachable(current) {
-			fmt.Fprintf(command.ErrOrStderr(), "No process of site %s is reachable yet. Start them, and follow the progress with 'twinkv status --watch'.\n", current.SecondarySite)
-			condition = nil
 		}
 		response, err := requestRejoin(globals, command, request)
 		if err != nil {
 			return err
+		}
+		if condition != nil && !isSecondarySiteReachable(current) {
+			return fmt.Errorf("%s, but none of its processes was reachable within %s\nIt rejoins once they are: start them, check the link, "+
+				"and run this command again to wait for sync", response.Detail, siteStartTimeout)
 		}
 		return finishOperation(globals, command, response, condition)
 	}

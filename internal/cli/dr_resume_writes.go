@@ -24,7 +24,7 @@ func newResumeWritesCommand(globals *globalFlags) *cobra.Command {
 		Use: "resume-writes", Short: "Accept client writes after 'dr promote --hold-writes'", Args: cobra.NoArgs,
 		Long: "Resume-writes ends the hold in every shard. It changes nothing if an interrupted 'dr reconcile apply' of an earlier\n" +
 			"release has left part of a transaction: apply the same files again first.",
-		PostRun: makeStepPrinter(globals, makeStepAfterResume),
+		PostRun: globals.printCurrentSteps,
 	}
 	flags := addCoordinatorFlags(command, globals)
 	var confirmation string

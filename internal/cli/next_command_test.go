@@ -10,7 +10,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
 func parseCommand(t *testing.T, arguments ...string) *cobra.Command {
@@ -68,25 +67,18 @@ func TestCoverageOffersFenceOnlyIfTargetHasReplica(t *testing.T) {
 }
 
 func TestStepAfterApplyFollowsCurrentStatus(t *testing.T) {
-	command, report := parseCommand(t, "dr", "reconcile", "apply", "second"), &twinkvv1.PromotionReport{HoldWrites: true}
-	for current, expected := range map[*twinkvv1.Status]string{
-		nil:                    "dr resume-writes",
-		{Stale: true}:          "dr resume-writes",
-		{AwaitingRejoin: true}: "dr rejoin",
-		{}:                     "status",
-		{AwaitingRejoin: true, Settings: &twinkvv1.Settings{WritesHeld: new(true)}}: "dr resume-writes",
+	command := parseCommand(t, "dr", "reconcile", "apply", "second")
+	unapplied := &twinkvv1.MissingWrites{Cause: "promotion", Generation: 2, State: "exported", Open: true, UnappliedRemovalPath: "it's removed"}
+	for current, expected := range map[*twinkvv1.Status][]string{
+		nil:                    {"status"},
+		{Stale: true}:          {"status"},
+		{AwaitingRejoin: true}: {"dr", "rejoin"},
+		{}:                     {"status"},
+		{AwaitingRejoin: true, Settings: &twinkvv1.Settings{WritesHeld: new(true)}}: {"dr", "resume-writes"},
+		{Generation: 3, MissingWrites: []*twinkvv1.MissingWrites{unapplied}}:        {"dr", "reconcile", "apply", "it's removed"},
 	} {
-		steps := listStepsAfterApply(command, report, current, []reconcile.Conflict{{Reason: reconcile.ReasonKeyChanged}})
+		steps := listRecoverySteps(command, current)
 		require.Len(t, steps, 1)
-		require.Equal(t, strings.Fields(expected), listStepArguments(t, steps[0]))
+		require.Equal(t, expected, listStepArguments(t, steps[0]))
 	}
-}
-
-func TestStepAfterEarlierExportConflictAppliesBothExports(t *testing.T) {
-	command, report := parseCommand(t, "dr", "reconcile", "apply", "second"), &twinkvv1.PromotionReport{Generation: 3, HoldWrites: true}
-	steps := listStepsAfterApply(command, report, nil, []reconcile.Conflict{{Reason: reconcile.ReasonEarlierExport}})
-	require.Len(t, steps, 2)
-	require.Contains(t, steps[0].description, "generation 1")
-	require.Regexp(t, `dr reconcile apply "\$\{EARLIER_FILES\[@]:\?}"; \S+ dr reconcile apply second$`, steps[0].commandLine)
-	require.Equal(t, []string{"dr", "resume-writes"}, listStepArguments(t, steps[1]))
 }

@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/ops/quarantine"
@@ -112,12 +115,32 @@ func (g *globalFlags) fetchQuarantineFacts(ctx context.Context) (quarantine.Clus
 		return quarantine.Cluster{}, err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	mapContext, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	shardMap, mapErr := twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{Generation: math.MaxUint32})
-	history, err := twinkvv1.NewAdminClient(connection).GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
-	if err = cmp.Or(mapErr, err); err != nil || history.Stale {
+	shardMap, err := twinkvv1.NewKVClient(connection).GetShardMap(mapContext, &twinkvv1.GetShardMapRequest{Generation: math.MaxUint32})
+	if err != nil {
 		return quarantine.Cluster{}, err
 	}
-	return quarantine.Cluster{ID: base.ClusterID(shardMap.ClusterId), Status: current, Events: history.Events}, nil
+	checkLosses := func(store *twinkvv1.CheckPurgeRequest) error {
+		_, err := callAdminWithContext(ctx, g, func(ctx context.Context, admin twinkvv1.AdminClient) (struct{}, error) {
+			return struct{}{}, checkStoreLosses(ctx, admin, current, store)
+		})
+		return err
+	}
+	return quarantine.Cluster{ID: base.ClusterID(shardMap.ClusterId), Status: current, CheckLosses: checkLosses}, nil
+}
+
+func checkStoreLosses(ctx context.Context, admin twinkvv1.AdminClient, current *twinkvv1.Status, store *twinkvv1.CheckPurgeRequest) error {
+	if _, err := admin.CheckPurge(ctx, store); status.Code(err) != codes.Unimplemented {
+		return err
+	}
+	// The node or the controller leader runs a binary of cluster version 4, as after the rollback of an upgrade.
+	history, err := admin.GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
+	if err != nil {
+		return err
+	}
+	if history.Stale {
+		return errors.New("no controller leader answers")
+	}
+	return metadata.ConvertAudit(current.Generation, history.Events).CheckPurge(store)
 }

@@ -13,6 +13,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/pbjson"
@@ -120,6 +121,7 @@ func fillStatusTable(t *table, current *twinkvv1.Status) {
 	if current.Promotion != nil {
 		addPromotionRows(t, current.Promotion)
 	}
+	addMissingWritesRows(t, "Missing writes", losses.ListOpen(current))
 }
 
 // addPromotionRows omits the summary of a no-data-loss verdict, which would read as a claim about the present.

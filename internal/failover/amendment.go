@@ -13,6 +13,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
@@ -46,10 +47,7 @@ func MergePromotionRecords(current, other *controlpb.PromotionRecord) (*controlp
 	merged := &controlpb.PromotionRecord{
 		Report: other.Report, Amendments: slices.Clone(current.GetAmendments()),
 		ExportedStores:       uniteSets(current.GetExportedStores(), other.ExportedStores),
-		PipedStores:          uniteSets(current.GetPipedStores(), other.PipedStores),
-		SyncedStores:         uniteSets(current.GetSyncedStores(), other.SyncedStores),
 		ExportedFingerprints: uniteSets(current.GetExportedFingerprints(), other.ExportedFingerprints),
-		SyncedFingerprints:   uniteSets(current.GetSyncedFingerprints(), other.SyncedFingerprints),
 		SkippedRemovalShards: uniteSets(current.GetSkippedRemovalShards(), other.SkippedRemovalShards),
 	}
 	if current != nil {
@@ -179,6 +177,20 @@ func DescribePromotion(record *controlpb.PromotionRecord) *twinkvv1.PromotionSta
 			describeMissingStates(record.Report, ids))
 	}
 	return status
+}
+
+// HasAttestedDisks reports whether the verdict relies on an operator's statement that restarted disks are current.
+func HasAttestedDisks(report *twinkvv1.PromotionReport) bool {
+	return report.Basis == BasisAttested && len(report.RestartedNodes) > 0
+}
+
+// DescribeLoss returns the amended verdict of record for the ledger of missing writes. Merging records never lowers its revision.
+func DescribeLoss(record *controlpb.PromotionRecord) losses.Verdict {
+	return losses.Verdict{
+		Revision:             1 + uint32(len(listAmendedStateIDs(record))) + record.ResumedShardCount,
+		MayHaveDroppedWrites: len(ListMissingStateIDs(record)) > 0 || HasAttestedDisks(record.Report),
+		RemovalPath:          record.Report.Removal.GetExportPath(),
+	}
 }
 
 // mergeRecords returns the union of the promoted nodes' records, or nil.

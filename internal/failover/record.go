@@ -111,8 +111,7 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 	}
 	p.promotion.nextExchangeAt = now.Add(timing.PromotionRecordInterval)
 	request := &controlpb.PromotionRecord{Report: local.Report, Amendments: local.Amendments,
-		ExportedStores: local.ExportedStores, PipedStores: local.PipedStores, SyncedStores: local.SyncedStores,
-		ExportedFingerprints: local.ExportedFingerprints, SyncedFingerprints: local.SyncedFingerprints,
+		ExportedStores: local.ExportedStores, ExportedFingerprints: local.ExportedFingerprints,
 		SkippedRemovalShards: local.SkippedRemovalShards}
 	if sendsPlan {
 		request.PackedPlan, p.promotion.isPlanInFlight = p.proposal.PackedPlan, true

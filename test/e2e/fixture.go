@@ -109,6 +109,14 @@ func (f *Fixture) WaitForMode(mode string) {
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.Mode == mode })
 }
 
+// WaitForMissingWrites waits until the recoveries in the status have expectedStates, the oldest first.
+func (f *Fixture) WaitForMissingWrites(expectedStates ...string) *twinkvv1.Status {
+	f.T.Helper()
+	return f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return slices.EqualFunc(status.MissingWrites, expectedStates, func(missing *twinkvv1.MissingWrites, state string) bool { return missing.State == state })
+	})
+}
+
 // WaitForNode waits until accept returns true for the status of the process called name.
 func (f *Fixture) WaitForNode(name string, accept func(*twinkvv1.NodeStatus) bool) {
 	f.T.Helper()

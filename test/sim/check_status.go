@@ -3,12 +3,14 @@ package sim
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -80,8 +82,11 @@ func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
 	checker.requestStatuses(0)
 	scenario(c)
 	if c.IsSettled() { // A status that never claims anything would pass every other check.
+		if len(losses.ListOpen(c.GetSummary())) > 0 {
+			c.RunAdmin(&twinkvv1.AcceptLossRequest{ConfirmDataLoss: ClusterName, Reason: "the scenario applies no export"})
+		}
 		c.PollUntil("the status to show a safe cluster", convergenceTimeout, func() bool {
-			return checker.latest.GetHeadline() == controlpb.HeadlineSafe && checker.latest.UnprotectedShardCount == 0
+			return strings.HasPrefix(checker.latest.GetHeadline(), controlpb.HeadlineSafe) && checker.latest.UnprotectedShardCount == 0
 		})
 	}
 }
@@ -238,7 +243,7 @@ func (c *statusChecker) checkStatus(status *twinkvv1.Status, windowStart time.Du
 		requireClaim(node.Name+" is up", node.Health == controlpb.HealthUp, hasSent)
 	}
 	hasNoExposure := status.SingleSiteWriteCount != nil && *status.SingleSiteWriteCount == 0
-	claimsSafety := status.Headline == controlpb.HeadlineSafe || status.Severity != controlpb.SeverityCritical
+	claimsSafety := strings.HasPrefix(status.Headline, controlpb.HeadlineSafe) || status.Severity != controlpb.SeverityCritical
 	if claimsSafety && (!isSync || !hasNoExposure) {
 		c.Failf("I13: the headline or severity claims more than the figures: %v", status)
 	}

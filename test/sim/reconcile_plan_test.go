@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -40,9 +41,9 @@ func TestExportAfterPromotedDisksAreReplaced(t *testing.T) {
 		summary.ExportedStores = append(summary.ExportedStores, unrecordedStore)
 		_, err := reconcile.RecordExport(s.NewCoordinator(nil), s.ReadPlan(), summary)
 		require.NoError(t, err)
-		response, err := s.callLeader(&twinkvv1.GetStatusRequest{})
+		response, err := s.callLeader(&controlpb.PromotionRecord{})
 		require.NoError(t, err)
-		require.Contains(t, response.(*twinkvv1.Status).Promotion.ExportedStores, uint32(unrecordedStore))
+		require.Contains(t, response.(*controlpb.PromotionRecord).ExportedStores, uint32(unrecordedStore))
 	})
 }
 

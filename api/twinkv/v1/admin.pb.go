@@ -723,14 +723,8 @@ type PromotionStatus struct {
 	UnexportedNodes []string `protobuf:"bytes,7,rep,name=unexported_nodes,json=unexportedNodes,proto3" json:"unexported_nodes,omitempty"`
 	// How often a shard has been continued from a store of the fenced generation since the promotion.
 	ResumedShardCount uint32 `protobuf:"varint,8,opt,name=resumed_shard_count,json=resumedShardCount,proto3" json:"resumed_shard_count,omitempty"`
-	// Set if no store of the fenced generation needs an export.
-	ExportUnneeded bool `protobuf:"varint,9,opt,name=export_unneeded,json=exportUnneeded,proto3" json:"export_unneeded,omitempty"`
-	// The IDs of the stores of the fenced generation that have no unexported dropped write.
-	ExportedStores []uint32 `protobuf:"varint,10,rep,packed,name=exported_stores,json=exportedStores,proto3" json:"exported_stores,omitempty"`
-	// Identifies the copies of those stores that were exported.
-	ExportedFingerprints []uint64 `protobuf:"fixed64,11,rep,packed,name=exported_fingerprints,json=exportedFingerprints,proto3" json:"exported_fingerprints,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PromotionStatus) Reset() {
@@ -817,27 +811,6 @@ func (x *PromotionStatus) GetResumedShardCount() uint32 {
 		return x.ResumedShardCount
 	}
 	return 0
-}
-
-func (x *PromotionStatus) GetExportUnneeded() bool {
-	if x != nil {
-		return x.ExportUnneeded
-	}
-	return false
-}
-
-func (x *PromotionStatus) GetExportedStores() []uint32 {
-	if x != nil {
-		return x.ExportedStores
-	}
-	return nil
-}
-
-func (x *PromotionStatus) GetExportedFingerprints() []uint64 {
-	if x != nil {
-		return x.ExportedFingerprints
-	}
-	return nil
 }
 
 // MissingWrites is what has become of the acknowledged writes that one recovery may have dropped.
@@ -4067,7 +4040,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xd1\x03\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x89\x03\n" +
 	"\x0fPromotionStatus\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x14\n" +
 	"\x05basis\x18\x02 \x01(\tR\x05basis\x12\x18\n" +
@@ -4077,11 +4050,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\vpromoted_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"promotedAt\x12)\n" +
 	"\x10unexported_nodes\x18\a \x03(\tR\x0funexportedNodes\x12.\n" +
-	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCount\x12'\n" +
-	"\x0fexport_unneeded\x18\t \x01(\bR\x0eexportUnneeded\x12'\n" +
-	"\x0fexported_stores\x18\n" +
-	" \x03(\rR\x0eexportedStores\x123\n" +
-	"\x15exported_fingerprints\x18\v \x03(\x06R\x14exportedFingerprints\"\xa4\x04\n" +
+	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCountJ\x04\b\t\x10\fR\x0fexport_unneededR\x0fexported_storesR\x15exported_fingerprints\"\xa4\x04\n" +
 	"\rMissingWrites\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +

@@ -34,6 +34,8 @@ type Input struct {
 	Alarms []alarm.Alarm
 	// Promotion is the verdict of the promotion that started this generation, or nil.
 	Promotion *twinkvv1.PromotionStatus
+	// MissingWrites is the field of the status.
+	MissingWrites []*twinkvv1.MissingWrites
 	// IsPromotionReady is set if the secondary site could take over every shard.
 	IsPromotionReady bool
 	// IsSyncProvable, IsAsyncBlocked and ArbiterHealth are the fields of the status.

@@ -37,7 +37,7 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 	lagging := in.collectLaggingShards()
 	result.LaggingShards = lagging[:min(len(lagging), maxLaggingSampleCount)]
 	result.WaitingFor, result.Operation = in.WaitingFor, in.Operation
-	result.Promotion, result.PromotionReady = in.Promotion, in.IsPromotionReady
+	result.Promotion, result.PromotionReady, result.MissingWrites = in.Promotion, in.IsPromotionReady, in.MissingWrites
 	result.SyncProvable, result.AsyncBlocked, result.ArbiterHealth = in.IsSyncProvable, in.IsAsyncBlocked, in.ArbiterHealth
 	result.StatePropagationMs = convertToMilliseconds(in.PropagationTime)
 	result.Link = &twinkvv1.LinkStatus{ForegroundBytesPerSecond: in.ForegroundRate}

@@ -101,7 +101,7 @@ func (r *Replica) tryBootstrap() {
 		if isPrimary && !r.mayHaveHadGroup(promoted) && r.shouldCreateGroup(base.Generation(promoted.Generation)) {
 			stored := proto.CloneOf(promoted)
 			if r.state != nil {
-				r.state.CopyHistory(stored, r.listFinalEvents())
+				r.state.CopyHistory(stored, r.listFinalEvents(), r.mergeFinalLosses())
 			}
 			r.createGroup(stored)
 		}

@@ -9,6 +9,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -83,17 +84,31 @@ func (r *Replica) reviewConfirmation() {
 // not applied may have taken effect, so it is included and marked.
 func (r *Replica) listFinalEvents() []*twinkvv1.AuditEvent {
 	events := slices.Clone(r.state.Stored.Audit)
-	for _, entry := range r.listUnappliedEntries() {
-		var change controlpb.Change
-		if entry.Kind != raft.EntryNormal || proto.Unmarshal(entry.Data, &change) != nil {
-			continue
-		}
+	for _, change := range r.listUnappliedChanges() {
 		for _, event := range change.Events {
 			event.Detail += metadata.UnconfirmedSuffix
 			events = append(events, event)
 		}
 	}
 	return events
+}
+
+// mergeFinalLosses returns the ledger of a generation that has ended, with the recoveries that may have taken effect.
+func (r *Replica) mergeFinalLosses() losses.Ledger {
+	ledger := r.state.GetLosses()
+	for _, change := range r.listUnappliedChanges() {
+		ledger = ledger.Merge(losses.Decode(change.Losses))
+	}
+	return ledger
+}
+
+func (r *Replica) listUnappliedChanges() (changes []*controlpb.Change) {
+	for _, entry := range r.listUnappliedEntries() {
+		if change := new(controlpb.Change); entry.Kind == raft.EntryNormal && proto.Unmarshal(entry.Data, change) == nil {
+			changes = append(changes, change)
+		}
+	}
+	return changes
 }
 
 func (r *Replica) listUnappliedEntries() []raft.Entry {

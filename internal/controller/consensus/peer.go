@@ -145,6 +145,7 @@ func (r *Replica) addChallenge(other *peer, message *controlpb.PeerMessage) {
 	if r.isSuperseded {
 		audit := r.listFinalEvents()
 		message.AuditTail = audit[max(0, len(audit)-auditTailCount):]
+		message.Losses = r.mergeFinalLosses().Encode()
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/controller/nextstep"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 )
@@ -36,8 +38,11 @@ const HealthOneWay = "one-way"
 // HealthFenced is the Status.ArbiterHealth of an arbiter that has fenced the generation.
 const HealthFenced = "fenced"
 
-// HeadlineSafe is the only headline that claims that the loss of a site would lose nothing.
-const HeadlineSafe = "Every acknowledged write is in both sites"
+// These are the only headlines that claim that no write is unaccounted for, and that the loss of a site would lose none.
+const (
+	HeadlineSafe          = "Every acknowledged write is in both sites"
+	HeadlineSafeAfterLoss = HeadlineSafe + ", except those accepted as lost"
+)
 
 // SetHeadline derives the headline, advice, severity and degraded flag from the other fields of status.
 func SetHeadline(status *twinkvv1.Status) {
@@ -47,6 +52,28 @@ func SetHeadline(status *twinkvv1.Status) {
 		status.Headline, status.Advice = assessStaleStatus(status)
 	} else {
 		status.Severity, status.Headline, status.Advice = assessCurrentStatus(status)
+		addMissingWrites(status)
+	}
+}
+
+// addMissingWrites adds the result of past recoveries to the assessment of the present, so that neither hides the other.
+func addMissingWrites(status *twinkvv1.Status) {
+	open, isOtherwiseSafe := losses.ListOpen(status), status.Severity != SeverityCritical
+	if len(open) == 0 {
+		isAccepted := func(missing *twinkvv1.MissingWrites) bool { return losses.State(missing.State) == losses.StateAccepted }
+		if isOtherwiseSafe && slices.ContainsFunc(status.MissingWrites, isAccepted) {
+			status.Headline = HeadlineSafeAfterLoss
+		}
+		return
+	}
+	severity, finding := SeverityUnknown, "It is unknown whether a recovery has dropped acknowledged writes"
+	if slices.ContainsFunc(open, func(missing *twinkvv1.MissingWrites) bool { return losses.State(missing.State) != losses.StateUnknown }) {
+		severity, finding = SeverityCritical, "Acknowledged writes may be missing"
+	}
+	if isOtherwiseSafe {
+		status.Severity, status.Headline = severity, finding
+	} else {
+		status.Headline += ". " + finding
 	}
 }
 
@@ -58,7 +85,7 @@ func FormatCount[Count uint32 | uint64](count Count, noun string) string {
 func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 	if status.Fenced {
 		return fmt.Sprintf("Generation %d is fenced", status.Generation),
-			"Finish the promotion with `twinkv dr promote`. If it has finished, ask a node of the new primary site."
+			nextstep.FormatAdvice(nextstep.ListSteps(status)) + " If the promotion has finished, ask a node of the new primary site."
 	}
 	hasPrimaryNode := func(health string) bool {
 		return slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
@@ -85,6 +112,7 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 // when they were acknowledged, and not that those disks still exist.
 func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice string) {
 	advice = chooseAdvice(status)
+	recoveryAdvice := nextstep.FormatAdvice(nextstep.ListSteps(status))
 	switch {
 	case status.AsyncBlocked:
 		// A shard that changes its leader meanwhile is unavailable too, but needs no recovery of its majority.
@@ -95,14 +123,14 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 				humanize.Comma(int64(status.UnavailableShardCount)), FormatCount(status.ShardCount, "shard")),
 			chooseUnavailableAdvice(status)
 	case status.Settings.GetWritesHeld():
-		return SeverityCritical, "Writes are held",
-			"Put the exported writes back with `twinkv dr reconcile apply`, and then run `twinkv dr resume-writes`."
+		return SeverityCritical, "Writes are held", recoveryAdvice
 	case len(status.Promotion.GetUnexportedNodes()) > 0:
-		return SeverityCritical, "Disks that may hold dropped writes cannot rejoin",
-			fmt.Sprintf("Stop %s and run `twinkv dr reconcile`.", strings.Join(status.Promotion.UnexportedNodes, ", "))
+		return SeverityCritical, "Disks that may hold dropped writes cannot rejoin", recoveryAdvice
 	case status.AwaitingRejoin:
-		return SeverityCritical, fmt.Sprintf("All data is in %s only", status.PrimarySite),
-			fmt.Sprintf("Run `twinkv dr rejoin` once %s is back.", status.SecondarySite)
+		return SeverityCritical, fmt.Sprintf("All data is in %s only", status.PrimarySite), recoveryAdvice
+	}
+	advice = strings.TrimSpace(advice + " " + recoveryAdvice)
+	switch {
 	case status.SingleSiteWriteCount == nil:
 		return SeverityCritical, describeUnconfirmedShards(status), advice
 	case *status.SingleSiteWriteCount > 0:
@@ -114,7 +142,7 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 	case status.Degraded:
 		return SeverityWarning, HeadlineSafe, advice
 	default:
-		return SeverityOK, HeadlineSafe, ""
+		return SeverityOK, HeadlineSafe, recoveryAdvice
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/losses"
 )
 
 // ListNotices derives Status.Notices from the other fields of status.
@@ -19,7 +20,11 @@ func ListNotices(status *twinkvv1.Status) (notices []string) {
 			"every process supports cluster version %d: run `twinkv upgrade finalize`, after which no earlier binary can return", latest))
 	}
 	if names := joinMemberNames(status, (*twinkvv1.NodeStatus).GetHasQuarantinedStore); names != "" {
-		notices = append(notices, "quarantined stores remain on "+names+": delete them with `twinkv node purge NAME` on each machine")
+		action := "delete them with `twinkv node purge NAME` on each machine"
+		if len(losses.ListOpen(status)) > 0 {
+			action = "keep them, because they may hold the missing writes"
+		}
+		notices = append(notices, "quarantined stores remain on "+names+": "+action)
 	}
 	return notices
 }

@@ -37,13 +37,9 @@ type PromotionRecord struct {
 	ResumedShardCount uint32 `protobuf:"varint,5,opt,name=resumed_shard_count,json=resumedShardCount,proto3" json:"resumed_shard_count,omitempty"`
 	// The shards in which a salvage has skipped the removal of a consistent promotion.
 	SkippedRemovalShards []uint32 `protobuf:"varint,6,rep,packed,name=skipped_removal_shards,json=skippedRemovalShards,proto3" json:"skipped_removal_shards,omitempty"`
-	// The exported_stores with an export to a pipe, and those with one to a synced file. Only the latter is known to be stored.
-	PipedStores  []uint32 `protobuf:"varint,7,rep,packed,name=piped_stores,json=pipedStores,proto3" json:"piped_stores,omitempty"`
-	SyncedStores []uint32 `protobuf:"varint,8,rep,packed,name=synced_stores,json=syncedStores,proto3" json:"synced_stores,omitempty"`
-	// The offline.Fingerprint of each copy of the exported_stores that an export has read, and of those with a synced file.
+	// The offline.Fingerprint of each copy of the exported_stores that an export has read.
 	// An export of cluster version 3 records none.
 	ExportedFingerprints []uint64 `protobuf:"fixed64,20,rep,packed,name=exported_fingerprints,json=exportedFingerprints,proto3" json:"exported_fingerprints,omitempty"`
-	SyncedFingerprints   []uint64 `protobuf:"fixed64,21,rep,packed,name=synced_fingerprints,json=syncedFingerprints,proto3" json:"synced_fingerprints,omitempty"`
 	// The fields below occur only in an admin request or its response, from cluster version 4 on, and are not merged.
 	// ClusterState.promotion_plan. A response has it only if the request sets is_plan_requested.
 	PackedPlan      []byte `protobuf:"bytes,40,opt,name=packed_plan,json=packedPlan,proto3" json:"packed_plan,omitempty"`
@@ -126,30 +122,9 @@ func (x *PromotionRecord) GetSkippedRemovalShards() []uint32 {
 	return nil
 }
 
-func (x *PromotionRecord) GetPipedStores() []uint32 {
-	if x != nil {
-		return x.PipedStores
-	}
-	return nil
-}
-
-func (x *PromotionRecord) GetSyncedStores() []uint32 {
-	if x != nil {
-		return x.SyncedStores
-	}
-	return nil
-}
-
 func (x *PromotionRecord) GetExportedFingerprints() []uint64 {
 	if x != nil {
 		return x.ExportedFingerprints
-	}
-	return nil
-}
-
-func (x *PromotionRecord) GetSyncedFingerprints() []uint64 {
-	if x != nil {
-		return x.SyncedFingerprints
 	}
 	return nil
 }
@@ -441,7 +416,7 @@ var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescript
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
-	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xd0\x04\n" +
+	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xe9\x03\n" +
 	"\x0fPromotionRecord\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x124\n" +
 	"\n" +
@@ -450,15 +425,12 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x0fexported_stores\x18\x03 \x03(\rR\x0eexportedStores\x12!\n" +
 	"\fresumed_logs\x18\x04 \x01(\fR\vresumedLogs\x12.\n" +
 	"\x13resumed_shard_count\x18\x05 \x01(\rR\x11resumedShardCount\x124\n" +
-	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\x12!\n" +
-	"\fpiped_stores\x18\a \x03(\rR\vpipedStores\x12#\n" +
-	"\rsynced_stores\x18\b \x03(\rR\fsyncedStores\x123\n" +
-	"\x15exported_fingerprints\x18\x14 \x03(\x06R\x14exportedFingerprints\x12/\n" +
-	"\x13synced_fingerprints\x18\x15 \x03(\x06R\x12syncedFingerprints\x12\x1f\n" +
+	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\x123\n" +
+	"\x15exported_fingerprints\x18\x14 \x03(\x06R\x14exportedFingerprints\x12\x1f\n" +
 	"\vpacked_plan\x18( \x01(\fR\n" +
 	"packedPlan\x12*\n" +
 	"\x11is_plan_requested\x18) \x01(\bR\x0fisPlanRequested\x12&\n" +
-	"\x0fis_plan_missing\x18* \x01(\bR\risPlanMissing\"\xf3\x01\n" +
+	"\x0fis_plan_missing\x18* \x01(\bR\risPlanMissingJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x15\x10\x16\"\xf3\x01\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +

@@ -116,9 +116,7 @@ func (l *Leader) decideOperation() *controlpb.Change {
 		next.response = &twinkvv1.OperationResponse{Changed: change != nil, Detail: detail}
 		if change != nil {
 			event := l.makeEvent(controlpb.EventOperator, next.actor, detail)
-			if controlpb.IsLossEvent(event) {
-				event.CurrentStores = l.listCurrentStores(change)
-			}
+			l.recordRecovery(change, next.request, event)
 			change.Events = append(change.Events, event)
 			return change
 		}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -130,6 +131,7 @@ func (l *Leader) decideAdmissions() *controlpb.Change {
 		if challenge != 0 && challenge == peer.Message.Challenge && peer.IsLive && l.group.HasQuorumWithout(id) {
 			l.admitProcess(change, l.state.FindRecord(id), peer.Message.DiskId, 0, peer.Header.Incarnation)
 			l.mergeAudit(change, peer.Message.AuditTail)
+			l.mergeLosses(change, losses.Decode(peer.Message.Losses))
 		}
 	}
 	if len(change.Nodes) == 0 {

@@ -163,7 +163,7 @@ func (l *Leader) runTimers() {
 // decideChange returns the most urgent change, or nil. Every earlier change has been applied.
 func (l *Leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
-		l.decideFence, l.decideMode, l.decidePromotionRecord, l.decideImports,
+		l.decideFence, l.decideMode, l.decideLosses, l.decidePromotionRecord, l.decideImports,
 		l.decideOperation, l.decideAdmissions, l.decideRelocations, l.decideRemovedStates, l.decideRetirements,
 		l.decideSwitchover, l.decideMoves, l.decideWitnesses,
 	}

@@ -54,6 +54,14 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 		return l.startSwitchover(request.Site)
 	case *twinkvv1.RejoinRequest:
 		return l.allowRejoin(request.ConfirmDataLoss)
+	case *twinkvv1.RecordExportRequest:
+		return l.recordExport(request)
+	case *twinkvv1.RecordApplyRequest:
+		return l.recordApply(request)
+	case *twinkvv1.AcceptLossRequest:
+		return l.acceptLoss(request)
+	case *twinkvv1.CheckPurgeRequest:
+		return nil, "the store holds no missing write", l.checkPurge(request)
 	case *controlpb.RecordSalvageRequest:
 		return planSalvageEvent(request)
 	case *twinkvv1.RecordBackupEventRequest:

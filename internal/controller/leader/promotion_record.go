@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"slices"
-
 	"fmt"
 	"strings"
 
@@ -36,11 +34,6 @@ func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
 	described := failover.DescribePromotion(record)
 	if described != nil {
 		described.UnexportedNodes = l.listUnexportedNodes()
-		described.ExportedStores = slices.DeleteFunc(slices.Clone(record.ExportedStores), func(store uint32) bool {
-			return slices.Contains(record.PipedStores, store) && !slices.Contains(record.SyncedStores, store)
-		})
-		described.ExportedFingerprints = record.SyncedFingerprints
-		described.ExportUnneeded = !hasAttestedDisks(record) && len(described.PossiblyMissingStateIds) == 0
 	}
 	return described
 }

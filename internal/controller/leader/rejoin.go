@@ -51,16 +51,12 @@ func (l *Leader) needsExport(node *topology.Node, s *session) bool {
 	case slices.Contains(record.ExportedStores, uint32(s.header.From)) &&
 		!offline.Fingerprint(s.report.Disk.GetFingerprint()).IsOtherCopy(record.ExportedFingerprints):
 		return false
-	case hasAttestedDisks(record):
+	case failover.HasAttestedDisks(record.Report):
 		return true // No state ID exposes a falsely attested disk. Only the export compares the logs.
 	default:
 		disprovesVerdict := l.amendForProcess(record, node, &s.header, "") != nil
 		return disprovesVerdict || len(failover.ListMissingStateIDs(record)) > 0
 	}
-}
-
-func hasAttestedDisks(record *controlpb.PromotionRecord) bool {
-	return record.Report.Basis == failover.BasisAttested && len(record.Report.RestartedNodes) > 0
 }
 
 func (l *Leader) listUnexportedNodes() (names []string) {
@@ -72,9 +68,9 @@ func (l *Leader) listUnexportedNodes() (names []string) {
 	return names
 }
 
-// listStoresWithoutLoss returns the unexported stores of the fenced site if all of them have returned, and none
-// reached a state whose writes may be missing. A node persists a state ID before it acknowledges a write with it.
-func (l *Leader) listStoresWithoutLoss(record *controlpb.PromotionRecord) (stores []uint32) {
+// listSessionsWithoutLoss returns those of the fenced site if all of its stores have returned, and none reached a
+// state whose writes may be missing. A node persists a state ID before it acknowledges a write with it.
+func (l *Leader) listSessionsWithoutLoss(record *controlpb.PromotionRecord) (sessions []*session) {
 	missingIDs := failover.ListMissingStateIDs(record)
 	if len(missingIDs) == 0 {
 		return nil
@@ -84,7 +80,17 @@ func (l *Leader) listStoresWithoutLoss(record *controlpb.PromotionRecord) (store
 		case l.state.Topology.SiteNames[node.Site] == record.Report.PromotedSite:
 		case !l.isFromFencedGeneration(&s.header) || uint64(s.header.StateID) >= missingIDs[0]:
 			return nil
-		case !slices.Contains(record.ExportedStores, uint32(s.header.From)):
+		default:
+			sessions = append(sessions, s)
+		}
+	}
+	return sessions
+}
+
+// listStoresWithoutLoss returns the unexported stores of listSessionsWithoutLoss.
+func (l *Leader) listStoresWithoutLoss(record *controlpb.PromotionRecord) (stores []uint32) {
+	for _, s := range l.listSessionsWithoutLoss(record) {
+		if !slices.Contains(record.ExportedStores, uint32(s.header.From)) {
 			stores = append(stores, uint32(s.header.From))
 		}
 	}

@@ -11,11 +11,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// getSummary returns a recent status without the lists of nodes and shards.
+// getSummary returns a recent status without the lists of nodes and shards, and without the texts of past recoveries.
 func (l *Leader) getSummary() *twinkvv1.Status {
 	if l.summary == nil {
 		l.summary = l.buildStatus()
 		l.summary.Nodes, l.summary.LaggingShards, l.summary.Settings = nil, nil, nil
+		for _, missing := range l.summary.MissingWrites {
+			missing.Summary, missing.Acceptance = "", nil
+		}
 	}
 	return l.summary
 }
@@ -48,7 +51,8 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		ClusterName: l.options.ClusterName, Self: l.options.Self, WallTime: l.environment.GetWallTime(), State: l.state,
 		WaitingFor: cmp.Or(l.describeRecoveryStep(), l.modeMachine.GetWaitingFor()),
 		Operation:  cmp.Or(l.switchover.description, l.movePlanner.description), Alarms: l.clusterAlarms.List(),
-		Promotion: l.describePromotion(), IsPromotionReady: l.findPromotionBlocker() == "",
+		MissingWrites: l.observeLosses().ListMissingWrites(),
+		Promotion:     l.describePromotion(), IsPromotionReady: l.findPromotionBlocker() == "",
 		ForegroundRate: l.computeForegroundRate(), CatchUpBudget: l.computeCatchUpBudget(), Backlog: l.backlog,
 		ArbiterHealth: l.describeArbiterHealth(), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
 	}

@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -95,15 +96,25 @@ func (s *Spec) makeState(
 		SettingsVersion: 1, Settings: settings, Mode: EncodeMode(modeState),
 		Roles: &controlpb.SiteRoles{PrimarySite: uint32(current.PrimarySite)}, Audit: []*twinkvv1.AuditEvent{event},
 	}
+	if current.ClusterVersion >= version.V5 {
+		var ledger losses.Ledger
+		if event.Kind == controlpb.EventPromotion {
+			ledger = ledger.AddPromotion(event)
+		}
+		state.Losses = ledger.Encode()
+	}
 	for index := range current.Nodes {
 		state.Nodes = append(state.Nodes, &controlpb.NodeRecord{Node: controlpb.EncodeNode(&current.Nodes[index])})
 	}
 	return state
 }
 
-// CopyHistory adds the scatter width, the store serials, the recovery numbers and audit, which it may modify, to next, the
+// CopyHistory adds the scatter width, the store serials, the recovery numbers, ledger and audit, which it may modify, to next, the
 // first state of a later generation. It copies no witness: the promotion has adopted each disk as it was, even a rolled-back one.
-func (s *State) CopyHistory(next *controlpb.ClusterState, audit []*twinkvv1.AuditEvent) {
+func (s *State) CopyHistory(next *controlpb.ClusterState, audit []*twinkvv1.AuditEvent, ledger losses.Ledger) {
+	if next.Losses != nil {
+		next.Losses = ledger.SelectBefore(next.Generation).Merge(losses.Decode(next.Losses)).Encode()
+	}
 	isLater := func(event *twinkvv1.AuditEvent) bool { return event.Generation >= next.Generation }
 	next.ScatterWidth, next.Audit = s.Stored.ScatterWidth, append(slices.DeleteFunc(audit, isLater), next.Audit...)
 	if numbers := s.Stored.Promotion.ListServedNumbers(); len(numbers) > 0 {

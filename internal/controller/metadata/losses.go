@@ -12,12 +12,13 @@ func (s *State) GetLosses() losses.Ledger {
 		return losses.Decode(s.Stored.Losses)
 	}
 	if s.legacyLosses == nil {
-		s.legacyLosses = new(convertAudit(s.Stored.Generation, s.Stored.Audit))
+		s.legacyLosses = new(ConvertAudit(s.Stored.Generation, s.Stored.Audit))
 	}
 	return *s.legacyLosses
 }
 
-func convertAudit(generation uint32, audit []*twinkvv1.AuditEvent) losses.Ledger {
+// ConvertAudit returns the ledger that follows from the audit log of a cluster below version 5.
+func ConvertAudit(generation uint32, audit []*twinkvv1.AuditEvent) losses.Ledger {
 	history := losses.LegacyHistory{Generation: generation}
 	if len(audit) >= MaxAuditCount {
 		history.TrimmedStateID = audit[0].StateId

@@ -84,8 +84,8 @@ type Summary struct {
 	ExportedStores []base.StoreID
 	// fingerprints has those of the stores that were read.
 	fingerprints map[base.StoreID]offline.Fingerprint
-	// IsPiped is set by a caller that cannot tell whether the export is stored.
-	IsPiped bool
+	// IsDiscarded is set by a caller whose output stores nothing.
+	IsDiscarded bool
 	// HighestStateID is the highest in any store that was read.
 	HighestStateID base.StateID
 	// UnreportedShardCount counts the shards that the report does not list, although they lost a committed write.

@@ -3,7 +3,6 @@
 package quarantine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,8 +83,10 @@ func PurgeStores(dataDirectory string, cluster Cluster, isLossConfirmed bool) (d
 		path := filepath.Join(dataDirectory, name)
 		fingerprint, _ := offline.ReadFingerprint(path) // An unreadable store matches no export.
 		storeErr := visitIdentity(path, func(identity raftlog.Identity) error {
-			if err := cmp.Or(cluster.checkPurge(identity), cluster.checkExportedCopy(identity, fingerprint)); err != nil && !isLossConfirmed {
-				return fmt.Errorf("%s may hold the only copy of an acknowledged write: %w; resolve that, or pass --confirm-data-loss CLUSTER_NAME", path, err)
+			if !isLossConfirmed {
+				if err := cluster.checkPurge(identity, fingerprint); err != nil {
+					return fmt.Errorf("%s may hold the only copy of an acknowledged write: %w\nTo delete it regardless, pass --confirm-data-loss CLUSTER_NAME", path, err)
+				}
 			}
 			if err := datadir.MoveStore(path, purgedPath); err != nil {
 				return err

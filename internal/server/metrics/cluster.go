@@ -8,6 +8,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 )
 
@@ -48,6 +49,8 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	verdicts := describeMetric("cluster_promotion_verdict", "1 for the verdict of the promotion that began this generation.", "verdict")
 	output <- prometheus.MustNewConstMetric(verdicts, prometheus.GaugeValue, 1, getVerdictLabel(status))
 
+	emitOpenRecoveries(output, status)
+
 	alarmCounts := map[string]int{"": 0} // The metric exists even without an alarm.
 	for _, raised := range status.Alarms {
 		alarmCounts[raised.Kind]++
@@ -66,6 +69,19 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	down := describeMetric("cluster_unhealthy_nodes", "Members of the cluster whose health is not up.", "role")
 	for role, count := range downCounts {
 		output <- prometheus.MustNewConstMetric(down, prometheus.GaugeValue, float64(count), role)
+	}
+}
+
+func emitOpenRecoveries(output emitter, status *twinkvv1.Status) {
+	counts := map[losses.State]int{
+		losses.StateUnknown: 0, losses.StateNotExported: 0, losses.StatePartlyExported: 0, losses.StateExported: 0, losses.StateInConflict: 0,
+	}
+	for _, missing := range losses.ListOpen(status) {
+		counts[losses.State(missing.State)]++
+	}
+	recoveries := describeMetric("cluster_open_recoveries", "Recoveries whose dropped writes are neither applied nor accepted as lost.", "state")
+	for state, count := range counts {
+		output <- prometheus.MustNewConstMetric(recoveries, prometheus.GaugeValue, float64(count), string(state))
 	}
 }
 

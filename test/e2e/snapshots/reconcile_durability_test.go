@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli"
 	"github.com/puvela/twinkv/internal/dev/link"
 )
@@ -37,7 +36,7 @@ func TestExportIsSyncedBeforeItIsRecorded(t *testing.T) {
 	require.Contains(t, stderr.String(), "no disk counts as exported")
 	require.Zero(t, cli.RunCommand(f.Context, arguments, nil, device, &stderr), &stderr)
 	require.Contains(t, stderr.String(), "stdout is a terminal or a device")
-	require.Empty(t, f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.Promotion != nil }).Promotion.ExportedStores)
+	f.WaitForMissingWrites("not-exported")
 	require.Zero(t, cli.RunCommand(f.Context, arguments, nil, file, &stderr), &stderr)
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.GetExportedStores()) > 0 })
+	f.WaitForMissingWrites("exported")
 }

@@ -11,7 +11,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli"
-	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
@@ -65,29 +64,28 @@ func TestPurgeKeepsUnexportedWrites(t *testing.T) {
 	require.Len(t, paths, 2)
 
 	f.RequireRefusal(2, `this cluster is "dev"`, "node", "purge", "east-2", "--confirm-data-loss=other", "--config", f.Cluster.GetClusterConfigPath())
+	f.RunCommand("dr", "reconcile", "apply", exportStores(f, paths[0]))
+	requireNodeRefusal(f, "partly-exported", "purge", "east-1")
 	f.RunWithClusterFile("node", "purge", "east-2", "--confirm-data-loss=dev")
 	require.NoDirExists(t, paths[1])
-	require.Contains(t, f.TryCommand("dr", "reconcile", paths[0]).Stdout, droppedKey)
-	time.Sleep(3 * timing.PromotionRecordInterval)
-	requireNodeRefusal(f, "to a regular file", "purge", "east-1")
-	file, err := os.Create(filepath.Join(t.TempDir(), droppedExportName))
-	require.NoError(t, err)
-	defer file.Close()
-	require.Zero(t, cli.RunCommand(f.Context, []string{"dr", "reconcile", "--config", f.Cluster.GetClientConfigPath(), paths[0]}, nil, file, t.Output()))
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.ExportedStores) > 0 })
+	requireNodeRefusal(f, "twinkv dr accept-loss", "purge", "east-1")
+	f.RunCommand("dr", "accept-loss", "--confirm-data-loss=dev", "--reason=the store of east-2 is deleted")
 	f.RunWithClusterFile("node", "purge", "east-1")
 	require.NoDirExists(t, paths[0])
+}
+
+// exportStores returns the path of the export.
+func exportStores(f *e2e.Fixture, paths ...string) string {
+	file, err := os.Create(filepath.Join(f.T.TempDir(), droppedExportName))
+	require.NoError(f.T, err)
+	defer file.Close()
+	require.Zero(f.T, cli.RunCommand(f.Context, append([]string{"dr", "reconcile", "--config", f.Cluster.GetClientConfigPath()}, paths...), nil, file, f.T.Output()))
+	return file.Name()
 }
 
 func TestExportOfOlderCopyDoesNotCoverDisk(t *testing.T) {
 	t.Parallel()
 	f, copyDirectory := e2e.Start(t, quarantineOptions), t.TempDir()
-	exportStores := func(paths ...string) {
-		file, err := os.Create(filepath.Join(t.TempDir(), droppedExportName))
-		require.NoError(t, err)
-		defer file.Close()
-		require.Zero(t, cli.RunCommand(f.Context, append([]string{"dr", "reconcile", "--config", f.Cluster.GetClientConfigPath()}, paths...), nil, file, t.Output()))
-	}
 	f.RunCommand("maintenance", "start")
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
 	for _, name := range []string{"east-1", "east-2"} {
@@ -103,22 +101,24 @@ func TestExportOfOlderCopyDoesNotCoverDisk(t *testing.T) {
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced=dev", "--no-evidence")
 	f.RunCommand("dr", "promote")
-	exportStores(copyDirectory)
+	f.RunCommand("dr", "reconcile", "apply", exportStores(f, copyDirectory))
 	require.NoError(t, f.Cluster.HealLink(f.Context))
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.SiteEast))
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
-		return len(status.Promotion.GetExportedStores()) == 2 && len(status.Promotion.GetUnexportedNodes()) == 2
+		return len(status.Promotion.GetUnexportedNodes()) == 2
 	})
 	f.RequireRefusal(1, "dr reconcile", "dr", "rejoin")
 
 	f.RunCommand("dr", "rejoin", "--confirm-data-loss=dev")
 	f.WaitUntilSettled()
-	requireNodeRefusal(f, "only a copy", "purge", "east-1")
-	requireNodeRefusal(f, "only a copy", "purge", "east-2")
+	f.WaitForMissingWrites("partly-exported")
+	requireNodeRefusal(f, "is outdated", "purge", "east-1")
+	requireNodeRefusal(f, "is outdated", "purge", "east-2")
 	paths, err := filepath.Glob(filepath.Join(getDataPath(f), "east-?", "quarantine-*"))
 	require.NoError(t, err)
-	exportStores(paths...)
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.ExportedFingerprints) == 4 })
+	exportPath := exportStores(f, paths...)
+	requireNodeRefusal(f, "twinkv dr reconcile apply", "purge", "east-1")
+	f.RunCommand("dr", "reconcile", "apply", exportPath)
 	f.RunWithClusterFile("node", "purge", "east-1")
 	require.NoDirExists(t, paths[0])
 }

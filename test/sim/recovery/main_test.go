@@ -38,7 +38,7 @@ var requiredCounts = []string{
 	"delayed call with an outdated token", "replayed retry", "retry after the expiry of its request ID", "retry of an absent transaction",
 	"both-sites answer in sync", "both-sites answer outside sync", "interrupted command", "restart during a command",
 	"shard of dr recover", "shard of dr import", "transaction lost by dr recover", "refusal: forced recovery without a site",
-	"node remove", "store deleted by a purge", "store kept by a purge", "failed read", "read of an expired key",
+	"node remove", "store deleted by a purge", "store kept by a purge", "accepted loss", "failed read", "read of an expired key",
 	"disaster during a switchover", "disaster during a restore or a revert", "disaster during an apply",
 	"condition on an unwritten key", "rejection of a diverged attempt", "refusal: restore of a part of a tag", "refusal: revert of a part of a tag",
 	"required refusal to split",

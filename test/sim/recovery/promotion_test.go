@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -60,6 +61,8 @@ type promotion struct {
 	lost []*lostExecution
 	reconciliation
 	isRejoined bool
+	// fencedStores are the logs of fencedSite at the promotion.
+	fencedStores []*disk.Memory
 	// mayDropRewind is set if the disaster interrupted or closely followed a restore or a revert.
 	mayDropRewind bool
 	// undecidedShards is the result of findUndecidedShards.
@@ -133,6 +136,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	}
 	s.checkPromotion(p, o.diverged, stoppedAt)
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
+	s.unacceptedPromotions = append(s.unacceptedPromotions, p)
 	s.deliverDelayedCalls()
 }
 

@@ -19,8 +19,10 @@ const clusterFilePath = "cluster.toml"
 
 // storeModel is what decides the outcome of `node purge`. The log directory identifies a store.
 type storeModel struct {
-	// mayBeKept has the stores from before a confirmed loss, or from before the promotion that precedes the last one.
+	// mayBeKept has the stores from before a confirmed loss, and those that were replaced before a promotion.
 	mayBeKept map[*disk.Memory]bool
+	// isFenced has the stores that were current when a promotion fenced their site.
+	isFenced map[*disk.Memory]bool
 	// unknownStores has the stores that joined a fenced site without the knowledge of any node that took part in the promotion.
 	// A purge must keep them.
 	unknownStores []*disk.Memory
@@ -28,6 +30,8 @@ type storeModel struct {
 	lossStateID base.StateID
 	// onlyCopies has the acknowledged transactions that `dr recover` took back.
 	onlyCopies []storedExecution
+	// unacceptedPromotions are those since the last `dr accept-loss`, which also empties onlyCopies.
+	unacceptedPromotions []*promotion
 }
 
 type storedExecution struct {
@@ -56,7 +60,7 @@ func (s *scenario) recordOutdatedStores() {
 			s.mayBeKept[p.Storage.Log] = true
 		}
 		for _, storage := range p.Quarantined {
-			s.mayBeKept[storage.Log] = true
+			s.mayBeKept[storage.Log] = s.mayBeKept[storage.Log] || !s.isFenced[storage.Log] || s.lossStateID != 0
 		}
 	}
 }
@@ -77,6 +81,7 @@ func (s *scenario) recordUnknownStores(p *promotion, knownStores map[*sim.Proces
 	delete(knownStores, p.missingNode)
 	known := slices.Concat(slices.Collect(maps.Values(knownStores))...)
 	for _, fenced := range s.GetSiteNodes(p.fencedSite) {
+		p.fencedStores, s.isFenced[fenced.Storage.Log] = append(p.fencedStores, fenced.Storage.Log), true
 		if store := fenced.InspectDisk().Identity.Store; store != 0 && !slices.Contains(known, store) {
 			s.unknownStores = append(s.unknownStores, fenced.Storage.Log)
 			s.Logf("store=%s is unknown to the promoted site", store)
@@ -92,6 +97,9 @@ func (s *scenario) purgeStores() {
 	s.waitForReplicas()
 	s.RunFor(10 * time.Second) // A node keeps a store open for that long after its rejoin.
 	s.waitForMoves()
+	if s.DrawChance(0.3) {
+		s.acceptLoss()
+	}
 	for _, p := range s.GetNodes() {
 		if hasQuarantinedStore(p) {
 			s.purgeNode(p)
@@ -125,7 +133,7 @@ func (s *scenario) purgeNode(p *sim.Process) {
 		}
 		if kept = append(kept, storage); isUnknown {
 			s.counts["unknown store kept by a purge"]++
-		} else if !s.mayBeKept[storage.Log] {
+		} else if !s.mayBeKept[storage.Log] && !slices.ContainsFunc(s.unacceptedPromotions, (*promotion).mayBeOpen) {
 			s.Failf("unpredicted refusal to delete %s: %s", paths[index], result)
 		}
 		s.counts["store kept by a purge"]++
@@ -137,6 +145,11 @@ func (s *scenario) purgeNode(p *sim.Process) {
 
 func (s *scenario) deleteStore(log *disk.Memory) {
 	s.counts["store deleted by a purge"]++
+	for _, p := range s.unacceptedPromotions {
+		if e := p.findMissingExecution(); e != nil && slices.Contains(p.fencedStores, log) {
+			s.Failf("I11: a purge has deleted a store of the fenced site while %s is missing", e)
+		}
+	}
 	for index := range s.onlyCopies {
 		e := &s.onlyCopies[index]
 		if e.stores = slices.DeleteFunc(e.stores, func(other *disk.Memory) bool { return other == log }); len(e.stores) == 0 {

@@ -81,6 +81,8 @@ type reconciliation struct {
 	// hasConflict has the outcome of each unit that a run has processed.
 	hasConflict           map[unitID]bool
 	isExported, isApplied bool
+	// hasExportWarning is set if the export has named shards whose writes it may lack.
+	hasExportWarning bool
 }
 
 func makeReconciliation() reconciliation {
@@ -127,6 +129,7 @@ func (s *scenario) exportDroppedWrites() {
 		s.Failf("write the export: %v", err)
 	}
 	p.isExported = true
+	p.hasExportWarning = strings.Contains(result.stderr, "missing for these shards") || strings.Contains(result.stderr, "the export omits")
 	s.readExports(p.listExports())
 	for _, e := range p.lost {
 		if e.isAcknowledged && e.unit == (unitID{}) {

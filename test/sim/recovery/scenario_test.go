@@ -105,7 +105,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	previous := s.Cluster
 	s.Cluster, s.bridge.cluster = c, c
 	s.promotion, s.areWritesHeld, s.isClusterLost = nil, false, false
-	s.storeModel = storeModel{mayBeKept: map[*disk.Memory]bool{}}
+	s.storeModel = storeModel{mayBeKept: map[*disk.Memory]bool{}, isFenced: map[*disk.Memory]bool{}}
 	s.tokenModel = tokenModel{firstTokens: map[*transaction]recoverytoken.Token{}}
 	if previous != nil {
 		s.replaceCluster(previous.GetTime())
@@ -124,6 +124,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 		runStep := s.nextSteps[0]
 		s.nextSteps = s.nextSteps[1:]
 		runStep()
+		s.checkMissingWrites()
 	}
 	if s.isClusterLost {
 		return
