@@ -26,7 +26,7 @@ func newVerifyCommand(globals *globalFlags) *cobra.Command {
 		Use:   "verify",
 		Short: "Compare the checksums of all replicas of every shard",
 		Long: "Hashes every replica of each shard at the same log index, while the cluster keeps serving.\n" +
-			"It fails unless every member of every shard answers with the same checksum.",
+			"It fails unless every shard has members in both sites, and all of them answer with the same checksum.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.ApplyTimeout < time.Millisecond || options.ApplyTimeout > verify.MaxApplyTimeout {
@@ -50,6 +50,7 @@ func newVerifyCommand(globals *globalFlags) *cobra.Command {
 		},
 	}
 	command.Flags().UintSliceVar(&shards, "shard", nil, "shards to verify, separated by commas (default: all)")
+	command.Flags().BoolVar(&options.AllowSingleSite, "allow-single-site", false, "pass shards whose members are all in one site, as before a rejoin")
 	command.Flags().DurationVar(&options.ApplyTimeout, "apply-timeout", 5*time.Second, "how long to wait for a node, or for a lagging replica")
 	return command
 }
@@ -93,7 +94,11 @@ func fillVerifyTable(t *table, report *verify.Report) {
 			for _, replica := range shard.Replicas {
 				checksums = append(checksums, replica.Node+"="+replica.Checksum)
 			}
-			t.addRow(shard.Shard, shard.Outcome, strings.Join(checksums, " "), strings.Join(shard.MissingNodes, " "))
+			missing := strings.Join(shard.MissingNodes, " ")
+			if missing == "" && shard.MissingSite != "" {
+				missing = "site " + shard.MissingSite
+			}
+			t.addRow(shard.Shard, shard.Outcome, strings.Join(checksums, " "), missing)
 		}
 	}
 	if listedCount < len(report.Shards) {

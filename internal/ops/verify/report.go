@@ -13,7 +13,7 @@ const (
 	OutcomeMatch Outcome = "match"
 	// OutcomeMismatch means that two replicas differ, whether or not the others answered.
 	OutcomeMismatch Outcome = "mismatch"
-	// OutcomeIncomplete means that a member did not reach the compared index, or did not answer.
+	// OutcomeIncomplete means that a member did not reach the compared index, or did not answer, or that a site has no member.
 	OutcomeIncomplete Outcome = "incomplete"
 )
 
@@ -39,6 +39,8 @@ type ShardReport struct {
 	Replicas []ReplicaReport `json:"replicas"`
 	// MissingNodes is empty if no replica answered, because the members are then unknown.
 	MissingNodes []string `json:"missing_nodes"`
+	// MissingSite is set if replicas answered, but none of this site.
+	MissingSite string `json:"missing_site"`
 }
 
 // ReplicaReport is the checksum of one replica.
@@ -50,7 +52,7 @@ type ReplicaReport struct {
 	DataBytes int64  `json:"data_bytes"`
 }
 
-func compareShard(shard uint32, replicas []replicaChecksum, nodes []*storageNode) ShardReport {
+func compareShard(shard uint32, replicas []replicaChecksum, nodes []*storageNode, allowsSingleSite bool) ShardReport {
 	report := ShardReport{Shard: shard, Outcome: OutcomeIncomplete, Replicas: []ReplicaReport{}, MissingNodes: []string{}}
 	if len(replicas) == 0 {
 		return report
@@ -66,7 +68,8 @@ func compareShard(shard uint32, replicas []replicaChecksum, nodes []*storageNode
 		}
 		report.MissingNodes = append(report.MissingNodes, name)
 	}
-	if len(report.MissingNodes) == 0 {
+	report.MissingSite = findMissingSite(replicas, nodes)
+	if len(report.MissingNodes) == 0 && (report.MissingSite == "" || allowsSingleSite) {
 		report.Outcome = OutcomeMatch
 	}
 	for _, replica := range replicas {
@@ -83,6 +86,16 @@ func compareShard(shard uint32, replicas []replicaChecksum, nodes []*storageNode
 		})
 	}
 	return report
+}
+
+// findMissingSite returns a site of nodes without any of replicas, or "". After a promotion, no configuration has a member there.
+func findMissingSite(replicas []replicaChecksum, nodes []*storageNode) string {
+	for _, node := range nodes {
+		if !slices.ContainsFunc(replicas, func(replica replicaChecksum) bool { return replica.node.site == node.site }) {
+			return node.site
+		}
+	}
+	return ""
 }
 
 func (r *Report) addShard(shard ShardReport) {

@@ -31,6 +31,8 @@ type Options struct {
 	Dial func(address string) (*grpc.ClientConn, error)
 	// Shards selects shards. Empty selects all.
 	Shards []uint32
+	// AllowSingleSite lets a shard match whose members are all in one site.
+	AllowSingleSite bool
 	// ApplyTimeout bounds the wait for a node to answer, and for a replica to reach the compared index.
 	ApplyTimeout time.Duration
 	// ReportProgress, if not nil, receives the number of decided shards after each round.
@@ -40,6 +42,7 @@ type Options struct {
 type storageNode struct {
 	id     uint32
 	name   string
+	site   string
 	client adminpb.VerifierClient
 	// err is the node's last failure. Such a node is left out until the next pass.
 	err error
@@ -57,7 +60,7 @@ func CompareReplicas(ctx context.Context, status *twinkvv1.Status, options Optio
 			return nil, fmt.Errorf("node=%s: %w", described.Name, err)
 		}
 		defer connection.Close()
-		nodes = append(nodes, &storageNode{id: described.Id, name: described.Name, client: adminpb.NewVerifierClient(connection)})
+		nodes = append(nodes, &storageNode{id: described.Id, name: described.Name, site: described.Site, client: adminpb.NewVerifierClient(connection)})
 	}
 	shards := slices.Compact(slices.Sorted(slices.Values(options.Shards)))
 	for shard := uint32(0); len(options.Shards) == 0 && shard < status.ShardCount; shard++ {
@@ -78,7 +81,7 @@ func CompareReplicas(ctx context.Context, status *twinkvv1.Status, options Optio
 				return nil, err
 			}
 			for _, shard := range round {
-				compared := compareShard(shard, replicas[shard], nodes)
+				compared := compareShard(shard, replicas[shard], nodes, options.AllowSingleSite)
 				if compared.Outcome == OutcomeIncomplete {
 					attempts[shard] = attempts[shard].addFailure(replicas[shard])
 				}

@@ -116,7 +116,7 @@ func (f *fixture) findDisjointShards() (shard int, otherNodes []string) {
 // waitForReplicas returns once all replicas of the large shard are current and equal.
 func (f *fixture) waitForReplicas() {
 	shard := fmt.Sprint(f.store.ComputeShard([]byte(f.prefix)))
-	require.Eventually(f.T, func() bool { return f.TryCommand("verify", "--shard", shard).ExitCode == 0 }, e2e.Timeout, time.Second)
+	require.Eventually(f.T, func() bool { return f.TryCommand("verify", "--allow-single-site", "--shard", shard).ExitCode == 0 }, e2e.Timeout, time.Second)
 }
 
 // makeValue returns binary data, which an export encodes in base64.
