@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: "One more dead node would stop some of {{ $value }} shards."
 
+      - alert: TwinkvWritesMissing
+        expr: max by (job, state) (twinkv_cluster_open_recoveries) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A recovery may have dropped acknowledged writes, and their state is {{ $labels.state }}."
+
       - alert: TwinkvPromotionNotReady
         expr: min by (job) (twinkv_cluster_promotion_ready) == 0 and max by (job) (twinkv_cluster_maintenance) == 0
         for: 1m

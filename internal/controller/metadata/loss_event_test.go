@@ -13,6 +13,7 @@ import (
 
 func TestAuditLogKeepsLastLossEvent(t *testing.T) {
 	state := metadatatest.NewState(t)
+	state.Stored.Losses = nil // Only a cluster below version 5 depends on the event.
 	losses := []*twinkvv1.AuditEvent{{Generation: 1, Detail: controlpb.SalvagePrefix}, {Generation: 1, Detail: controlpb.ForcePrefix}}
 	require.NoError(t, state.ApplyChange(&controlpb.Change{Events: losses}))
 	for range 3 {

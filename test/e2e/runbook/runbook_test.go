@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -111,22 +112,49 @@ func TestPrimaryLossFromFenceToFailback(t *testing.T) {
 		"consistent": func(f *fixture) {
 			require.Regexp(f.T, `(?s)Consistent: +yes.*Exported to:`, f.runSection("Consistent"))
 		},
+		"held":  func(f *fixture) { require.Regexp(f.T, `Client writes: +held`, f.runSection("Plain, with held writes")) },
 		"plain": func(f *fixture) { require.Regexp(f.T, `Consistent: +not proven`, f.runSection("Plain")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := losePrimaryWithUnevenLag(t)
 			f.runSection("1. Fence the primary site", "EVIDENCE=--no-evidence")
+			f.waitForAdvice("^Generation 1 is fenced$", "dr promote --dry-run")
 			require.Contains(t, f.runSection("2. Choose the kind of promotion"), "possible-data-loss")
 			promoteSecondary(f)
+			f.waitForAdvice("Acknowledged writes may be missing$", "dr reconcile")
 			f.runSection("4. Export the dropped writes")
+			f.waitForAdvice("Acknowledged writes may be missing$", "dr reconcile apply")
 			require.Regexp(t, `Conflicts: +0`, f.runSection("5. Apply the exports", "shopt -s nullglob", "EXPORT_FILES=(twinkv-removed-*.jsonl dropped.jsonl)"))
+			if name != "plain" {
+				f.waitForAdvice("^Writes are held$", "dr resume-writes")
+			}
 			f.runSection("6. Resume writes")
+			f.waitForAdvice("^All data is in west only$", "dr rejoin")
+			printedReport := f.RunCommand("dr", "report")
+			require.Contains(t, printedReport, "promotion-2 is applied")
+			require.NotRegexp(t, `Client writes: +held`, printedReport)
+			f.RequireRefusal(1, "could not be compared", "verify", "--apply-timeout=1s")
 			f.startOldPrimary()
 			f.runSection("7. Rejoin the old site")
+			f.waitForAdvice("^Every acknowledged write is in both sites$", "")
 			f.runSection("8. Fail back")
 			f.requireFailbackWithoutLoss()
 		})
 	}
+}
+
+// waitForAdvice waits for a headline that matches headlinePattern, with an advice whose first command is expectedCommand.
+func (f *fixture) waitForAdvice(headlinePattern, expectedCommand string) {
+	f.T.Helper()
+	require.Eventually(f.T, func() bool {
+		status, err := f.Cluster.GetStatus(f.Context, "west-1")
+		if err != nil {
+			return false
+		}
+		_, rest, _ := strings.Cut(status.Advice, "`twinkv ")
+		command, _, _ := strings.Cut(rest, "`")
+		return regexp.MustCompile(headlinePattern).MatchString(status.Headline) && command == expectedCommand
+	}, time.Minute, 100*time.Millisecond, "headlinePattern=%q, expectedCommand=%q", headlinePattern, expectedCommand)
 }
 
 func isServingAllShards(status *twinkvv1.Status) bool {

@@ -69,6 +69,9 @@ func (s *scenario) recordOutdatedStores() {
 func (s *scenario) listKnownStores(site base.SiteID) map[*sim.Process][]base.StoreID {
 	knownStores := map[*sim.Process][]base.StoreID{}
 	for _, p := range s.listRunningNodes(site) {
+		if p.GetNode().GetTopology() == nil { // The node has just restarted.
+			continue
+		}
 		for _, node := range p.GetNode().GetTopology().Nodes {
 			knownStores[p] = append(knownStores[p], node.GetStore())
 		}
