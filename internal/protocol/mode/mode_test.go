@@ -169,6 +169,7 @@ func TestRecoveryNeedsPreparedMajorityAndEveryMarker(t *testing.T) {
 	l.machine.ObserveRecovered(3, []base.ShardID{0, 0, 7})
 	l.machine.ObserveRecovered(0, []base.ShardID{1})
 	require.Equal(t, base.StateID(3), l.runFor(time.Second))
+	require.Less(t, l.State.ProposedSyncID, base.StateID(4), "sync must not be proposed while a marker is missing")
 	l.machine.ObserveRecovered(3, []base.ShardID{1})
 	require.Equal(t, base.StateID(3), l.runFor(time.Second), "sync needs the consent of a majority")
 	l.setSecondaries(Report{PreparedID: 3, ConsentedSyncID: 4}, 13)

@@ -60,7 +60,7 @@ func NewWriter[Waiter any](
 ) *Writer[Waiter] {
 	w := &Writer[Waiter]{
 		Appender: MakeAppender(environment, file, hooks.Stop), hooks: hooks, deadline: env.Never,
-		Buffer: Buffer[Waiter]{version: max(contents.Version, contents.Supported.Min)}, durableRecords: map[string][]byte{},
+		Buffer: Buffer[Waiter]{version: max(contents.Version, version.Negotiated)}, durableRecords: map[string][]byte{},
 	}
 	for key, value := range contents.Records {
 		w.durableRecords[key] = slices.Clone(value) // A copy, so that the replayed batch can be freed.

@@ -2,8 +2,10 @@ package upgrade
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,7 +50,7 @@ func requireWholeContents(t *testing.T, f *e2e.Fixture) {
 		require.True(t, isExpected, "key=%s has a wrong value of %d bytes", item.Key, len(item.Value))
 		delete(missing, string(item.Key))
 	}
-	require.Zero(t, len(missing), "count of missing keys")
+	require.Empty(t, slices.Sorted(maps.Keys(missing)))
 	require.Equal(t, computeContents(0), scanRoundValues(t, connected))
 	requireCounterReplay(t, connected)
 	f.WaitUntilSettled()
