@@ -18,6 +18,9 @@ const outputTimeout = time.Minute
 // exclusivePackage needs idle cores, because its tests count connections that depend on the timing of threads.
 const exclusivePackage = "/internal/net/transport"
 
+// exclusiveTest needs idle cores, because it must start a switchover before the death of a controller is detected.
+const exclusiveTest = "TestLaterPromotionToSameGenerationFencesEarlierOne"
+
 type queue struct {
 	jobs         []job
 	processCount int
@@ -35,7 +38,7 @@ func makeQueues(jobs []job, coreCount int) (realTime, cpuBound, exclusive queue)
 	cpuBound.commandPrefix = []string{"nice", "env", fmt.Sprint("GOMAXPROCS=", cpuBound.subtestCount)}
 	for _, current := range jobs {
 		switch {
-		case strings.HasSuffix(current.importPath, exclusivePackage):
+		case strings.HasSuffix(current.importPath, exclusivePackage), current == job{current.testPackage, exclusiveTest}:
 			exclusive.jobs = append(exclusive.jobs, current)
 		case current.isRealTime():
 			realTime.jobs = append(realTime.jobs, current)

@@ -19,7 +19,7 @@ func drawLegacyReapplication(random *rand.Rand, promotionCount int, index base.V
 	r := &command.Reapplication{
 		Version: base.Version(generation-1)*base.VersionsPerGeneration + 100 + index - base.Version(random.IntN(3)), IsDryRun: drawFlag(),
 		ReapplicationRules: command.ReapplicationRules{
-			Generation: generation, IsUnconditional: drawFlag(), IsMerged: drawFlag(), IsRefused: drawFlag() && drawFlag(), NeedsUnchangedShard: drawFlag(),
+			Generation: generation, IsUnconditional: drawFlag(), IsMerged: drawFlag(), IsRefused: drawFlag() && drawFlag(), NeedsUnchangedShard: drawFlag(), //nolint:staticcheck // Two independent draws.
 		},
 		Legacy: &command.LegacyReapplication{HasVersion4: !drawFlag(), IsWithinRevert: drawFlag(), RemainingPartCount: uint64(random.IntN(6) / 5)},
 	}
