@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/config"
@@ -11,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -39,4 +41,22 @@ func TestPlanFitsInOneRequest(t *testing.T) {
 	size := len(failoverpb.NewProposal(1, plan).PackedPlan)
 	t.Logf("plan size=%d, packed size=%d", len(controlpb.Marshal(plan)), size)
 	require.Less(t, size, command.MaxRequestSize)
+}
+
+// Each log in a plan has its shard's earlier recoveries. A node sends no plan above maxSharedPlanSize to the controllers.
+func TestKnownIssueControllersStoreNoLargePlan(t *testing.T) {
+	const recoveryCount = 24
+	random, choices := rand.New(rand.NewPCG(1, 1)), make([]Choice, config.MaxShardCount)
+	for shard := range choices {
+		committed := raft.ImageMeta{EntryID: raft.EntryID{Term: 1}, Config: makeConfig(3, 4)}
+		for number := range uint32(recoveryCount) {
+			committed.Index += base.LogIndex(1 + random.IntN(1<<27))
+			recovery := raft.Recovery{Kind: raft.RecoveryPromotion, Term: ComputeFirstTerm(base.Generation(number + 2)), Committed: committed.EntryID}
+			committed.Term, committed.Config.Recoveries = recovery.Term, append(committed.Config.Recoveries, recovery)
+		}
+		choices[shard].Log = ReplicaLog{Shard: base.ShardID(shard), ID: makeReplica(3), Committed: committed}
+	}
+	plan := &failoverpb.Plan{Membership: &controlpb.MembershipRecord{}, Choices: addChoices(&failoverpb.Choices{}, choices)}
+	size := len(failoverpb.NewProposal(1, plan).PackedPlan)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, size, maxSharedPlanSize) })
 }
