@@ -131,7 +131,7 @@ func TestEarlierClusterNeedsFullStop(t *testing.T) {
 	t.Parallel()
 	for _, oldVersion := range []version.Version{version.Negotiated, version.V3} {
 		t.Run(fmt.Sprint("version ", oldVersion), func(t *testing.T) {
-			c := startMixedCluster(t, oldVersion, 4)
+			c := startMixedCluster(t, oldVersion, 6)
 			require.NoError(t, c.Cluster.WipeProcesses(c.Context, "west-controller-2"))
 			for _, name := range []string{"west-1", "west-controller-1", "west-controller-2", "east-controller-1"} {
 				require.NoError(t, c.Cluster.TerminateProcesses(c.Context, name))
@@ -140,7 +140,7 @@ func TestEarlierClusterNeedsFullStop(t *testing.T) {
 			writeRound(t, c.Fixture, 1)
 
 			require.NoError(t, c.Cluster.KillProcesses(c.Context, devcluster.SiteEast, devcluster.SiteWest))
-			c.restartTogether(append(c.listNames(devcluster.RoleController), "east-1", "east-2", "west-1")...)
+			c.restartTogether(append(c.listNames(devcluster.RoleController), "east-1", "east-2", "east-3", "west-1", "west-3")...)
 			c.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ClusterVersion == uint32(version.Latest) })
 			c.requireExit(c.oldRelease, "west-2", tooOldText)
 			c.restartTogether("west-2")
