@@ -21,7 +21,7 @@ A restore had the same gap, and has the same check.
 
 ## Test
 
-`TestRevertAndRestoreKeepConcurrentDelete` in test/e2e/snapshots. `TestGuardSeesDeletesThatAreOnlyAppended` in test/sim.
+`TestRevertAndRestoreKeepConcurrentDelete` in test/e2e/snapshots.
 
 ## Cost
 

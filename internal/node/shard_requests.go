@@ -45,12 +45,6 @@ func (n *Node) ReadExpiryClock(shard base.ShardID) int64 {
 	return n.partition.ReadExpiryClock(shard)
 }
 
-// SubmitGuarded starts a write if guard admits it.
-func (n *Node) SubmitGuarded(guard *partition.ChangeGuard, request command.Request) {
-	n.readClock()
-	n.partition.SubmitGuarded(guard, request)
-}
-
 // ReadAtSnapshot calls use with a view of shard that holds snapshot. use must close the view.
 func (n *Node) ReadAtSnapshot(
 	shard base.ShardID, snapshot base.Snapshot, use func(*kv.Image) error, finish func(command.Code),

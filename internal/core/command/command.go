@@ -2,8 +2,6 @@
 package command
 
 import (
-	"slices"
-
 	"github.com/puvela/twinkv/internal/core/base"
 )
 
@@ -56,25 +54,6 @@ type Command struct {
 	// IsExpiration advances the shard's expiry clock and removes DueKeys. All other fields but Stamp are empty.
 	IsExpiration bool
 	DueKeys      []DueKey
-}
-
-// ListDeletedKeys returns the keys that c deletes if it is applied.
-func (c *Command) ListDeletedKeys() (keys [][]byte) {
-	writes := slices.Clip(c.Writes)
-	if c.Reapplication != nil {
-		for _, exported := range c.Reapplication.Writes {
-			writes = append(writes, exported.Write)
-		}
-	}
-	for _, write := range writes {
-		if write.Delete {
-			keys = append(keys, write.Key)
-		}
-	}
-	for _, due := range c.DueKeys {
-		keys = append(keys, due.Key)
-	}
-	return keys
 }
 
 // Condition requires that Key has Version. Version zero requires that Key is absent.

@@ -17,7 +17,6 @@ type leadership struct {
 	isRoutine, hasCountdown bool
 	requestQueues
 	thirdVoterState
-	deletionWatch deletionWatch
 	commitSampler commitSampler
 	backlogSample backlogSample
 	jobs          jobdriver.Shard

@@ -180,7 +180,6 @@ func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 	index, err := r.group.ProposeWithExactTime(data, r.partition.proposalTime)
 	if err == nil {
 		r.recordArrival(r.group.GetEpoch())
-		r.leadership.deletionWatch.observeCommand(data)
 	}
 	return index, err
 }

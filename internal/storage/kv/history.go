@@ -219,7 +219,6 @@ func (b *Batch) writeExpiringKey(handle *shardHandle, write *command.Write, vers
 func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
 	b.key = handle.appendDataKey(b.key[:0], key)
 	if value.version == 0 {
-		handle.deleteFreeEpoch = b.epoch + 1
 		b.writes.Delete(b.key)
 		return
 	}
@@ -289,9 +288,6 @@ func (b *Batch) readReplacedRecord(handle *shardHandle, userKey []byte) (engine.
 // recordEpochStart notes the version of the first command of an epoch, at which a consistent promotion divides the
 // retained versions from the removed ones.
 func (b *Batch) recordEpochStart(handle *shardHandle, version base.Version) {
-	if handle.deleteFreeEpoch == 0 {
-		handle.deleteFreeEpoch = handle.lastChangeEpoch + 1
-	}
 	if b.epoch > handle.lastChangeEpoch {
 		b.recordVersion(handle, version)
 		handle.listed = listedCommand{version: version}

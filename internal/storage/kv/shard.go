@@ -37,8 +37,6 @@ type shardRecord struct {
 	recentChanges []byte
 	// listed describes the end of the changes. It is not stored, and the zero value is always valid.
 	listed listedCommand
-	// No entry from deleteFreeEpoch on has deleted a key. It is not stored, and zero means unknown.
-	deleteFreeEpoch base.Epoch
 	// undoEpoch is that of the last undo command, and can have changes from before and after it. Only includePreUndoHistory sets it.
 	undoEpoch base.Epoch
 	// discarded holds the records that DiscardRange has removed. It is empty without FaultDiscarded.

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -30,33 +29,6 @@ func (s *Image) FindUnchangedItems(page []command.Item, epoch base.Epoch) ([]boo
 		return true, err
 	})
 	return isUnchanged, s.damage.observeError(s.record.Shard, err)
-}
-
-// MayHaveDeletedSince is false only if no applied entry of shard from the epoch first on has deleted a key. It does no
-// I/O, and is safe on any goroutine.
-func (s *Store) MayHaveDeletedSince(shard base.ShardID, first base.Epoch) bool {
-	epoch := s.getCommitted(shard).deleteFreeEpoch
-	return epoch == 0 || epoch > first
-}
-
-// FindChangedKeys returns those of keys that an entry from the epoch first on has written or deleted, each with whether
-// it exists now. It ignores the values of keys.
-func (s *Image) FindChangedKeys(first base.Epoch, keys map[string]bool) (isPresent map[string]bool, err error) {
-	isPresent = map[string]bool{}
-	current := pastReader{s.view, &s.record, base.MaxEpoch}
-	err = current.scanChanges(first, base.MaxEpoch, func(c change) {
-		if _, isListed := keys[string(c.key)]; isListed {
-			isPresent[string(c.key)] = false
-		}
-	})
-	for _, key := range slices.Sorted(maps.Keys(isPresent)) {
-		if err == nil {
-			var value storedValue
-			value, err = current.getValue([]byte(key))
-			isPresent[key] = value.version != 0
-		}
-	}
-	return isPresent, s.damage.observeError(s.record.Shard, err)
 }
 
 // GetExpiryClock returns the reading, in milliseconds, from which the TTL of each item of s counts.
