@@ -23,7 +23,10 @@ func TestRemovedLeaderAppendsNothingAfterBarrier(t *testing.T) {
 		require.Equal(t, base.StateID(2), c.getPointRecord(c.generation).completeBarrierID)
 		last := s.leaderB.GetGroup(s.shardB).GetLastID()
 		s.leaderB.Resume()
-		c.waitForResponse(c.StartAttempt(s.leaderB, c.NewPut(s.shardB, 0), nil))
+		for range 20 { // It refuses every request for the first heartbeat intervals after a pause.
+			c.waitForResponse(c.StartAttempt(s.leaderB, c.NewPut(s.shardB, 0), nil))
+			c.RunFor(timing.HeartbeatInterval / 2)
+		}
 		require.Equal(t, last, s.leaderB.GetGroup(s.shardB).GetLastID())
 	})
 }

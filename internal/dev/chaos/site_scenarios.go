@@ -30,6 +30,7 @@ func (t *trial) runCommandStep(arguments ...string) (output []byte, duration tim
 func (t *trial) rejoinSite(site string) {
 	t.makeRestart([]string{site})()
 	_, duration := t.runCommandStep("dr", "rejoin")
+	t.isRejoined = true
 	t.recordFigure("rejoin_seconds", (duration + t.waitForRecovery()).Seconds())
 }
 

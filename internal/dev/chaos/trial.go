@@ -41,8 +41,8 @@ type trial struct {
 	monitor   *monitor
 	// stoppedNames holds the processes that are expected not to run.
 	stoppedNames map[string]bool
-	// isPromoted is set once the secondary site is the only site.
-	isPromoted bool
+	// isPromoted is set once the secondary site has been promoted, and isRejoined once `dr rejoin` has run.
+	isPromoted, isRejoined bool
 	// cleanups run in reverse order.
 	cleanups []func() error
 	loads    []*load
@@ -259,7 +259,7 @@ func (t *trial) verifyLoads(occasion string) {
 func (t *trial) finishTrial() {
 	t.verifyLoads("at the end")
 	duration := t.runStep("compare the replicas", func(ctx context.Context) error {
-		_, err := t.cluster.RunCommand(ctx, "verify")
+		_, err := t.cluster.RunCommand(ctx, "verify", fmt.Sprint("--allow-single-site=", t.isPromoted && !t.isRejoined))
 		t.checkRequirement("the replicas of every shard have the same checksum", err == nil, "%s", describeError(err))
 		return nil
 	})
