@@ -69,6 +69,7 @@ func TestUninformedLeaderDoesNotPromoteRemovedLearner(t *testing.T) {
 		// A learns of the removal only after its restart. As the leader, it would remove L from the configuration.
 		reconnectA := c.Network.Block([]*Process{a}, c.GetControllers())
 		members := slices.Clone(a.GetGroup(0).GetConfig().Members)
+		defer c.Network.Block([]*Process{a, s}, []*Process{l})() // They would tell L of its removal.
 		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: l.Spec.Name, ConfirmDataLoss: ClusterName})
 		a.Kill()
 		reconnectA()
