@@ -225,6 +225,7 @@ func (g *globalFlags) connectBackupCluster(command *cobra.Command) (backup.Clust
 func (g *globalFlags) resolveBackupCluster(command *cobra.Command) (backup.Cluster, error) {
 	endpoints, err := g.resolveEndpoints()
 	return backup.Cluster{
+		PartSize:      g.environment.JobPartSize,
 		Dial:          endpoints.Dial,
 		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) { return g.fetchShardMap(ctx, endpoints) },
 		RecordEvent: func(ctx context.Context, detail string) (isRetryable bool, err error) {

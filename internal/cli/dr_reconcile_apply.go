@@ -60,7 +60,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addCoordinatorFlags(command, globals)
-	var options reconcile.ApplyOptions
+	options := reconcile.ApplyOptions{PartSize: globals.environment.JobPartSize}
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the conflicts and change no key")
 	command.Flags().BoolVar(&options.IgnoreMissingConditions, "ignore-missing-conditions", false,
 		"check only the written keys of transactions that cluster version 3 recorded without their conditions")

@@ -17,6 +17,8 @@ type Environment struct {
 	ConnectClient func(context.Context, client.Options) (*client.Client, error)
 	// FindSources locates the stores that `dr reconcile` and `dr import` read.
 	FindSources func(directories []string) ([]offline.Source, error)
+	// JobPartSize, unless it is zero, is the size of the parts that `restore`, `revert` and `dr reconcile apply` stage.
+	JobPartSize int
 }
 
 // systemEnvironment uses sockets and files.

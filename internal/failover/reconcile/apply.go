@@ -18,6 +18,8 @@ type ApplyOptions struct {
 	IgnoreMissingConditions bool
 	// WaitForRetry is the argument of failover.Coordinator.NewReapplier.
 	WaitForRetry func(failureCount int) bool
+	// PartSize, unless it is zero, makes each larger transaction a job with parts of that size.
+	PartSize int
 }
 
 // ApplySummary is the result of ApplyTransactions.
@@ -45,7 +47,7 @@ func ApplyTransactions(
 	if err != nil {
 		return summary, err
 	}
-	transactions = mergeEqualVersions(promoted.classifyTransactions(transactions))
+	transactions = setPartSize(mergeEqualVersions(promoted.classifyTransactions(transactions)), options.PartSize)
 	outlines, err := outlineExports(transactions, reapplier, promoted)
 	if err != nil {
 		return summary, err

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"iter"
 	"reflect"
 	"slices"
@@ -25,6 +26,8 @@ type Transaction struct {
 	isRetained bool
 	// withheldReason, unless it is empty, says why no run may apply the transaction now.
 	withheldReason Reason
+	// partSize is ApplyOptions.PartSize.
+	partSize int
 }
 
 // PieceSequence yields the Writes and Requests of one transaction, and stops after an error. It can be iterated
@@ -54,8 +57,23 @@ const (
 	minPartItemSize = minPartSize / 2000
 )
 
+// setPartSize returns transactions with the given partSize.
+func setPartSize(transactions TransactionSequence, partSize int) TransactionSequence {
+	return func(yield func(*Transaction, error) bool) {
+		transactions(func(t *Transaction, err error) bool {
+			if err == nil {
+				t.partSize = partSize
+			}
+			return yield(t, err)
+		})
+	}
+}
+
 // fitsOneCommand reports whether t is within the limits of one command.
 func (t *Transaction) fitsOneCommand() bool {
+	if t.partSize != 0 && t.estimateResidentSize() > t.partSize {
+		return false
+	}
 	return t.Pieces == nil && max(t.CountWrites(), len(t.Requests)) <= command.MaxOperationCount && len(t.Writes) <= command.MaxExportedWriteCount &&
 		(t.estimateResidentSize() <= command.MaxRequestSize || len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize)
 }
@@ -99,7 +117,7 @@ func (t *Transaction) listRewindRequests() []command.RequestRecord {
 func (t *Transaction) visitParts(visit func(part command.Reapplication, isLast bool) error) error {
 	part, partSize := t.makeHeader(), 0
 	reserveSize := func(size int) (err error) {
-		if partSize >= minPartSize {
+		if partSize >= cmp.Or(t.partSize, minPartSize) {
 			err = visit(part, false)
 			part, partSize = t.makeHeader(), 0
 		}

@@ -46,6 +46,8 @@ type Cluster struct {
 	Dial          func(address string) (*grpc.ClientConn, error)
 	// RecordEvent appends to the cluster's audit log, which needs the operator role.
 	RecordEvent func(ctx context.Context, detail string) (isRetryable bool, err error)
+	// PartSize replaces defaultPartSize for the jobs of a restore or a revert, unless it is zero.
+	PartSize int
 }
 
 // nodeCaller sends calls of the Backup service to the nodes of a shard.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -13,9 +14,9 @@ import (
 )
 
 const (
-	// A part ends with the item that reaches maxPartSize. Each item counts as at least minItemSize.
-	maxPartSize = 256 << 10
-	minItemSize = maxPartSize / 1000
+	// A part ends with the item that reaches defaultPartSize. Each item counts as at least minItemSize.
+	defaultPartSize = 256 << 10
+	minItemSize     = defaultPartSize / 1000
 	// maxPendingSize bounds the unsent parts of all partStagers together.
 	maxPendingSize = 256 << 20
 	// maxCallsPerStager bounds the shards that one partStager sends to at once.
@@ -43,7 +44,7 @@ func (j *rewindJob) newStager(limiter *rate.Limiter, comparedEpoch base.Epoch, g
 	shardCount := max(len(j.shards)/groupCount, 1)
 	return &partStager{
 		job: j, limiter: limiter, comparedEpoch: comparedEpoch, pending: map[int]*pendingParts{},
-		maxSize: min(shardCount*maxPartSize, maxPendingSize/min(groupCount, j.nodes.options.Concurrency)),
+		maxSize: min(shardCount*defaultPartSize, maxPendingSize/min(groupCount, j.nodes.options.Concurrency)),
 	}
 }
 
@@ -70,12 +71,12 @@ func (s *partStager) addSupersededRange(ctx context.Context, shard int, supersed
 }
 
 func (s *partStager) addItem(ctx context.Context, shard, size int, extendPart func(*command.RewindPart)) error {
-	pending := s.pending[shard]
+	pending, partSize := s.pending[shard], cmp.Or(s.job.nodes.PartSize, defaultPartSize)
 	if pending == nil {
-		pending = &pendingParts{lastSize: maxPartSize}
+		pending = &pendingParts{lastSize: partSize}
 		s.pending[shard] = pending
 	}
-	if pending.lastSize >= maxPartSize {
+	if pending.lastSize >= partSize {
 		pending.parts, pending.lastSize = append(pending.parts, command.RewindPart{ComparedEpoch: s.comparedEpoch}), 0
 	}
 	extendPart(&pending.parts[len(pending.parts)-1])
