@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/arbiterclient"
 	"github.com/puvela/twinkv/internal/controller/consensus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/leader"
@@ -30,7 +31,7 @@ type Options struct {
 	Self        topology.Node
 	ClusterName string
 	// CallArbiter is used only while the settings name an arbiter.
-	CallArbiter leader.ArbiterCaller
+	CallArbiter arbiterclient.Caller
 	// Versions defaults to the range of this binary.
 	Versions version.Range
 	Logger   *slog.Logger

@@ -2,7 +2,9 @@
 //
 //	metadata       the replicated state, and how a change applies to it
 //	consensus      the Raft group that replicates it: log, bootstrap, elections and lease rounds
-//	leader         what to change next, and the sessions with the storage nodes
+//	session        the last report of each storage node
+//	admission      which process and disk represent each node
+//	leader         what to change next
 //	clusterstatus  the status document, as a function of what the leader knows
 //
 // Steady-state traffic and CPU time are proportional to the number of nodes, and independent of the number of shards.
@@ -23,6 +25,6 @@
 //     without any controller.
 //  2. node/agent offers the topology of that generation to the controllers (promotion.go).
 //  3. controller/consensus creates a new group from it, and elects a leader (bootstrap.go).
-//  4. controller/leader admits the nodes (admission.go), commits and amends the verdict (promotion_record.go), places
+//  4. controller/leader admits the nodes (package admission), commits and amends the verdict (promotion_record.go), places
 //     the shards of late nodes (readmission.go), and lets the former primary site rejoin (rejoin.go).
 package controller

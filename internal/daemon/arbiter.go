@@ -10,7 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/arbiter"
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
-	"github.com/puvela/twinkv/internal/controller/leader"
+	"github.com/puvela/twinkv/internal/controller/arbiterclient"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/arbiterrpc"
@@ -58,7 +58,7 @@ func RunArbiter(ctx context.Context, p *Process) error {
 }
 
 // makeArbiterCaller returns the means by which the controller on machineLoop reaches the arbiter.
-func (p *Process) makeArbiterCaller(machineLoop *loop.Loop) leader.ArbiterCaller {
+func (p *Process) makeArbiterCaller(machineLoop *loop.Loop) arbiterclient.Caller {
 	endpoints := p.getEndpoints()
 	return func(address string, request *arbiterpb.Request, done func(*arbiterpb.State, error)) {
 		go func() {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/audit"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -53,7 +54,7 @@ func (q *operationQueue) finishFirst(now env.Instant) {
 // ReceiveAdminRequest answers a query that a storage node has forwarded, or queues an operation. It ignores the
 // request, which the node resends, until every running node has had the time to report.
 func (l *Leader) ReceiveAdminRequest(now env.Instant, from base.NodeID, message *controlpb.AdminRequest) {
-	l.now = now
+	l.setNow(now)
 	if now.Sub(l.readyAt) < timing.ReportInterval {
 		return
 	}
@@ -110,12 +111,12 @@ func (l *Leader) decideOperation() *controlpb.Change {
 			return nil
 		}
 		backupEvent, _ := next.request.(*twinkvv1.RecordBackupEventRequest)
-		if isAccessCovered(l.state.Stored.Audit, l.environment.GetWallTime(), next.actor, backupEvent.GetDetail()) {
+		if audit.IsAccessCovered(l.state.Stored.Audit, l.environment.GetWallTime(), next.actor, backupEvent.GetDetail()) {
 			change = nil
 		}
 		next.response = &twinkvv1.OperationResponse{Changed: change != nil, Detail: detail}
 		if change != nil {
-			event := l.makeEvent(controlpb.EventOperator, next.actor, detail)
+			event := l.audit.MakeEvent(controlpb.EventOperator, next.actor, detail)
 			l.recordRecovery(change, next.request, event)
 			change.Events = append(change.Events, event)
 			return change
@@ -136,8 +137,7 @@ func (l *Leader) finishOperation() {
 	done := queue.waiting[0]
 	queue.finishFirst(l.now)
 	if _, isConfirmation := done.request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
-		l.group.ConfirmGeneration()
-		l.hasOperatorConfirmation, l.confirmedAt = true, l.now
+		l.gate.ColdStart.RecordConfirmation()
 	}
 	if placement, isPlacement := done.request.(*twinkvv1.PlaceShardsRequest); isPlacement &&
 		len(placement.LateNodes) == 0 {

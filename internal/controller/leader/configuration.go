@@ -23,8 +23,8 @@ func (l *Leader) findConfiguration(node *topology.Node) *controlpb.ProcessConfig
 		if peer := l.group.GetPeer(node.ID); l.isCurrentController(peer) {
 			return peer.Message.Configuration
 		}
-	} else if s := l.getSession(node.ID); s.isAdmitted && l.isFresh(s) {
-		return s.report.Configuration
+	} else if s := l.sessions.Get(node.ID); s.IsAdmitted && l.sessions.IsFresh(s) {
+		return s.Report.Configuration
 	}
 	return nil
 }
@@ -49,7 +49,7 @@ func (l *Leader) decideRelocations() *controlpb.Change {
 		if listed.ID != node.ID || !drift.IsRelocated(&listed, l.state.Topology) {
 			continue
 		}
-		l.addEvent(change, controlpb.EventNode, "%s started at new addresses, with peer address %s",
+		l.audit.AddEvent(change, controlpb.EventNode, "%s started at new addresses, with peer address %s",
 			node.Name, spec.PeerAddress)
 		node.Addresses = listed.Addresses
 		record := proto.CloneOf(l.state.FindRecord(node.ID))

@@ -3,6 +3,7 @@ package leader
 import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -42,27 +43,27 @@ func (l *Leader) publishChanges() {
 	}
 	if current.promotion != l.published.promotion {
 		l.summary = nil
-		for _, s := range l.iterateStorageNodes {
-			s.summarySentAt = 0
+		for _, s := range l.sessions.IterateStorageNodes {
+			s.SummarySentAt = 0
 		}
 	}
 	isActivation := current.activeID != l.published.activeID && l.published.activeID != 0
 	if isActivation {
 		l.propagation = propagation{activatedAt: l.now, lastAt: l.now, pending: map[base.NodeID]bool{}}
 	}
-	isFloorPushDue := l.takeFloorChange()
-	for node, s := range l.iterateStorageNodes {
-		hasNewAdmission := s.admissionPushed != state.FindRecord(node.ID).AdmissionCount
+	isFloorPushDue := l.floor.TakeFloorChange()
+	for node, s := range l.sessions.IterateStorageNodes {
+		hasNewAdmission := s.AdmissionPushed != state.FindRecord(node.ID).AdmissionCount
 		switch {
-		case !l.isFresh(s):
+		case !l.sessions.IsFresh(s):
 			l.refreshAdmitted(node, s)
 			l.pollNode(node, s)
-		case current != l.published || hasNewAdmission || l.isWitnessPushDue(node, s) || isFloorPushDue:
+		case current != l.published || hasNewAdmission || l.gate.IsWitnessPushDue(node, s) || isFloorPushDue:
 			l.refreshAdmitted(node, s)
-			if isActivation && l.isUp(s) {
+			if isActivation && l.sessions.IsUp(s) {
 				l.propagation.pending[node.ID] = true
 			}
-			l.sendDirective(node, &controlpb.Directive{}, s.header.Incarnation)
+			l.sendDirective(node, &controlpb.Directive{}, s.Header.Incarnation)
 		}
 	}
 	if current != l.published {
@@ -70,10 +71,10 @@ func (l *Leader) publishChanges() {
 	}
 }
 
-func (l *Leader) pollNode(node *topology.Node, s *session) {
+func (l *Leader) pollNode(node *topology.Node, s *session.Session) {
 	delete(l.propagation.pending, node.ID)
-	if s.polledAt == 0 || l.now.Sub(s.polledAt) >= timing.ReportPollInterval {
-		s.polledAt = l.now
+	if s.PolledAt == 0 || l.now.Sub(s.PolledAt) >= timing.ReportPollInterval {
+		s.PolledAt = l.now
 		poll := &controlpb.Directive{Term: uint64(l.proposer.GetTerm())}
 		l.options.SendEnvelope(node.ID, &controlpb.Envelope{Directive: poll})
 	}
@@ -81,31 +82,31 @@ func (l *Leader) pollNode(node *topology.Node, s *session) {
 
 // sendDirective completes directive with all that the node's process lacks, and sends it.
 func (l *Leader) sendDirective(node *topology.Node, directive *controlpb.Directive, incarnation base.IncarnationID) {
-	s := l.getSession(node.ID)
-	if incarnation != s.header.Incarnation {
+	s := l.sessions.Get(node.ID)
+	if incarnation != s.Header.Incarnation {
 		return
 	}
 	directive.Term, directive.Incarnation = uint64(l.proposer.GetTerm()), uint64(incarnation)
-	directive.ConditionsVersion, directive.SentInstant = s.conditions.GetVersion(), int64(l.now)
+	directive.ConditionsVersion, directive.SentInstant = s.Conditions.GetVersion(), int64(l.now)
 	l.addModeProgress(directive)
-	s.admissionPushed = l.state.FindRecord(node.ID).AdmissionCount
-	if s.summarySentAt == 0 || l.now.Sub(s.summarySentAt) >= timing.SummaryInterval {
-		directive.Summary, s.summarySentAt = l.getSummary(), l.now
+	s.AdmissionPushed = l.state.FindRecord(node.ID).AdmissionCount
+	if s.SummarySentAt == 0 || l.now.Sub(s.SummarySentAt) >= timing.SummaryInterval {
+		directive.Summary, s.SummarySentAt = l.getSummary(), l.now
 	}
-	if l.addAdmission(node, s, directive) {
+	if l.gate.AddAdmission(node, s, directive, l.readyAt) {
 		l.addUpdates(node, s, directive)
-		directive.Disk = l.makeDiskDirective(node, s)
+		directive.Disk = l.gate.MakeDiskDirective(node, s)
 	}
 	l.options.SendEnvelope(node.ID, &controlpb.Envelope{Directive: directive})
 }
 
-func (l *Leader) addUpdates(node *topology.Node, s *session, directive *controlpb.Directive) {
-	state, report := l.state, s.report
+func (l *Leader) addUpdates(node *topology.Node, s *session.Session, directive *controlpb.Directive) {
+	state, report := l.state, s.Report
 	version := state.Topology.Version
-	isResendDue := s.topologySentAt == 0 || l.now.Sub(s.topologySentAt) >= timing.TopologyResendInterval
-	if report.TopologyVersion < version && (s.topologySent < version || isResendDue) {
+	isResendDue := s.TopologySentAt == 0 || l.now.Sub(s.TopologySentAt) >= timing.TopologyResendInterval
+	if report.TopologyVersion < version && (s.TopologySent < version || isResendDue) {
 		directive.Topology = state.GetTopologyUpdate(report.TopologyVersion)
-		s.topologySent, s.topologySentAt = version, l.now
+		s.TopologySent, s.TopologySentAt = version, l.now
 	}
 	if report.SettingsVersion < state.Stored.SettingsVersion {
 		directive.Settings, directive.SettingsVersion = state.Stored.Settings, state.Stored.SettingsVersion
@@ -120,10 +121,9 @@ func (l *Leader) addUpdates(node *topology.Node, s *session, directive *controlp
 			directive.OtherSiteSet = metadata.EncodeNodeSet(otherSet)
 		}
 	}
-	if s.recoveredID == state.Mode.ActiveID {
-		directive.RecoveredCount = s.recoveredCount
+	if s.RecoveredID == state.Mode.ActiveID {
+		directive.RecoveredCount = s.RecoveredCount
 	}
-	l.addFloor(node, s, directive)
-	directive.CatchUpBudget, s.sentCatchUpBudget = s.catchUpBudget, s.catchUpBudget
-	directive.ProtectedCatchUpRate = s.protectedCatchUpRate
+	l.floor.AddFloor(node, s, directive)
+	l.linkBudget.AddShare(node.ID, directive)
 }

@@ -29,8 +29,8 @@ func (l *Leader) finalizeUpgrade(request *twinkvv1.FinalizeUpgradeRequest) (*con
 // findUnstoredVersion is findCompletionBlocker for a finalization.
 func (l *Leader) findUnstoredVersion(request *twinkvv1.FinalizeUpgradeRequest) string {
 	hasStoredVersion := func(id base.NodeID) bool {
-		s := l.getSession(id)
-		return s.isAdmitted && s.report.StoredClusterVersion >= uint32(l.state.Topology.ClusterVersion)
+		s := l.sessions.Get(id)
+		return s.IsAdmitted && s.Report.StoredClusterVersion >= uint32(l.state.Topology.ClusterVersion)
 	}
 	// A promotion reads a majority of a set.
 	for site, set := range l.state.Mode.Sets {
@@ -40,7 +40,7 @@ func (l *Leader) findUnstoredVersion(request *twinkvv1.FinalizeUpgradeRequest) s
 		}
 	}
 	for _, node := range l.state.Topology.Nodes {
-		if node.Role == topology.RoleStorage && l.isUp(l.getSession(node.ID)) && !hasStoredVersion(node.ID) {
+		if node.Role == topology.RoleStorage && l.sessions.IsUp(l.sessions.Get(node.ID)) && !hasStoredVersion(node.ID) {
 			return node.Name + " has not stored it, and refuses the recovery and bulk commands; check that node"
 		}
 	}

@@ -21,7 +21,7 @@ func (l *Leader) forceAsync(clusterName string) (*controlpb.Change, string, erro
 			clusterName, l.options.ClusterName)
 	case next.ActiveID == id:
 		return nil, "the mode is already async", nil
-	case l.getArbiterSession().reply.IsFenced:
+	case l.arbiter.GetReply(l.now).IsFenced:
 		return nil, "", status.Error(codes.FailedPrecondition,
 			"the arbiter has fenced this generation; run `twinkv dr promote` in the secondary site")
 	case next.ForcedID == id:

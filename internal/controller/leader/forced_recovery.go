@@ -24,7 +24,7 @@ func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*cont
 	}
 	change := &controlpb.Change{Promotion: l.clonePromotionState()}
 	isRunning := func(id base.NodeID) bool {
-		return id != 0 && l.isUp(l.getSession(id)) && !l.state.FindRecord(id).Retired
+		return id != 0 && l.sessions.IsUp(l.sessions.Get(id)) && !l.state.FindRecord(id).Retired
 	}
 	var moves []placement.Move
 	for _, log := range logs {

@@ -8,7 +8,7 @@ func (l *Leader) FinalizeAfterFullStop() {
 		return
 	}
 	change := &controlpb.Change{ClusterVersion: uint32(l.options.Drift.GetSupportedVersions().Max)}
-	l.addEvent(change, controlpb.EventOperator, "raised the cluster version from %d to %d after a full stop",
+	l.audit.AddEvent(change, controlpb.EventOperator, "raised the cluster version from %d to %d after a full stop",
 		l.state.Topology.ClusterVersion, change.ClusterVersion)
 	l.proposer.Propose(change)
 }

@@ -4,14 +4,19 @@ import (
 	"log/slog"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/admission"
+	"github.com/puvela/twinkv/internal/controller/arbiterclient"
+	"github.com/puvela/twinkv/internal/controller/audit"
 	"github.com/puvela/twinkv/internal/controller/clusterstatus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/floor"
+	"github.com/puvela/twinkv/internal/controller/linkbudget"
 	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -33,15 +38,16 @@ type Leader struct {
 	appliedIndex base.LogIndex
 	// isDecisionDue asks for a decision before the next tick.
 	isDecisionDue bool
-	// hasOperatorConfirmation is set from `dr confirm-no-promotion` until a storage node of this site is admitted.
-	hasOperatorConfirmation bool
-	confirmedAt             env.Instant
 
-	sessions    map[base.NodeID]*session
+	sessions   *session.Table
+	audit      *audit.Recorder
+	gate       *admission.Gate
+	arbiter    *arbiterclient.Client
+	floor      *floor.Tracker
+	linkBudget *linkbudget.Allocator
+
 	published   publication
 	propagation propagation
-	// arbiter is accessed through getArbiterSession.
-	arbiter *arbiterSession
 
 	// The volatile state of the deciders.
 	grantor     *mode.Grantor
@@ -49,15 +55,10 @@ type Leader struct {
 	operations  operationQueue
 	movePlanner movePlanner
 	switchover  switchoverProgress
-	backlog     budget.BacklogTrend
-	// laggingRates is indexed by the site that pulls.
-	laggingRates [base.SiteCount]budget.MovingAverage
-	lateNodes    offerTable
+	lateNodes   offerTable
 	// receivedRecord merges the promotion records that nodes have sent since the last decision.
 	receivedRecord *controlpb.PromotionRecord
 	receivedPlan   []byte
-	// witnessesCommittedAt is the last periodic commit of the sessions' witnesses.
-	witnessesCommittedAt env.Instant
 	// nextRelocationAt is the earliest time at which new addresses may be recorded.
 	nextRelocationAt env.Instant
 	// promotionReadyAt is the last time that the secondary site was found ready for a promotion.
@@ -67,19 +68,35 @@ type Leader struct {
 	clusterAlarms alarm.Set
 	statusBuilder clusterstatus.Builder
 	// summary caches the result of getSummary, or is nil.
-	summary           *twinkvv1.Status
-	secondarySnapshot secondarySnapshot
+	summary *twinkvv1.Status
 }
 
 // New returns the Leader of a term that has begun at now. state must remain the applied state for the whole term.
 func New(now env.Instant, state *metadata.State, proposer Proposer, group Group, options Options) *Leader {
 	grantor := group.GetGrantor()
-	return &Leader{
+	l := &Leader{
 		options: options, environment: options.Environment, logger: options.Logger,
-		state: state, proposer: proposer, group: group, now: now, witnessesCommittedAt: now,
+		state: state, proposer: proposer, group: group, now: now,
 		grantor: grantor, modeMachine: mode.NewMachine(now, options.Self.Site, len(state.Topology.Layouts), grantor),
-		sessions: map[base.NodeID]*session{},
+		sessions: session.NewTable(state, now), audit: audit.NewRecorder(state, options.Environment),
 	}
+	l.arbiter = arbiterclient.NewClient(state, options.Environment, options.CallArbiter, func() { l.isDecisionDue = true })
+	l.floor, l.linkBudget = floor.NewTracker(state, l.sessions), linkbudget.NewAllocator(state, l.sessions)
+	l.gate = admission.NewGate(admission.Options{
+		ClusterName: options.ClusterName, Site: options.Self.Site, Term: proposer.GetTerm(), State: state, Sessions: l.sessions,
+		Audit: l.audit, Alarms: &l.clusterAlarms, Group: group, Arbiter: l.arbiter, Host: l,
+	})
+	return l
+}
+
+func (l *Leader) setNow(now env.Instant) {
+	l.now = now
+	l.sessions.SetNow(now)
+}
+
+// GetControllerChallenge is admission.Gate.GetControllerChallenge.
+func (l *Leader) GetControllerChallenge(id base.NodeID) uint64 {
+	return l.gate.GetControllerChallenge(id)
 }
 
 // IsReady reports whether l still leads, and has applied all that earlier leaders committed. Until then only Resume
@@ -100,7 +117,7 @@ func (l *Leader) Resume(now env.Instant) { l.modeMachine.Resume(now) }
 
 // ObserveApplied publishes the changes that have been applied since its last call.
 func (l *Leader) ObserveApplied(now env.Instant) {
-	l.now = now
+	l.setNow(now)
 	applied := l.proposer.GetAppliedIndex()
 	if applied == l.appliedIndex {
 		return
@@ -125,7 +142,7 @@ func (l *Leader) ObserveApplied(now env.Instant) {
 // Advance proposes the next change and grants leases. isTick is set once per timing.TickInterval. It returns when to
 // call it again, if that is before the next tick.
 func (l *Leader) Advance(now env.Instant, isTick bool) env.Instant {
-	l.now = now
+	l.setNow(now)
 	l.isDecisionDue = l.isDecisionDue || now >= l.modeMachine.GetNextDecision()
 	if isTick {
 		l.runTimers()
@@ -140,7 +157,7 @@ func (l *Leader) Advance(now env.Instant, isTick bool) env.Instant {
 		l.publishChanges()
 	}
 	l.sendLeaseGrants()
-	l.pollArbiter()
+	l.arbiter.Poll(l.now, l.modeMachine.GetPreparedID())
 	if next := l.modeMachine.GetNextDecision(); next > now {
 		return next
 	}
@@ -149,14 +166,14 @@ func (l *Leader) Advance(now env.Instant, isTick bool) env.Instant {
 
 // runTimers does the periodic work that needs no change of the replicated state.
 func (l *Leader) runTimers() {
-	l.tryConfirmGeneration()
+	l.gate.ColdStart.TryConfirmGeneration()
 	if l.grantor.GetRound()%uint64(timing.ReportInterval/timing.TickInterval) == 0 {
 		l.summary = nil
-		l.divideBudget()
+		l.linkBudget.DivideBudget()
 		l.updateLeaseAlarm()
-		l.updateArbiterAlarm()
+		l.arbiter.UpdateAlarm(l.now, &l.clusterAlarms)
 		l.updatePromotionAlarm()
-		l.sampleBacklog()
+		l.linkBudget.SampleBacklog()
 	}
 }
 
@@ -164,8 +181,8 @@ func (l *Leader) runTimers() {
 func (l *Leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
 		l.decideFence, l.decideMode, l.decideLosses, l.decidePromotionRecord, l.decideImports,
-		l.decideOperation, l.decideAdmissions, l.decideRelocations, l.decideRemovedStates, l.decideRetirements,
-		l.decideSwitchover, l.decideMoves, l.decideWitnesses,
+		l.decideOperation, l.gate.DecideAdmissions, l.decideRelocations, l.decideRemovedStates, l.gate.DecideRetirements,
+		l.decideSwitchover, l.decideMoves, l.gate.DecideWitnesses,
 	}
 	if l.state.IsFenced() {
 		deciders = []func() *controlpb.Change{l.decideOperation}

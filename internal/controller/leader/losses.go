@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,9 +30,9 @@ func (l *Leader) observeLosses() losses.Ledger {
 		return ledger
 	}
 	ledger = ledger.SetVerdict(generation, failover.DescribeLoss(record))
-	for _, s := range l.iterateStorageNodes {
-		if l.isFromFencedGeneration(&s.header) {
-			ledger = ledger.AddReturnedStore(generation, offline.Fingerprint(s.report.Disk.GetFingerprint()))
+	for _, s := range l.sessions.IterateStorageNodes {
+		if l.isFromFencedGeneration(&s.Header) {
+			ledger = ledger.AddReturnedStore(generation, offline.Fingerprint(s.Report.Disk.GetFingerprint()))
 		}
 	}
 	if proof := l.findEmptyExport(record); proof != nil {
@@ -51,7 +50,7 @@ func (l *Leader) findEmptyExport(record *controlpb.PromotionRecord) *twinkvv1.Re
 	verdict := failover.DescribeLoss(record)
 	proof := &twinkvv1.RecordExportRequest{Generation: l.state.Stored.Generation, Revision: verdict.Revision, Complete: true}
 	for _, s := range sessions {
-		proof.StoreFingerprints = append(proof.StoreFingerprints, s.report.Disk.GetFingerprint())
+		proof.StoreFingerprints = append(proof.StoreFingerprints, s.Report.Disk.GetFingerprint())
 	}
 	return proof
 }
@@ -92,13 +91,6 @@ func (l *Leader) makeLossChange(next losses.Ledger) *controlpb.Change {
 		return nil
 	}
 	return &controlpb.Change{Losses: next.Encode()}
-}
-
-// mergeLosses adds the recoveries of earlier generations that only a rejoining controller knows to change.
-func (l *Leader) mergeLosses(change *controlpb.Change, returned losses.Ledger) {
-	if l.state.Stored.Losses != nil {
-		change.Losses = losses.Decode(cmp.Or(change.Losses, l.state.Stored.Losses)).Merge(returned.SelectBefore(l.state.Stored.Generation)).Encode()
-	}
 }
 
 // recordRecovery opens an entry in change if request, whose audit event is event, permits the loss of writes.

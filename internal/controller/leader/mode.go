@@ -18,7 +18,7 @@ func (l *Leader) decideMode() *controlpb.Change {
 	}
 	change := &controlpb.Change{Mode: metadata.EncodeMode(next)}
 	if next.ActiveID != l.state.Mode.ActiveID {
-		event := l.makeEvent(controlpb.EventMode, metadata.ControllerActor, cause)
+		event := l.audit.MakeEvent(controlpb.EventMode, metadata.ControllerActor, cause)
 		event.StateId, event.Mode = uint64(next.ActiveID), next.ActiveID.GetMode().String()
 		change.Events = append(change.Events, event)
 	}
@@ -31,7 +31,7 @@ func (l *Leader) makeModeInput() *mode.Input {
 	input := &mode.Input{
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
-		Arbiter:      l.getArbiterSession().reply,
+		Arbiter:      l.arbiter.GetReply(l.now),
 		LaggingCount: l.countLaggingShards(),
 	}
 	roles := l.state.Stored.Roles
@@ -66,8 +66,8 @@ func (l *Leader) makeModeInput() *mode.Input {
 // countLaggingShards returns the number of shards that no leader reports as current in both sites.
 func (l *Leader) countLaggingShards() int {
 	shardCount, servingCount, laggingCount := len(l.state.Topology.Layouts), 0, 0
-	for _, s := range l.iterateStorageNodes {
-		if load := s.report.Load; l.isUp(s) {
+	for _, s := range l.sessions.IterateStorageNodes {
+		if load := s.Report.Load; l.sessions.IsUp(s) {
 			servingCount += int(load.GetServingCount())
 			// A leader that does not serve may have been deposed. Otherwise its shard is absent from servingCount.
 			idleCount := int(load.GetLeaderCount()) - int(load.GetServingCount())
@@ -86,24 +86,24 @@ func (l *Leader) mayHaveForgottenAsyncWrites() bool {
 // checkNodeReplaced reports whether the removed node id can append no write. It may have heard neither of its removal,
 // nor of the leaders that have deposed it. But it needs recent echoes, which no node with the current topology sends it.
 func (l *Leader) checkNodeReplaced(id base.NodeID) bool {
-	removed := l.getSession(id)
-	if removed.replacedAt == 0 && l.areShardsIndependentOf(id) {
-		removed.replacedAt = l.now
+	removed := l.sessions.Get(id)
+	if removed.ReplacedAt == 0 && l.areShardsIndependentOf(id) {
+		removed.ReplacedAt = l.now
 	}
-	return removed.replacedAt != 0 && l.now.Sub(removed.replacedAt) >= timing.RemovedLeaderTimeout
+	return removed.ReplacedAt != 0 && l.now.Sub(removed.ReplacedAt) >= timing.RemovedLeaderTimeout
 }
 
 // areShardsIndependentOf reports whether every shard has committed a configuration without the removed node id, and all
 // its members know of the removal.
 func (l *Leader) areShardsIndependentOf(id base.NodeID) bool {
 	current, servingCount := l.state.Topology, 0
-	for node, s := range l.iterateStorageNodes {
-		isInformed := s.report.GetTopologyVersion() == current.Version
+	for node, s := range l.sessions.IterateStorageNodes {
+		isInformed := s.Report.GetTopologyVersion() == current.Version
 		if !isInformed && l.isAssigned(node.ID) {
 			return false
 		}
-		if isInformed && l.isUp(s) && s.report.Load.GetUnsettledCount() == 0 {
-			servingCount += int(s.report.Load.GetServingCount())
+		if isInformed && l.sessions.IsUp(s) && s.Report.Load.GetUnsettledCount() == 0 {
+			servingCount += int(s.Report.Load.GetServingCount())
 		}
 	}
 	return servingCount == len(current.Layouts) && !l.isAssigned(id)

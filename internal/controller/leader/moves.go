@@ -62,10 +62,10 @@ func encodeMoves(moves []placement.Move) *controlpb.LayoutChanges {
 
 // countUpNodes counts the storage nodes of site that are not removed, and those of them that are up.
 func (l *Leader) countUpNodes(site base.SiteID) (upCount, count int) {
-	for node, s := range l.iterateStorageNodes {
+	for node, s := range l.sessions.IterateStorageNodes {
 		if node.Site == site {
 			count++
-			if l.isUp(s) {
+			if l.sessions.IsUp(s) {
 				upCount++
 			}
 		}
@@ -86,14 +86,14 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		if node.Role != topology.RoleStorage {
 			continue
 		}
-		s, isRetired := l.getSession(node.ID), l.state.Stored.Nodes[index].Retired || node.State == topology.NodeRemoved
-		if l.isUp(s) || isSiteDown[node.Site] {
-			s.upAt = l.now
+		s, isRetired := l.sessions.Get(node.ID), l.state.Stored.Nodes[index].Retired || node.State == topology.NodeRemoved
+		if l.sessions.IsUp(s) || isSiteDown[node.Site] {
+			s.UpAt = l.now
 		}
-		load := s.report.Load
+		load := s.Report.Load
 		nodes = append(nodes, placement.Node{
-			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.isUp(s), IsRetired: isRetired, IsSlow: load.GetSlow(),
-			IsLeaving:    node.State != topology.NodeActive || isRetired || l.now.Sub(s.upAt) >= repairDelays[node.Site],
+			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.sessions.IsUp(s), IsRetired: isRetired, IsSlow: load.GetSlow(),
+			IsLeaving:    node.State != topology.NodeActive || isRetired || l.now.Sub(s.UpAt) >= repairDelays[node.Site],
 			IsImporting:  !isRetired && l.isImportTarget(&node),
 			CurrentCount: int(load.GetReplicaCount()) - int(load.GetTemporaryCount()) - int(load.GetCatchUpCount()),
 		})
@@ -104,9 +104,9 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 // collectServedShards returns, for each shard, whether a node that is up serves it as its leader.
 func (l *Leader) collectServedShards() []bool {
 	servedByShard := make([]bool, len(l.state.Topology.Layouts))
-	for _, s := range l.iterateStorageNodes {
-		if l.isUp(s) {
-			for shard := range iterateConditions(s.conditions, len(servedByShard)) {
+	for _, s := range l.sessions.IterateStorageNodes {
+		if l.sessions.IsUp(s) {
+			for shard := range iterateConditions(s.Conditions, len(servedByShard)) {
 				servedByShard[shard] = true
 			}
 		}
@@ -117,9 +117,9 @@ func (l *Leader) collectServedShards() []bool {
 // getRepairDelay returns how long a node of site is down before its replicas are rebuilt elsewhere.
 func (l *Leader) getRepairDelay(site base.SiteID) time.Duration {
 	delay, hasSingleSiteData := l.state.Settings.RepairAfter, l.state.Mode.ActiveID.GetMode() != base.ModeSync
-	for node, s := range l.iterateStorageNodes {
+	for node, s := range l.sessions.IterateStorageNodes {
 		// A leader in the other site that reaches no copy in this one.
-		hasSingleSiteData = hasSingleSiteData || node.Site != site && l.isUp(s) && s.report.Load.GetUnconfirmedCount() > 0
+		hasSingleSiteData = hasSingleSiteData || node.Site != site && l.sessions.IsUp(s) && s.Report.Load.GetUnconfirmedCount() > 0
 	}
 	if site == l.state.Topology.PrimarySite && hasSingleSiteData {
 		delay = min(delay, timing.SingleSiteRepairDelay)
@@ -160,7 +160,7 @@ func (l *Leader) decideMoves() *controlpb.Change {
 	change := &controlpb.Change{Layouts: encodeMoves(plan.Moves)}
 	if plan.RepairCount > 0 && !m.repair.isAudited {
 		m.repair.isAudited = true
-		l.addEvent(change, controlpb.EventNode, "started to rebuild %d replicas on other nodes", plan.RepairCount)
+		l.audit.AddEvent(change, controlpb.EventNode, "started to rebuild %d replicas on other nodes", plan.RepairCount)
 	}
 	return change
 }
@@ -178,7 +178,7 @@ func (l *Leader) decideSecondaryReplicas() *controlpb.Change {
 		return nil
 	}
 	nodes := slices.DeleteFunc(slices.Clone(current.Nodes), func(node topology.Node) bool {
-		return node.Site != current.PrimarySite && !l.isUp(l.getSession(node.ID))
+		return node.Site != current.PrimarySite && !l.sessions.IsUp(l.sessions.Get(node.ID))
 	})
 	moves := placement.FillSecondary(current.Layouts, nodes, current.PrimarySite, int(l.state.Stored.ScatterWidth))
 	if len(moves) == 0 {
@@ -187,6 +187,6 @@ func (l *Leader) decideSecondaryReplicas() *controlpb.Change {
 	}
 	formerLayouts, _ := controlpb.UnpackLayouts(l.state.Stored.FormerLayouts) // Without them, more data is copied.
 	placement.RestoreFormerNodes(moves, formerLayouts, placement.ListStorageNodes(nodes, current.PrimarySite.GetOther()))
-	return l.addEvent(&controlpb.Change{Layouts: encodeMoves(moves)}, controlpb.EventNode,
+	return l.audit.AddEvent(&controlpb.Change{Layouts: encodeMoves(moves)}, controlpb.EventNode,
 		"placed %d shards on %d nodes of site %s", len(moves), upCount, current.SiteNames[current.PrimarySite.GetOther()])
 }

@@ -199,12 +199,12 @@ func (l *Leader) isAssigned(id base.NodeID) bool {
 }
 
 func (l *Leader) checkStorageRemoval(node *topology.Node, confirmation string) error {
-	s := l.getSession(node.ID)
-	if l.isUp(s) {
+	s := l.sessions.Get(node.ID)
+	if l.sessions.IsUp(s) {
 		if l.isImportTarget(node) {
 			return newImportTargetRefusal(node)
 		}
-		if count := s.report.Load.GetReplicaCount(); l.isAssigned(node.ID) || count > 0 {
+		if count := s.Report.Load.GetReplicaCount(); l.isAssigned(node.ID) || count > 0 {
 			return status.Errorf(codes.FailedPrecondition,
 				"%s is up and holds %d replicas; run `twinkv node drain %s` first", node.Name, count, node.Name)
 		}
@@ -230,7 +230,7 @@ func (l *Leader) retireNodes(names []string, reason, confirmation string) (*cont
 		case node.Role != topology.RoleStorage:
 			return nil, "", status.Errorf(codes.InvalidArgument, "%s is not a storage node", name)
 		case !record.Retired:
-			l.retireStore(record)
+			l.gate.RetireStore(record)
 			record.AdmissionCount++
 			record.DiskId, record.Incarnation, record.StoreSerialUnused, record.Retired = 0, 0, true, true
 			change.Nodes, retired = append(change.Nodes, record), append(retired, node)

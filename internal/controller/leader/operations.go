@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/admission"
+	"github.com/puvela/twinkv/internal/controller/audit"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 )
@@ -24,7 +26,7 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	}
 	if !l.group.IsGenerationConfirmed() {
 		// This may be the former primary site, where the action would be accepted and have no effect.
-		return nil, "", status.Error(codes.FailedPrecondition, coldStartRefusal)
+		return nil, "", status.Error(codes.FailedPrecondition, admission.ColdStartRefusal)
 	}
 	if err := checkOperationVersion(request, l.state.Topology.ClusterVersion); err != nil {
 		return nil, "", err
@@ -39,7 +41,7 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	case *twinkvv1.RetireNodesRequest:
 		return l.retireNodes(request.Names, request.Reason, request.ConfirmDataLoss)
 	case *twinkvv1.TrustDiskRequest:
-		return l.trustDisk(request)
+		return l.gate.TrustDisk(request)
 	case *twinkvv1.FinalizeUpgradeRequest:
 		return l.finalizeUpgrade(request)
 	case *twinkvv1.PlaceShardsRequest:
@@ -63,9 +65,9 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	case *twinkvv1.CheckPurgeRequest:
 		return nil, "the store holds no missing write", l.checkPurge(request)
 	case *controlpb.RecordSalvageRequest:
-		return planSalvageEvent(request)
+		return audit.PlanSalvageEvent(request)
 	case *twinkvv1.RecordBackupEventRequest:
-		return planBackupEvent(request)
+		return audit.PlanBackupEvent(request)
 	default:
 		return nil, "", status.Errorf(codes.Unimplemented, "unknown request type %T", request)
 	}
@@ -92,20 +94,5 @@ func (l *Leader) confirmNoPromotion(clusterName string) (*controlpb.Change, stri
 		return nil, "", status.Errorf(codes.InvalidArgument, "cluster name=%q: this cluster is %q",
 			clusterName, l.options.ClusterName)
 	}
-	for node, s := range l.iterateStorageNodes {
-		if s.report.Fenced && s.header.Generation == l.state.Topology.Generation {
-			return nil, "", status.Errorf(codes.FailedPrecondition, "node %s reports that this generation is fenced",
-				node.Name)
-		}
-	}
-	if l.mayArbiterBeFenced(0) && !l.isOtherSiteUnfenced(0) {
-		return nil, "", status.Error(codes.FailedPrecondition,
-			"the arbiter has fenced this generation; if no promotion followed, restart it with an empty data directory")
-	}
-	if l.isPromotionRuledOutAt(l.findLatestUnadmittedStart()) {
-		return nil, "the controllers already admit nodes", nil
-	}
-	roles := proto.CloneOf(l.state.Stored.Roles)
-	roles.Fenced = false
-	return &controlpb.Change{Roles: roles}, "confirmed that no promotion took place", nil
+	return l.gate.ColdStart.PlanConfirmation()
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/puvela/twinkv/internal/controller/arbiterclient"
 	"github.com/puvela/twinkv/internal/controller/consensus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/alarm"
@@ -51,7 +52,7 @@ type Options struct {
 	Environment  env.Environment
 	Logger       *slog.Logger
 	SendEnvelope func(to base.NodeID, envelope *controlpb.Envelope)
-	CallArbiter  ArbiterCaller
+	CallArbiter  arbiterclient.Caller
 	// Drift and ProcessAlarms hold what this process would report to another leader. A Leader only reads them.
 	Drift         *drift.Monitor
 	ProcessAlarms *alarm.Set

@@ -21,16 +21,16 @@ func (l *Leader) findPromotionBlocker() string {
 	set := l.state.Mode.Sets[site]
 	var upNodes []base.NodeID
 	var laggingCount, uncoveredCount, servingCount, unconfirmedCount uint32
-	for node, s := range l.iterateStorageNodes {
-		if !l.isUp(s) {
+	for node, s := range l.sessions.IterateStorageNodes {
+		if !l.sessions.IsUp(s) {
 			continue
 		}
 		// A new leader lags until the other site answers it. A leader that does not serve is counted as unconfirmed below.
-		startingCount := s.report.Load.GetLeaderCount() - s.report.Load.GetServingCount()
-		laggingCount += max(s.report.Load.GetLaggingCount(), startingCount) - startingCount
-		servingCount += s.report.Load.GetServingCount()
-		unconfirmedCount += s.report.Load.GetUnconfirmedCount()
-		if node.Site == site && s.report.SetVersion > 0 {
+		startingCount := s.Report.Load.GetLeaderCount() - s.Report.Load.GetServingCount()
+		laggingCount += max(s.Report.Load.GetLaggingCount(), startingCount) - startingCount
+		servingCount += s.Report.Load.GetServingCount()
+		unconfirmedCount += s.Report.Load.GetUnconfirmedCount()
+		if node.Site == site && s.Report.SetVersion > 0 {
 			upNodes = append(upNodes, node.ID)
 		}
 	}
@@ -74,11 +74,11 @@ func (l *Leader) findPromotionBlocker() string {
 func (l *Leader) countConfirmedShards() (listedCount, handoverCount int) {
 	shardCount := len(l.state.Topology.Layouts)
 	isListed, isCounted := make([]bool, shardCount), make([]bool, shardCount)
-	for _, s := range l.iterateStorageNodes {
-		if !l.isUp(s) || s.report.Load.GetServingCount() == 0 { // After a pause, a node still lists its earlier shards.
+	for _, s := range l.sessions.IterateStorageNodes {
+		if !l.sessions.IsUp(s) || s.Report.Load.GetServingCount() == 0 { // After a pause, a node still lists its earlier shards.
 			continue
 		}
-		for shard, condition := range iterateConditions(s.conditions, shardCount) {
+		for shard, condition := range iterateConditions(s.Conditions, shardCount) {
 			isListed[shard] = true
 			if condition < twinkvv1.ShardCondition_SHARD_CONDITION_LAGGING && !isCounted[shard] {
 				isCounted[shard] = true
@@ -86,8 +86,8 @@ func (l *Leader) countConfirmedShards() (listedCount, handoverCount int) {
 			}
 		}
 	}
-	for _, s := range l.iterateStorageNodes {
-		for _, handover := range slices.Backward(l.pruneHandovers(s)) {
+	for _, s := range l.sessions.IterateStorageNodes {
+		for _, handover := range slices.Backward(l.sessions.PruneHandovers(s)) {
 			load := handover.Load
 			isCurrent := load.LaggingCount+load.UnconfirmedCount == 0 && load.ServingCount == load.LeaderCount
 			for shard, condition := range iterateConditions(handover.Conditions, shardCount) {

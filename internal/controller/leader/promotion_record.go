@@ -92,7 +92,7 @@ func (l *Leader) decidePromotionRecord() *controlpb.Change {
 	change := &controlpb.Change{Promotion: l.clonePromotionState(), PromotionPlan: plan}
 	change.Promotion.Record = record
 	for _, amendment := range record.Amendments[len(committed.GetAmendments()):] {
-		l.addEvent(change, controlpb.EventAmendment, "amended the promotion report: %s; %s",
+		l.audit.AddEvent(change, controlpb.EventAmendment, "amended the promotion report: %s; %s",
 			amendment.Evidence, amendment.Change)
 	}
 	return change
@@ -121,8 +121,8 @@ func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit 
 			largest = amendment
 		}
 	}
-	for node, s := range l.iterateStorageNodes {
-		keepLargest(l.amendForProcess(record, node, &s.header, "the returning disk of "))
+	for node, s := range l.sessions.IterateStorageNodes {
+		keepLargest(l.amendForProcess(record, node, &s.Header, "the returning disk of "))
 	}
 	if failover.KnowsEveryNodeState(record.Report) {
 		return largest

@@ -90,7 +90,7 @@ func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (
 // findOffer returns the offer of a late node that is up with the store that made it, or nil.
 func (l *Leader) findOffer(node *topology.Node) *shardOffer {
 	offer := l.lateNodes.offers[node.ID]
-	if offer != nil && offer.store == node.GetStore() && l.isUp(l.getSession(node.ID)) && l.isLate(node) {
+	if offer != nil && offer.store == node.GetStore() && l.sessions.IsUp(l.sessions.Get(node.ID)) && l.isLate(node) {
 		return offer
 	}
 	return nil
@@ -111,11 +111,11 @@ func (l *Leader) decideImports() *controlpb.Change {
 	}
 	// An offered log may be that of a replica which was replaced long ago. Only the other late stores can show that.
 	missingStoreCount := 0
-	for node, s := range l.iterateStorageNodes {
+	for node, s := range l.sessions.IterateStorageNodes {
 		if offer := l.findOffer(node); offer != nil && offer.isIncomplete {
 			missingStoreCount++
 		} else if offer == nil && l.isLate(node) {
-			if !l.isUp(s) || s.report.Disk == nil || s.report.Disk.HasQuarantinedStore {
+			if !l.sessions.IsUp(s) || s.Report.Disk == nil || s.Report.Disk.HasQuarantinedStore {
 				return nil
 			}
 			missingStoreCount++
@@ -137,7 +137,7 @@ func (l *Leader) decideImports() *controlpb.Change {
 	if change == nil {
 		return nil
 	}
-	return l.addEvent(change, controlpb.EventNode,
+	return l.audit.AddEvent(change, controlpb.EventNode,
 		"%d unavailable shards continue from replicas that missed the promotion", shardCount)
 }
 
@@ -147,7 +147,7 @@ func (l *Leader) endGrantWithoutSource() *controlpb.Change {
 		if len(grant.Shards) == 0 {
 			continue
 		}
-		if s := l.getSession(base.StoreID(grant.Store).GetNode()); l.isUp(s) && s.report.Disk != nil && !s.report.Disk.HasQuarantinedStore {
+		if s := l.sessions.Get(base.StoreID(grant.Store).GetNode()); l.sessions.IsUp(s) && s.Report.Disk != nil && !s.Report.Disk.HasQuarantinedStore {
 			next := l.clonePromotionState()
 			next.Grants[index].Shards = nil
 			return &controlpb.Change{Promotion: next}
@@ -185,7 +185,7 @@ func (l *Leader) grantImports(
 	isReady func(ranked []failover.ReplicaLog) bool,
 ) (change *controlpb.Change, shardCount, replacedCount int) {
 	logsByShard := map[base.ShardID][]failover.ReplicaLog{}
-	for node := range l.iterateStorageNodes {
+	for node := range l.sessions.IterateStorageNodes {
 		if offer := l.findOffer(node); offer != nil {
 			for _, log := range offer.logs {
 				logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
@@ -249,17 +249,17 @@ func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb
 		return nil, "", status.Error(codes.FailedPrecondition, "running_nodes names no node of the promoted site, so the writes of a running node "+
 			"could be dropped; run the command again, with the binary of the nodes and the endpoints of that site")
 	}
-	for node, s := range l.iterateStorageNodes {
+	for node, s := range l.sessions.IterateStorageNodes {
 		if !l.isLate(node) || l.findOffer(node) != nil || !l.hasUnplacedShards() {
 			continue
 		}
 		// A node moves its earlier store aside only after its first report, and is admitted only after that.
-		hasEarlierStore := s.report.Disk.GetHasQuarantinedStore() || s.header.Generation != 0 && s.header.Generation < l.state.Topology.Generation
+		hasEarlierStore := s.Report.Disk.GetHasQuarantinedStore() || s.Header.Generation != 0 && s.Header.Generation < l.state.Topology.Generation
 		switch {
-		case !l.isFresh(s) && slices.Contains(runningNodes, uint32(node.ID)):
+		case !l.sessions.IsFresh(s) && slices.Contains(runningNodes, uint32(node.ID)):
 			return nil, "", controlpb.NewTemporaryRefusal("%s is running and may have later writes, but the controller leader "+
 				"receives no report from it; restore its connection to the controllers, or stop that node", node.Name)
-		case l.isFresh(s) && hasEarlierStore:
+		case l.sessions.IsFresh(s) && hasEarlierStore:
 			return nil, "", controlpb.NewTemporaryRefusal(
 				"%s is running, and has yet to offer an earlier store that may have later writes; repeat the command, or stop that node", node.Name)
 		}
@@ -288,8 +288,8 @@ func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb
 // describeRecoveryStep returns what the cluster waits for after a promotion, with the operator's command, or "".
 func (l *Leader) describeRecoveryStep() string {
 	var late []string
-	for node, s := range l.iterateStorageNodes {
-		if l.isLate(node) && !l.isFresh(s) {
+	for node, s := range l.sessions.IterateStorageNodes {
+		if l.isLate(node) && !l.sessions.IsFresh(s) {
 			late = append(late, node.Name)
 		}
 	}

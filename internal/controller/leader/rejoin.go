@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -22,8 +23,8 @@ import (
 const unexportedRefusal = "the disk may hold acknowledged writes that the promotion dropped; " +
 	"stop the node and run `twinkv dr reconcile`"
 
-// evaluateEarlierDisk is evaluateDisk for a disk from before the promotion.
-func (l *Leader) evaluateEarlierDisk(node *topology.Node, s *session) (refusal, rebuildReason string) {
+// EvaluateEarlierDisk implements admission.Host.
+func (l *Leader) EvaluateEarlierDisk(node *topology.Node, s *session.Session) (refusal, rebuildReason string) {
 	switch {
 	case l.isLate(node) && l.hasUnplacedShards():
 		// The store stays whole in its quarantine directory, where both the import and an export read it.
@@ -36,32 +37,32 @@ func (l *Leader) evaluateEarlierDisk(node *topology.Node, s *session) (refusal, 
 		return unexportedRefusal, ""
 	default:
 		return "", fmt.Sprintf("the disk has generation=%d, and the cluster has generation=%d",
-			s.header.Generation, l.state.Topology.Generation)
+			s.Header.Generation, l.state.Topology.Generation)
 	}
 }
 
 // needsExport reports whether the disk of s must not rejoin yet.
-func (l *Leader) needsExport(node *topology.Node, s *session) bool {
+func (l *Leader) needsExport(node *topology.Node, s *session.Session) bool {
 	record := l.getPromotionRecord()
 	switch {
-	case !l.isFromFencedGeneration(&s.header) || l.state.Stored.Promotion.GetExportWaived():
+	case !l.isFromFencedGeneration(&s.Header) || l.state.Stored.Promotion.GetExportWaived():
 		return false
 	case record == nil:
 		return true // No promoted node has reported the verdict yet.
-	case slices.Contains(record.ExportedStores, uint32(s.header.From)) &&
-		!offline.Fingerprint(s.report.Disk.GetFingerprint()).IsOtherCopy(record.ExportedFingerprints):
+	case slices.Contains(record.ExportedStores, uint32(s.Header.From)) &&
+		!offline.Fingerprint(s.Report.Disk.GetFingerprint()).IsOtherCopy(record.ExportedFingerprints):
 		return false
 	case failover.HasAttestedDisks(record.Report):
 		return true // No state ID exposes a falsely attested disk. Only the export compares the logs.
 	default:
-		disprovesVerdict := l.amendForProcess(record, node, &s.header, "") != nil
+		disprovesVerdict := l.amendForProcess(record, node, &s.Header, "") != nil
 		return disprovesVerdict || len(failover.ListMissingStateIDs(record)) > 0
 	}
 }
 
 func (l *Leader) listUnexportedNodes() (names []string) {
-	for node, s := range l.iterateStorageNodes {
-		if l.isFresh(s) && l.needsExport(node, s) {
+	for node, s := range l.sessions.IterateStorageNodes {
+		if l.sessions.IsFresh(s) && l.needsExport(node, s) {
 			names = append(names, node.Name)
 		}
 	}
@@ -70,15 +71,15 @@ func (l *Leader) listUnexportedNodes() (names []string) {
 
 // listSessionsWithoutLoss returns those of the fenced site if all of its stores have returned, and none reached a
 // state whose writes may be missing. A node persists a state ID before it acknowledges a write with it.
-func (l *Leader) listSessionsWithoutLoss(record *controlpb.PromotionRecord) (sessions []*session) {
+func (l *Leader) listSessionsWithoutLoss(record *controlpb.PromotionRecord) (sessions []*session.Session) {
 	missingIDs := failover.ListMissingStateIDs(record)
 	if len(missingIDs) == 0 {
 		return nil
 	}
-	for node, s := range l.iterateStorageNodes {
+	for node, s := range l.sessions.IterateStorageNodes {
 		switch {
 		case l.state.Topology.SiteNames[node.Site] == record.Report.PromotedSite:
-		case !l.isFromFencedGeneration(&s.header) || uint64(s.header.StateID) >= missingIDs[0]:
+		case !l.isFromFencedGeneration(&s.Header) || uint64(s.Header.StateID) >= missingIDs[0]:
 			return nil
 		default:
 			sessions = append(sessions, s)
@@ -90,8 +91,8 @@ func (l *Leader) listSessionsWithoutLoss(record *controlpb.PromotionRecord) (ses
 // listStoresWithoutLoss returns the unexported stores of listSessionsWithoutLoss.
 func (l *Leader) listStoresWithoutLoss(record *controlpb.PromotionRecord) (stores []uint32) {
 	for _, s := range l.listSessionsWithoutLoss(record) {
-		if !slices.Contains(record.ExportedStores, uint32(s.header.From)) {
-			stores = append(stores, uint32(s.header.From))
+		if !slices.Contains(record.ExportedStores, uint32(s.Header.From)) {
+			stores = append(stores, uint32(s.Header.From))
 		}
 	}
 	return stores
@@ -99,15 +100,15 @@ func (l *Leader) listStoresWithoutLoss(record *controlpb.PromotionRecord) (store
 
 // isUnstarted reports whether the store of s is part of the promotion's plan, and has not started it. Until an operator
 // retires that store, it is a voter of this generation, and may have the only copy of a write.
-func (l *Leader) isUnstarted(node *topology.Node, s *session) bool {
+func (l *Leader) isUnstarted(node *topology.Node, s *session.Session) bool {
 	isPlanned := l.state.Topology.SiteNames[node.Site] == l.getPromotionRecord().GetReport().GetPromotedSite() && !l.isLate(node)
-	return isPlanned && l.isFromFencedGeneration(&s.header) && s.header.From == node.GetStore() && l.state.FindRecord(node.ID).DiskId == 0
+	return isPlanned && l.isFromFencedGeneration(&s.Header) && s.Header.From == node.GetStore() && l.state.FindRecord(node.ID).DiskId == 0
 }
 
 // listUnstartedNodes omits the nodes that are down.
 func (l *Leader) listUnstartedNodes() (names []string) {
-	for node, s := range l.iterateStorageNodes {
-		if l.isFresh(s) && l.isUnstarted(node, s) {
+	for node, s := range l.sessions.IterateStorageNodes {
+		if l.sessions.IsFresh(s) && l.isUnstarted(node, s) {
 			names = append(names, node.Name)
 		}
 	}

@@ -32,12 +32,13 @@ type removalSurvey struct {
 	startedAt env.Instant
 }
 
-// getRemovalSurvey returns the survey of the first waiting operation, which is zero if it has none.
-func (l *Leader) getRemovalSurvey() removalSurvey {
+// GetRemovalSurvey implements admission.Host. It returns the survey of the first waiting operation.
+func (l *Leader) GetRemovalSurvey() (id uint64, nodes []uint32) {
 	if len(l.operations.waiting) == 0 {
-		return removalSurvey{}
+		return 0, nil
 	}
-	return l.operations.waiting[0].survey
+	survey := l.operations.waiting[0].survey
+	return survey.id, survey.nodes
 }
 
 // checkMajoritiesWithout fails unless every shard keeps a majority without the disks of nodes, or the loss is confirmed.
@@ -51,7 +52,7 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 	}
 	for _, node := range nodes {
 		switch {
-		case !l.isUp(l.getSession(node.ID)):
+		case !l.sessions.IsUp(l.sessions.Get(node.ID)):
 		case l.isImportTarget(node):
 			return newImportTargetRefusal(node)
 		case l.isLate(node) && (l.hasUnplacedShards() || len(l.state.Stored.Promotion.GetUnimportedShards()) > 0):
@@ -63,9 +64,9 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 		}
 	}
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool {
-		s := l.getSession(node.ID)
+		s := l.sessions.Get(node.ID)
 		return l.state.FindRecord(node.ID).StoreSerialUnused ||
-			l.isUp(s) && !l.isAssigned(node.ID) && s.report.Load.GetReplicaCount() == 0
+			l.sessions.IsUp(s) && !l.isAssigned(node.ID) && s.Report.Load.GetReplicaCount() == 0
 	})
 	if len(nodes) == 0 {
 		return nil
@@ -73,7 +74,7 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 	var names []string
 	var ids []uint32
 	for _, node := range nodes {
-		if l.isUp(l.getSession(node.ID)) {
+		if l.sessions.IsUp(l.sessions.Get(node.ID)) {
 			return status.Errorf(codes.FailedPrecondition,
 				"%s is up and holds replicas; run `twinkv node drain %[1]s` first", node.Name)
 		}
@@ -86,7 +87,7 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 	// A shard of which no replica is running answers no survey, and may have its last copy on any node.
 	unavailableCount := l.getSummary().UnavailableShardCount
 	switch {
-	case unavailableCount == 0 && !slices.ContainsFunc(nodes, l.isEarlierDiskNeeded) && l.isSurveyAnswered():
+	case unavailableCount == 0 && !slices.ContainsFunc(nodes, l.gate.IsEarlierDiskNeeded) && l.isSurveyAnswered():
 		return nil
 	case l.now.Sub(survey.startedAt) < timing.SurveyTimeout:
 		return errSurveyPending
@@ -106,9 +107,9 @@ func newImportTargetRefusal(node *topology.Node) error {
 }
 
 func (l *Leader) isSurveyAnswered() bool {
-	id, _ := l.getSurvey()
-	for _, s := range l.iterateStorageNodes {
-		if l.isUp(s) && s.report.Load.GetLeaderCount() > 0 && s.report.Disk.GetSurveyId() != id {
+	id, _ := l.gate.GetSurvey()
+	for _, s := range l.sessions.IterateStorageNodes {
+		if l.sessions.IsUp(s) && s.Report.Load.GetLeaderCount() > 0 && s.Report.Disk.GetSurveyId() != id {
 			return false
 		}
 	}

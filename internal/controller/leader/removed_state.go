@@ -24,9 +24,9 @@ func (l *Leader) decideRemovedStates() *controlpb.Change {
 // areLeadersInformed reports whether every shard is served by a node with the current topology.
 func (l *Leader) areLeadersInformed() bool {
 	servingCount := 0
-	for _, s := range l.iterateStorageNodes {
-		if l.isUp(s) && s.report.TopologyVersion == l.state.Topology.Version {
-			servingCount += int(s.report.Load.GetServingCount())
+	for _, s := range l.sessions.IterateStorageNodes {
+		if l.sessions.IsUp(s) && s.Report.TopologyVersion == l.state.Topology.Version {
+			servingCount += int(s.Report.Load.GetServingCount())
 		}
 	}
 	return servingCount == len(l.state.Topology.Layouts)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/audit"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -29,7 +30,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 		return nil, "", status.Errorf(codes.InvalidArgument, "shard count=%d differs from node count=%d",
 			len(request.Shards), len(request.Nodes))
 	}
-	for node := range l.iterateStorageNodes {
+	for node := range l.sessions.IterateStorageNodes {
 		for _, shard := range findGrant(l.state.Stored.Promotion, node.GetStore()).GetShards() {
 			if slices.Contains(request.Shards, shard) {
 				return nil, "", status.Errorf(codes.FailedPrecondition,
@@ -67,7 +68,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 		change.Layouts = encodeMoves(moves)
 	}
 	if len(request.LostRecords) > 0 && len(request.Shards) > 0 {
-		_, detail, err := planSalvageEvent(&controlpb.RecordSalvageRequest{Shard: request.Shards[0], Records: request.LostRecords})
+		_, detail, err := audit.PlanSalvageEvent(&controlpb.RecordSalvageRequest{Shard: request.Shards[0], Records: request.LostRecords})
 		return change, detail, err
 	}
 	return change, fmt.Sprintf(controlpb.ImportPrefix+"%d shards from stopped stores", len(request.Shards)), nil
@@ -136,7 +137,7 @@ func (l *Leader) endServedImports() *controlpb.Change {
 func (l *Leader) countUngrantedImports() int {
 	state := l.state.Stored.Promotion
 	count := len(state.GetUnimportedShards())
-	for node := range l.iterateStorageNodes {
+	for node := range l.sessions.IterateStorageNodes {
 		for _, shard := range findGrant(state, node.GetStore()).GetShards() {
 			if _, found := slices.BinarySearch(state.UnimportedShards, shard); found {
 				count--

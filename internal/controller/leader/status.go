@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/admission"
 	"github.com/puvela/twinkv/internal/controller/clusterstatus"
 	"github.com/puvela/twinkv/internal/controller/consensus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -25,7 +26,7 @@ func (l *Leader) getSummary() *twinkvv1.Status {
 
 func (l *Leader) buildStatus() *twinkvv1.Status {
 	status := l.statusBuilder.BuildStatus(l.collectStatusInput())
-	l.addSecondarySnapshot(status)
+	controlpb.SetSecondarySnapshot(status, l.floor.GetSnapshot(), l.environment.GetWallTime())
 	return status
 }
 
@@ -33,13 +34,13 @@ func (l *Leader) buildStatus() *twinkvv1.Status {
 // promoted, and then the mode and the state ID are outdated.
 func (l *Leader) buildStatusResponse() *twinkvv1.Status {
 	status := l.buildStatus()
-	if status.ServingShardCount == 0 && !l.isPromotionRuledOut() {
+	if status.ServingShardCount == 0 && !l.gate.ColdStart.IsPromotionRuledOut() {
 		advice := status.Advice
 		if !l.collectStatusInput().IsConfirmationAdvised(status) {
 			advice = "Ask a node of " + status.SecondarySite + ", and check the link. See \"Cold start\" in docs/operating/operations.md."
 		}
 		controlpb.RedactStatus(status)
-		status.DegradedReasons, status.ArbiterHealth = []string{coldStartRefusal}, l.describeArbiterHealth()
+		status.DegradedReasons, status.ArbiterHealth = []string{admission.ColdStartRefusal}, l.arbiter.DescribeHealth(l.now)
 		status.Headline = "The mode is unknown: " + status.SecondarySite + " may have been promoted"
 		status.Advice = advice
 	}
@@ -53,15 +54,15 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		Operation:  cmp.Or(l.switchover.description, l.movePlanner.description), Alarms: l.clusterAlarms.List(),
 		MissingWrites: l.observeLosses().ListMissingWrites(),
 		Promotion:     l.describePromotion(), IsPromotionReady: l.findPromotionBlocker() == "",
-		ForegroundRate: l.computeForegroundRate(), CatchUpBudget: l.computeCatchUpBudget(), Backlog: l.backlog,
-		ArbiterHealth: l.describeArbiterHealth(), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
+		ForegroundRate: l.linkBudget.ComputeForegroundRate(), CatchUpBudget: l.linkBudget.ComputeCatchUpBudget(), Backlog: l.linkBudget.GetBacklog(),
+		ArbiterHealth: l.arbiter.DescribeHealth(l.now), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
 	}
 	if input.IsAsyncBlocked { // An imported shard counts as unfinished until it commits, which needs that switch.
 		input.WaitingFor = l.modeMachine.GetWaitingFor()
 	}
 	input.IsSyncProvable = l.modeMachine.IsSyncProvable(l.makeModeInput(), input.ArbiterHealth == controlpb.HealthUp)
-	if !l.isPromotionRuledOut() {
-		input.AdmissionRefusal = coldStartRefusal
+	if !l.gate.ColdStart.IsPromotionRuledOut() {
+		input.AdmissionRefusal = admission.ColdStartRefusal
 	}
 	if len(l.propagation.pending) == 0 {
 		input.PropagationTime = l.propagation.lastAt.Sub(l.propagation.activatedAt)
@@ -89,12 +90,12 @@ func (l *Leader) describeProcess(node *topology.Node) *clusterstatus.Process {
 		process.IsLive, process.IsAdmitted, process.IsUp = peer.IsLive, isMember, isMember
 		process.Alarms, process.ContactAge = peer.Message.Alarms, l.now.Sub(cmp.Or(peer.HeardAt, l.readyAt))
 	default:
-		s := l.getSession(node.ID)
-		process.StateID, process.Load, process.Conditions = s.header.StateID, s.report.Load, s.conditions
-		process.IsLive, process.IsAdmitted, process.IsUp = l.isFresh(s), s.isAdmitted, l.isUp(s)
-		process.Alarms, process.ContactAge = s.report.Alarms, l.now.Sub(cmp.Or(s.contact.GetInstant(), l.readyAt))
-		process.Handovers, process.HasQuarantinedStore = l.pruneHandovers(s), s.report.Disk.GetHasQuarantinedStore()
-		process.Incarnation, process.IsUnanswered = s.header.Incarnation, s.report.Unanswered
+		s := l.sessions.Get(node.ID)
+		process.StateID, process.Load, process.Conditions = s.Header.StateID, s.Report.Load, s.Conditions
+		process.IsLive, process.IsAdmitted, process.IsUp = l.sessions.IsFresh(s), s.IsAdmitted, l.sessions.IsUp(s)
+		process.Alarms, process.ContactAge = s.Report.Alarms, l.now.Sub(cmp.Or(s.Contact.GetInstant(), l.readyAt))
+		process.Handovers, process.HasQuarantinedStore = l.sessions.PruneHandovers(s), s.Report.Disk.GetHasQuarantinedStore()
+		process.Incarnation, process.IsUnanswered = s.Header.Incarnation, s.Report.Unanswered
 		process.IsUnreferenced = node.State == topology.NodeDraining && l.areShardsIndependentOf(node.ID)
 	}
 	return process

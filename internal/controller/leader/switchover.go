@@ -77,9 +77,9 @@ func (l *Leader) startSwitchover(siteName string) (*controlpb.Change, string, er
 // checkReplicationPaths refuses a switchover if the reports of a node pass while it cannot replicate, because its shards could
 // not settle. The status does not show that cause, so the error lacks controlpb.RefusalSwitchoverBlocked.
 func (l *Leader) checkReplicationPaths(target base.SiteID) error {
-	for node, s := range l.iterateStorageNodes {
-		if s.isolatedSince != 0 && s.contact.GetInstant().Sub(s.isolatedSince) >= timing.DegradedAfter {
-			peers, names := s.report.Load.GetRemotePeers(), l.state.Topology.SiteNames
+	for node, s := range l.sessions.IterateStorageNodes {
+		if s.IsolatedSince != 0 && s.Contact.GetInstant().Sub(s.IsolatedSince) >= timing.DegradedAfter {
+			peers, names := s.Report.Load.GetRemotePeers(), l.state.Topology.SiteNames
 			return status.Errorf(codes.FailedPrecondition,
 				"cannot switch over to %s: %s reaches only %d of its %d peers in %s; repair the routes across the link and their MTU, or remove that node",
 				names[target], node.Name, peers.GetLiveCount(), peers.GetCount(), names[node.Site.GetOther()])
@@ -103,11 +103,11 @@ func (l *Leader) decideSwitchover() *controlpb.Change {
 		return nil
 	}
 	nodeCount, unsettledCount, isReported := 0, 0, true
-	for _, s := range l.iterateStorageNodes {
+	for _, s := range l.sessions.IterateStorageNodes {
 		nodeCount++
-		if l.isUp(s) {
-			unsettledCount += int(s.report.Load.GetUnsettledCount())
-			if s.report.TopologyVersion != current.Version {
+		if l.sessions.IsUp(s) {
+			unsettledCount += int(s.Report.Load.GetUnsettledCount())
+			if s.Report.TopologyVersion != current.Version {
 				isReported = false
 			}
 		}
@@ -159,8 +159,8 @@ func (l *Leader) haveBothSitesLeases() bool {
 	for site, targetNodes := range l.makeModeInput().TargetSets {
 		set := l.state.Mode.Sets[site]
 		hasLease := func(id base.NodeID) bool {
-			s := l.getSession(id)
-			return s.isAdmitted && s.report.HasLease && s.report.SetVersion >= set.Version
+			s := l.sessions.Get(id)
+			return s.IsAdmitted && s.Report.HasLease && s.Report.SetVersion >= set.Version
 		}
 		if !slices.Equal(set.Nodes, targetNodes) || !set.IntersectsEveryMajority(hasLease) {
 			return false
@@ -172,7 +172,7 @@ func (l *Leader) haveBothSitesLeases() bool {
 func (l *Leader) endSwitchover(detail string) *controlpb.Change {
 	roles := proto.CloneOf(l.state.Stored.Roles)
 	roles.SwitchoverSite, l.switchover = nil, switchoverProgress{}
-	return l.addEvent(&controlpb.Change{Roles: roles}, controlpb.EventOperator, "%s", detail)
+	return l.audit.AddEvent(&controlpb.Change{Roles: roles}, controlpb.EventOperator, "%s", detail)
 }
 
 // isExchangeComplete reports whether the new primary site serves every shard and has its majority. Only until the end of
@@ -189,12 +189,12 @@ func (l *Leader) isExchangeComplete(unsettledCount int) bool {
 		if node.Role != topology.RoleStorage {
 			continue
 		}
-		s := l.getSession(node.ID)
-		if node.State == topology.NodeRemoved || !l.isUp(s) {
+		s := l.sessions.Get(node.ID)
+		if node.State == topology.NodeRemoved || !l.sessions.IsUp(s) {
 			hasAbsentNode[node.Site] = hasAbsentNode[node.Site] || l.isAssigned(node.ID)
 			continue
 		}
-		load := s.report.Load
+		load := s.Report.Load
 		protectedCount += int(load.GetServingCount()) - int(load.GetUnprotectedCount())
 		if node.Site == primarySite {
 			servingCount += int(load.GetServingCount())

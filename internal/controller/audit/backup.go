@@ -1,4 +1,4 @@
-package leader
+package audit
 
 import (
 	"strings"
@@ -21,9 +21,9 @@ const (
 	accessEventInterval = 10 * time.Minute
 )
 
-// planBackupEvent returns a change that has no effect but its audit event. The prefix keeps the operator's
+// PlanBackupEvent returns a change that has no effect but its audit event. The prefix keeps the operator's
 // text from imitating any other event.
-func planBackupEvent(request *twinkvv1.RecordBackupEventRequest) (*controlpb.Change, string, error) {
+func PlanBackupEvent(request *twinkvv1.RecordBackupEventRequest) (*controlpb.Change, string, error) {
 	detail, prefix := request.Detail, controlpb.BackupEventPrefix
 	if request.Reconcile {
 		prefix = controlpb.ReconcileEventPrefix
@@ -35,8 +35,8 @@ func planBackupEvent(request *twinkvv1.RecordBackupEventRequest) (*controlpb.Cha
 	return &controlpb.Change{}, prefix + detail, nil
 }
 
-// isAccessCovered reports whether detail has controlpb.ShardAccessPrefix, and events already account for that call of actor.
-func isAccessCovered(events []*twinkvv1.AuditEvent, now time.Time, actor, detail string) bool {
+// IsAccessCovered reports whether detail has controlpb.ShardAccessPrefix, and events already account for that call of actor.
+func IsAccessCovered(events []*twinkvv1.AuditEvent, now time.Time, actor, detail string) bool {
 	if !strings.HasPrefix(detail, controlpb.ShardAccessPrefix) {
 		return false
 	}

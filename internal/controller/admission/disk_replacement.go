@@ -1,10 +1,11 @@
-package leader
+package admission
 
 import (
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -22,34 +23,34 @@ const (
 )
 
 // isReplacement reports whether the admission of the process of s would retire an earlier disk.
-func (l *Leader) isReplacement(node *topology.Node, s *session) bool {
-	if s.isAdmitted || !l.isFresh(s) || s.header.From.GetStoreSerial() != 0 {
+func (g *Gate) isReplacement(node *topology.Node, s *session.Session) bool {
+	if s.IsAdmitted || !g.sessions.IsFresh(s) || s.Header.From.GetStoreSerial() != 0 {
 		return false
 	}
-	record := l.state.FindRecord(node.ID)
-	return record.DiskId != s.report.DiskId && !record.StoreSerialUnused && l.findRefusal(node) == ""
+	record := g.state.FindRecord(node.ID)
+	return record.DiskId != s.Report.DiskId && !record.StoreSerialUnused && g.findRefusal(node) == ""
 }
 
-// getSurvey returns the nodes that wait with a new disk or for their removal, and an ID that changes with their processes.
-func (l *Leader) getSurvey() (id uint64, nodes []uint32) {
-	removal := l.getRemovalSurvey()
-	id, nodes = removal.id, slices.Clone(removal.nodes)
-	for node, s := range l.iterateStorageNodes {
-		if l.isReplacement(node, s) {
-			id, nodes = id+uint64(s.header.Incarnation), append(nodes, uint32(node.ID)) // Incarnations are random.
+// GetSurvey returns the nodes that wait with a new disk or for their removal, and an ID that changes with their processes.
+func (g *Gate) GetSurvey() (id uint64, nodes []uint32) {
+	id, nodes = g.host.GetRemovalSurvey()
+	nodes = slices.Clone(nodes)
+	for node, s := range g.sessions.IterateStorageNodes {
+		if g.isReplacement(node, s) {
+			id, nodes = id+uint64(s.Header.Incarnation), append(nodes, uint32(node.ID)) // Incarnations are random.
 		}
 	}
 	return id, nodes
 }
 
-// isEarlierDiskNeeded reports whether some shard may need the disk that a new one of node would replace.
-func (l *Leader) isEarlierDiskNeeded(node *topology.Node) bool {
-	surveyID, _ := l.getSurvey()
-	layouts := l.state.Topology.Layouts
+// IsEarlierDiskNeeded reports whether some shard may need the disk that a new one of node would replace.
+func (g *Gate) IsEarlierDiskNeeded(node *topology.Node) bool {
+	surveyID, _ := g.GetSurvey()
+	layouts := g.state.Topology.Layouts
 	isIndependent := make([]bool, len(layouts))
-	for _, s := range l.iterateStorageNodes {
-		answer := s.report.Disk
-		if !l.isUp(s) || answer.GetSurveyId() != surveyID {
+	for _, s := range g.sessions.IterateStorageNodes {
+		answer := s.Report.Disk
+		if !g.sessions.IsUp(s) || answer.GetSurveyId() != surveyID {
 			continue
 		}
 		if slices.Contains(answer.GetNeededNodes(), uint32(node.ID)) {
@@ -64,8 +65,8 @@ func (l *Leader) isEarlierDiskNeeded(node *topology.Node) bool {
 	// A repair removes a node from the layouts before any shard has replaced it, and the replicas that know its vote
 	// may be silent. So layouts narrow the question only for a disk that this generation never admitted, or that its
 	// own node has quarantined.
-	mayVoteAnywhere := l.state.FindRecord(node.ID).DiskId != 0 &&
-		!l.getSession(node.ID).report.Disk.GetHasQuarantinedStore()
+	mayVoteAnywhere := g.state.FindRecord(node.ID).DiskId != 0 &&
+		!g.sessions.Get(node.ID).Report.Disk.GetHasQuarantinedStore()
 	for shard := range layouts {
 		if !isIndependent[shard] && (mayVoteAnywhere || slices.Contains(layouts[shard][:], node.ID)) {
 			return true
@@ -75,12 +76,12 @@ func (l *Leader) isEarlierDiskNeeded(node *topology.Node) bool {
 }
 
 // updateMissingDiskAlarm takes the names of the nodes that have replacementRefusal.
-func (l *Leader) updateMissingDiskAlarm(names []string) {
+func (g *Gate) updateMissingDiskAlarm(names []string) {
 	if len(names) == 0 {
-		l.clusterAlarms.Clear(alarmDiskMissing)
+		g.alarms.Clear(alarmDiskMissing)
 		return
 	}
-	l.clusterAlarms.Raise(alarmDiskMissing,
+	g.alarms.Raise(alarmDiskMissing,
 		fmt.Sprintf("%[1]s started on an empty data directory, and some shards may be "+
 			"blocked without the earlier disks; mount those, or start the shards' other nodes; if the disks are lost, "+
 			"first resolve any disk-unverified alarm or blocked switch to async, and only if this one persists run "+

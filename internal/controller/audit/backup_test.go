@@ -1,4 +1,4 @@
-package leader
+package audit
 
 import (
 	"testing"
@@ -20,9 +20,9 @@ func TestShardAccessIsAuditedOnlyOutsideRecordedCommand(t *testing.T) {
 	requireCoverage := func(delay time.Duration, expected bool) {
 		t.Helper()
 		now = now.Add(delay)
-		require.Equal(t, expected, isAccessCovered(events, now, "a@host:2", "called CopyShard"))
-		require.False(t, isAccessCovered(events, now, "b@host:1", "called CopyShard"))
-		require.False(t, isAccessCovered(events, now, "a@host:2", "started a backup"))
+		require.Equal(t, expected, IsAccessCovered(events, now, "a@host:2", "called CopyShard"))
+		require.False(t, IsAccessCovered(events, now, "b@host:1", "called CopyShard"))
+		require.False(t, IsAccessCovered(events, now, "a@host:2", "started a backup"))
 	}
 	requireCoverage(0, false)
 	addEvent("started a backup")

@@ -1,4 +1,4 @@
-package leader
+package admission
 
 import (
 	"google.golang.org/protobuf/proto"
@@ -11,30 +11,30 @@ import (
 // A promotion ignores a retired store if any survivor knows of the retirement. A retirement is confirmed once every majority
 // of the store's site has such a node. No verdict can then rely on that store's log; see raft.Group.SetRetiredStores.
 
-// retireStore replaces the store of record, which must be a copy.
-func (l *Leader) retireStore(record *controlpb.NodeRecord) {
+// RetireStore replaces the store of record, which must be a copy.
+func (g *Gate) RetireStore(record *controlpb.NodeRecord) {
 	record.Node.StoreSerial++
-	record.UnconfirmedRetirementId = uint64(l.state.Mode.ActiveID)
+	record.UnconfirmedRetirementId = uint64(g.state.Mode.ActiveID)
 }
 
-// decideRetirements confirms one retirement.
-func (l *Leader) decideRetirements() *controlpb.Change {
-	for node := range l.iterateStorageNodes {
-		if record := l.state.FindRecord(node.ID); record.UnconfirmedRetirementId != 0 && l.isNodeTableStored(node.Site) {
+// DecideRetirements confirms one retirement.
+func (g *Gate) DecideRetirements() *controlpb.Change {
+	for node := range g.sessions.IterateStorageNodes {
+		if record := g.state.FindRecord(node.ID); record.UnconfirmedRetirementId != 0 && g.isNodeTableStored(node.Site) {
 			record = proto.CloneOf(record)
 			record.UnconfirmedRetirementId, record.ConfirmedRetiredStore = 0, uint32(base.MakeStoreID(node.ID, node.StoreSerial-1))
-			return makeNodeChange(record)
+			return &controlpb.Change{Nodes: []*controlpb.NodeRecord{record}}
 		}
 	}
 	return nil
 }
 
 // isNodeTableStored reports whether every majority of site has a node with the current node table on its disk.
-func (l *Leader) isNodeTableStored(site base.SiteID) bool {
-	set := l.state.Mode.Sets[site]
+func (g *Gate) isNodeTableStored(site base.SiteID) bool {
+	set := g.state.Mode.Sets[site]
 	if len(set.Nodes) == 0 { // A switchover gives the primary site this set.
 		set = mode.NodeSet{}
-		for node := range l.iterateStorageNodes {
+		for node := range g.sessions.IterateStorageNodes {
 			if node.Site == site {
 				set.Nodes = append(set.Nodes, node.ID)
 			}
@@ -42,16 +42,16 @@ func (l *Leader) isNodeTableStored(site base.SiteID) bool {
 	}
 	return set.IntersectsEveryMajority(func(id base.NodeID) bool {
 		// The retired disk can answer for its node, until a majority has persisted a later sync state.
-		retirementID := base.StateID(l.state.FindRecord(id).GetUnconfirmedRetirementId())
-		hasOneDisk := retirementID == 0 || retirementID+2 <= l.state.Mode.ConfirmedID
-		s := l.getSession(id)
-		return hasOneDisk && s.isAdmitted && s.report.MembershipStored && s.report.TopologyVersion == l.state.Topology.Version
+		retirementID := base.StateID(g.state.FindRecord(id).GetUnconfirmedRetirementId())
+		hasOneDisk := retirementID == 0 || retirementID+2 <= g.state.Mode.ConfirmedID
+		s := g.sessions.Get(id)
+		return hasOneDisk && s.IsAdmitted && s.Report.MembershipStored && s.Report.TopologyVersion == g.state.Topology.Version
 	})
 }
 
 // listRetiredStores returns each node's last store whose retirement is confirmed.
-func (l *Leader) listRetiredStores() (stores []uint32) {
-	for _, record := range l.state.Stored.Nodes {
+func (g *Gate) listRetiredStores() (stores []uint32) {
+	for _, record := range g.state.Stored.Nodes {
 		if record.ConfirmedRetiredStore != 0 {
 			stores = append(stores, record.ConfirmedRetiredStore)
 		}

@@ -1,4 +1,4 @@
-package leader
+package admission
 
 import (
 	"fmt"
@@ -10,37 +10,38 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 )
 
-// makeDiskDirective returns what an admitted process needs to verify its disk. It uses only committed state: a
+// MakeDiskDirective returns what an admitted process needs to verify its disk. It uses only committed state: a
 // peer attaches again once the witness that ends its detachment is committed, so older evidence is never sent.
-func (l *Leader) makeDiskDirective(node *topology.Node, s *session) *controlpb.DiskDirective {
-	record := l.state.FindRecord(node.ID)
+func (g *Gate) MakeDiskDirective(node *topology.Node, s *session.Session) *controlpb.DiskDirective {
+	record := g.state.FindRecord(node.ID)
 	directive := &controlpb.DiskDirective{
 		CommittedSequence: record.Witness.GetSequence(),
-		Waived:            record.WaivedIncarnation == uint64(s.header.Incarnation),
-		RetiredStores:     l.listRetiredStores(),
+		Waived:            record.WaivedIncarnation == uint64(s.Header.Incarnation),
+		RetiredStores:     g.listRetiredStores(),
 	}
-	if record.ReservedIncarnation == uint64(s.header.Incarnation) {
+	if record.ReservedIncarnation == uint64(s.Header.Incarnation) {
 		directive.ReservedEpoch = record.ReservedEpoch
 	}
-	s.witnessPushed = directive.CommittedSequence
-	directive.SurveyId, directive.SurveyedNodes = l.getSurvey()
-	for other, otherSession := range l.iterateStorageNodes {
-		if !l.isReplacement(other, otherSession) {
+	s.WitnessPushed = directive.CommittedSequence
+	directive.SurveyId, directive.SurveyedNodes = g.GetSurvey()
+	for other, otherSession := range g.sessions.IterateStorageNodes {
+		if !g.isReplacement(other, otherSession) {
 			continue
 		}
 		directive.ReplacementNodes = append(directive.ReplacementNodes, uint32(other.ID))
-		if otherSession.report.Disk.GetHasQuarantinedStore() {
+		if otherSession.Report.Disk.GetHasQuarantinedStore() {
 			directive.RebuildingNodes = append(directive.RebuildingNodes, uint32(other.ID))
 		}
 	}
-	if s.isAdmitted {
+	if s.IsAdmitted {
 		return directive
 	}
-	for _, other := range l.state.Stored.Nodes {
+	for _, other := range g.state.Stored.Nodes {
 		for _, witness := range other.Witness.GetDetached() {
 			if witness.Store == uint32(node.GetStore()) {
 				directive.Evidence = append(directive.Evidence,
@@ -51,26 +52,26 @@ func (l *Leader) makeDiskDirective(node *topology.Node, s *session) *controlpb.D
 	return directive
 }
 
-// isWitnessPushDue reports whether the witness that a node waits for is committed, and the node has not been told.
-func (l *Leader) isWitnessPushDue(node *topology.Node, s *session) bool {
-	awaited := s.report.Disk.GetAwaitedSequence()
-	return s.isAdmitted && s.witnessPushed < awaited && awaited <= l.state.FindRecord(node.ID).Witness.GetSequence()
+// IsWitnessPushDue reports whether the witness that a node waits for is committed, and the node has not been told.
+func (g *Gate) IsWitnessPushDue(node *topology.Node, s *session.Session) bool {
+	awaited := s.Report.Disk.GetAwaitedSequence()
+	return s.IsAdmitted && s.WitnessPushed < awaited && awaited <= g.state.FindRecord(node.ID).Witness.GetSequence()
 }
 
-// trustDisk lets the running processes of a node or a site vote without the answers of unreachable voters.
-func (l *Leader) trustDisk(request *twinkvv1.TrustDiskRequest) (*controlpb.Change, string, error) {
-	if request.ClusterName != l.options.ClusterName {
+// TrustDisk lets the running processes of a node or a site vote without the answers of unreachable voters.
+func (g *Gate) TrustDisk(request *twinkvv1.TrustDiskRequest) (*controlpb.Change, string, error) {
+	if request.ClusterName != g.clusterName {
 		return nil, "", status.Errorf(codes.InvalidArgument, "cluster name=%q: this cluster is %q",
-			request.ClusterName, l.options.ClusterName)
+			request.ClusterName, g.clusterName)
 	}
 	change, isFound := &controlpb.Change{}, false
 	var names []string
-	for node, s := range l.iterateStorageNodes {
-		if !l.isUp(s) || request.Name != node.Name && request.Name != l.state.Topology.SiteNames[node.Site] {
+	for node, s := range g.sessions.IterateStorageNodes {
+		if !g.sessions.IsUp(s) || request.Name != node.Name && request.Name != g.state.Topology.SiteNames[node.Site] {
 			continue
 		}
 		isFound = true
-		if record := proto.CloneOf(l.state.FindRecord(node.ID)); record.WaivedIncarnation != record.Incarnation {
+		if record := proto.CloneOf(g.state.FindRecord(node.ID)); record.WaivedIncarnation != record.Incarnation {
 			record.WaivedIncarnation = record.Incarnation
 			change.Nodes, names = append(change.Nodes, record), append(names, node.Name)
 		}
@@ -88,12 +89,12 @@ func (l *Leader) trustDisk(request *twinkvv1.TrustDiskRequest) (*controlpb.Chang
 
 // reserveEpoch gives the process that record admits an epoch above all that its disk can have forgotten. Those include the
 // epochs after the skip of another node, so each reservation exceeds all earlier ones by the gap.
-func (l *Leader) reserveEpoch(record *controlpb.NodeRecord, report *controlpb.DiskReport) {
+func (g *Gate) reserveEpoch(record *controlpb.NodeRecord, report *controlpb.DiskReport) {
 	if report == nil || report.UnverifiedEpoch == nil {
 		return
 	}
-	highest := max(*report.UnverifiedEpoch, uint64(l.state.Mode.ActiveID.GetFirstEpoch()))
-	for _, other := range l.state.Stored.Nodes {
+	highest := max(*report.UnverifiedEpoch, uint64(g.state.Mode.ActiveID.GetFirstEpoch()))
+	for _, other := range g.state.Stored.Nodes {
 		highest = max(highest, other.ReservedEpoch)
 	}
 	record.ReservedEpoch, record.ReservedIncarnation = highest+epoch.SkipGap, record.Incarnation
