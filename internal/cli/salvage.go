@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 func init() { registerCommand(newSalvageCommand) }
@@ -102,7 +102,7 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 
 func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]string) *salvageReport {
 	slices.SortFunc(losses, func(a, b salvage.ShardLoss) int { return cmp.Compare(a.Shard, b.Shard) })
-	report, lossesByShard := &salvageReport{Shards: []salvageShard{}}, map[base.ShardID]kv.Loss{}
+	report, lossesByShard := &salvageReport{Shards: []salvageShard{}}, map[base.ShardID]recordloss.Loss{}
 	for _, loss := range losses {
 		shard := salvageShard{Shard: uint32(loss.Shard), Node: namesByID[loss.GetLeader()], Lost: []string{}}
 		if loss.Refusal != nil {
@@ -113,7 +113,7 @@ func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]str
 		}
 		report.Shards = append(report.Shards, shard)
 	}
-	report.Token = kv.ComputeLossToken(lossesByShard)
+	report.Token = recordloss.ComputeToken(lossesByShard)
 	return report
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 // ImportChunkSize is the data in one request of an import.
@@ -23,7 +24,7 @@ type OpenStore interface {
 
 // UnconfirmedLossError reports shards that were not imported, because no replica can read some of their records.
 type UnconfirmedLossError struct {
-	Losses map[base.ShardID]kv.Loss
+	Losses map[base.ShardID]recordloss.Loss
 	// Token is the ImportOptions.ConfirmLoss for exactly Losses.
 	Token string
 }
@@ -72,7 +73,7 @@ type importSalvage struct {
 
 // importShards imports the shards that lose no record, and then the others if their losses are confirmed.
 func (s *importSalvage) importShards() error {
-	losses := map[base.ShardID]kv.Loss{}
+	losses := map[base.ShardID]recordloss.Loss{}
 	failure := s.visitImages(s.shards, func(shard base.ShardID, image *kv.MergedImage) error {
 		if len(image.Loss) == 0 {
 			return s.sendImage(shard, image)
@@ -87,7 +88,7 @@ func (s *importSalvage) importShards() error {
 	for _, affected := range report.Shards {
 		affected.LostRecords = losses[base.ShardID(affected.Shard)].DescribeRanges()
 	}
-	if report.LossToken = kv.ComputeLossToken(losses); report.LossToken != s.options.ConfirmLoss {
+	if report.LossToken = recordloss.ComputeToken(losses); report.LossToken != s.options.ConfirmLoss {
 		return errors.Join(failure, &UnconfirmedLossError{losses, report.LossToken})
 	}
 	return errors.Join(failure, s.visitImages(slices.Sorted(maps.Keys(losses)), func(shard base.ShardID, image *kv.MergedImage) error {
@@ -101,7 +102,7 @@ func (s *importSalvage) importShards() error {
 	}))
 }
 
-func (s *importSalvage) recordLoss(shard base.ShardID, loss kv.Loss) error {
+func (s *importSalvage) recordLoss(shard base.ShardID, loss recordloss.Loss) error {
 	placement := s.plan.makePlacement(s.plan.copies[shard].best)
 	placement.LostRecords = loss.DescribeRanges()
 	if _, err := s.options.PlaceShards(placement); err != nil || !loss.SkipsUndo() {

@@ -9,13 +9,13 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 // confirmedLoss is what the operator has allowed one salvage to drop.
 type confirmedLoss struct {
 	shard base.ShardID
-	kv.Loss
+	recordloss.Loss
 	// hasExecutedUndo is set if the keys show that an undo succeeded, although the loss allowed skipping it.
 	hasExecutedUndo bool
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 var errNodeStopped = errors.New("the node has stopped or does not answer")
@@ -98,7 +99,7 @@ func (r salvageReplica) readImage(read func(*kv.Image) error) error {
 	})
 }
 
-func (r salvageReplica) ReadExcerpt(ranges kv.Loss) (excerpt *kv.Excerpt, err error) {
+func (r salvageReplica) ReadExcerpt(ranges recordloss.Loss) (excerpt *kv.Excerpt, err error) {
 	if err := r.readImage(func(image *kv.Image) (err error) {
 		excerpt, err = image.ReadExcerpt(ranges)
 		return err
@@ -108,7 +109,7 @@ func (r salvageReplica) ReadExcerpt(ranges kv.Loss) (excerpt *kv.Excerpt, err er
 	return kv.DecodeExcerpt(excerpt.Encode())
 }
 
-func (r salvageReplica) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (changed kv.Loss, err error) {
+func (r salvageReplica) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (changed recordloss.Loss, err error) {
 	err = r.readImage(func(image *kv.Image) (err error) {
 		changed, err = image.ListChangedKeys(earlier, earlierEpoch)
 		return err

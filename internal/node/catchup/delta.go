@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/storage/delta"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
@@ -34,7 +35,7 @@ type deltaState struct {
 
 // exchange is the delta exchange of one chunk. While a task uses it, it belongs to the task.
 type exchange struct {
-	rebuilder kv.ChunkRebuilder
+	rebuilder delta.Rebuilder
 	// imageIndex and cursor identify the chunk.
 	imageIndex   base.LogIndex
 	cursor       []byte
@@ -62,7 +63,7 @@ func (t *transfer) addDeltaRequest(next *pull) {
 		t.isDeltaRunning = true
 		t.source.deltaCount++
 	}
-	next.delta = &kv.DeltaRequest{}
+	next.delta = &delta.Request{}
 	if current := t.exchange; current != nil {
 		next.delta, next.imageIndex, next.cursor = current.rebuilder.GetRequest(), current.imageIndex, current.cursor
 	}
@@ -100,7 +101,7 @@ func (p *puller) rebuildChunk(t *transfer, answer *result) {
 	env.SubmitFunc(p.environment, env.QueueBulk, func() {
 		p.basis.VisitShard(t.shard, chunk.meta.Term.GetRecoveryNumber(), func(basis *kv.Image) {
 			hasBasis = basis != nil
-			rebuilt, err = current.rebuilder.AddAnswer(chunk.data, chunk.nextCursor, basis)
+			rebuilt, err = current.rebuilder.AddAnswer(chunk.data, chunk.nextCursor, kv.MakeDeltaBasis(basis))
 		})
 	}, func() {
 		now := p.environment.GetInstant()
@@ -150,7 +151,7 @@ func (p *part) readChunkData(chunk *imageChunk, dataLimit int) (advancedSize int
 		return len(chunk.data), err
 	}
 	if chunk.meta.Index != p.imageIndex {
-		request = &kv.DeltaRequest{} // The image of the earlier steps is closed, so the transfer starts again.
+		request = &delta.Request{} // The image of the earlier steps is closed, so the transfer starts again.
 	}
 	chunk.data, chunk.nextCursor, advancedSize, err = reader.ReadDelta(chunk.cursor, request)
 	chunk.isLast = chunk.nextCursor == nil

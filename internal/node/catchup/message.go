@@ -7,7 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/delta"
 )
 
 const (
@@ -86,7 +86,7 @@ type pull struct {
 	imageIndex base.LogIndex
 	cursor     []byte
 	// delta, unless it is nil, asks for a step of that chunk's delta exchange. The answer replaces the chunk's data.
-	delta *kv.DeltaRequest
+	delta *delta.Request
 	// The puller holds the first fragmentOffset bytes of the oversized result with fragmentChecksum.
 	fragmentOffset   int
 	fragmentChecksum uint64
@@ -105,7 +105,7 @@ func encodeRequest(request *request) []byte {
 			buffer = codec.AppendBytes(codec.AppendUvarint(buffer, pull.imageIndex), pull.cursor)
 			buffer = codec.AppendBool(buffer, pull.delta != nil)
 			if pull.delta != nil {
-				buffer = kv.AppendDeltaRequest(buffer, pull.delta)
+				buffer = delta.AppendRequest(buffer, pull.delta)
 			}
 		} else {
 			buffer = codec.AppendUvarint(buffer, pull.sliceSize)
@@ -139,7 +139,7 @@ func decodeRequest(message envelope) (*request, error) {
 			pull.isLogOnly = reader.ReadBool()
 			pull.imageIndex, pull.cursor = base.LogIndex(reader.ReadUvarint()), reader.ReadBytes()
 			if reader.ReadBool() {
-				pull.delta = kv.ReadDeltaRequest(&reader)
+				pull.delta = delta.ReadRequest(&reader)
 			}
 		} else {
 			pull.sliceSize = readEncodingSize(&reader)

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 // SurveyReplica reads the whole replica of shard, and passes its description to done. That is nil if the node has no
@@ -21,7 +22,7 @@ func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)
 	group := r.GetGroup()
 	firstApplied := group.GetAppliedMeta().EntryID
 	var damagedRanges engine.RangeSet
-	var unreadable, readable, expiring kv.Loss
+	var unreadable, readable, expiring recordloss.Loss
 	var err error
 	env.SubmitFallible(m.environment, env.QueueHistory, func() error {
 		damagedRanges = m.store.RecheckDamagedRanges()
@@ -42,7 +43,7 @@ func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)
 		isApplyBlocked := r.GetDamage().BlocksApply() || r.GetStatus().IsCopying
 		survey.IsStopped = isApplyBlocked && state.Applied.EntryID == firstApplied && survey.GetApplied() == firstApplied
 		for _, keys := range damagedRanges {
-			survey.DamagedRanges = kv.MergeLosses(survey.DamagedRanges, m.store.ComputeRangeLoss(shard, keys))
+			survey.DamagedRanges = recordloss.Merge(survey.DamagedRanges, m.store.ComputeRangeLoss(shard, keys))
 		}
 		done(survey, nil)
 	}, m.stop)

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 const (
@@ -168,7 +169,7 @@ func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err er
 	plan.Replica, shard.descendantTerms, shard.sharingShards = target.ID, map[raft.EntryID]base.Term{}, target.SharingShards
 	for _, r := range replicas {
 		shard.descendantTerms[r.GetApplied()] = target.FindDescendantTerm(r.GetApplied())
-		plan.Discardable = kv.MergeLosses(plan.Discardable, r.DamagedRanges)
+		plan.Discardable = recordloss.Merge(plan.Discardable, r.DamagedRanges)
 	}
 	plan.Loss, err = kv.EstimateLoss(&target.SalvageSource, listSources(replicas))
 	if size := len(plan.Encode()); size > command.MaxRequestSize {

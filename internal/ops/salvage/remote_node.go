@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 // patchPartSize is below the size limit of a request.
@@ -96,7 +97,7 @@ type remoteReplica struct {
 	shard uint32
 }
 
-func (r remoteReplica) ReadExcerpt(ranges kv.Loss) (*kv.Excerpt, error) {
+func (r remoteReplica) ReadExcerpt(ranges recordloss.Loss) (*kv.Excerpt, error) {
 	data, err := joinParts(r.Client.ReadExcerpt(r.Context, &adminpb.ReadExcerptRequest{Shard: r.shard, Ranges: ranges.Encode()}))
 	if err != nil {
 		return nil, err
@@ -104,14 +105,14 @@ func (r remoteReplica) ReadExcerpt(ranges kv.Loss) (*kv.Excerpt, error) {
 	return kv.DecodeExcerpt(data)
 }
 
-func (r remoteReplica) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (kv.Loss, error) {
+func (r remoteReplica) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (recordloss.Loss, error) {
 	data, err := joinParts(r.Client.ListChangedKeys(r.Context, &adminpb.ListChangedKeysRequest{
 		Shard: r.shard, Index: uint64(earlier.Index), Term: uint64(earlier.Term), Epoch: uint64(earlierEpoch),
 	}))
 	if err != nil {
 		return nil, err
 	}
-	return kv.DecodeLoss(data)
+	return recordloss.Decode(data)
 }
 
 // joinParts takes the results of a streaming call.

@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 const encodedPartSize = 1 << 20
@@ -112,7 +113,7 @@ func sendReplicaRead[T interface{ Encode() []byte }](
 
 // ReadExcerpt implements adminpb.SalvageServer.
 func (s *salvageService) ReadExcerpt(request *adminpb.ReadExcerptRequest, stream partStream) error {
-	ranges, err := kv.DecodeLoss(request.Ranges)
+	ranges, err := recordloss.Decode(request.Ranges)
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "ranges of shard=%d: %v", request.Shard, err)
 	}
@@ -124,7 +125,7 @@ func (s *salvageService) ReadExcerpt(request *adminpb.ReadExcerptRequest, stream
 // ListChangedKeys implements adminpb.SalvageServer.
 func (s *salvageService) ListChangedKeys(request *adminpb.ListChangedKeysRequest, stream partStream) error {
 	earlier := raft.EntryID{Index: base.LogIndex(request.Index), Term: base.Term(request.Term)}
-	return sendReplicaRead(s, request.Shard, stream, func(image *kv.Image) (kv.Loss, error) {
+	return sendReplicaRead(s, request.Shard, stream, func(image *kv.Image) (recordloss.Loss, error) {
 		return image.ListChangedKeys(earlier, base.Epoch(request.Epoch))
 	})
 }

@@ -39,7 +39,7 @@ type SalvageClient interface {
 	SurveyReplica(ctx context.Context, in *SurveyReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
 	// ReadExcerpt returns a kv.Excerpt.
 	ReadExcerpt(ctx context.Context, in *ReadExcerptRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
-	// ListChangedKeys returns a kv.Loss.
+	// ListChangedKeys returns a recordloss.Loss.
 	ListChangedKeys(ctx context.Context, in *ListChangedKeysRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
 	// ProposeSalvage records the confirmation in the audit log, and then appends the plan to the shard's log.
 	ProposeSalvage(ctx context.Context, in *ProposeSalvageRequest, opts ...grpc.CallOption) (*ProposeSalvageResponse, error)
@@ -154,7 +154,7 @@ type SalvageServer interface {
 	SurveyReplica(*SurveyReplicaRequest, grpc.ServerStreamingServer[EncodedPart]) error
 	// ReadExcerpt returns a kv.Excerpt.
 	ReadExcerpt(*ReadExcerptRequest, grpc.ServerStreamingServer[EncodedPart]) error
-	// ListChangedKeys returns a kv.Loss.
+	// ListChangedKeys returns a recordloss.Loss.
 	ListChangedKeys(*ListChangedKeysRequest, grpc.ServerStreamingServer[EncodedPart]) error
 	// ProposeSalvage records the confirmation in the audit log, and then appends the plan to the shard's log.
 	ProposeSalvage(context.Context, *ProposeSalvageRequest) (*ProposeSalvageResponse, error)

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // readVersion caches records of up to maxCachedSize bytes, until the cache of the Batch has maxConditionCacheSize bytes.
@@ -227,21 +228,21 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 // readVersion returns zero for an absent key.
 func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, error) {
 	header, err := b.readHeader(handle, key)
-	return header.version, err
+	return header.Version, err
 }
 
 // readHeader returns the zero value for an absent key. It caches the record, because a write of the key usually follows.
-func (b *Batch) readHeader(handle *shardHandle, key []byte) (storedValue, error) {
+func (b *Batch) readHeader(handle *shardHandle, key []byte) (schema.Value, error) {
 	b.key = handle.appendDataKey(b.key[:0], key)
 	record, err := b.readRecord(b.key)
 	if err != nil {
-		return storedValue{}, err
+		return schema.Value{}, err
 	}
 	fitsInCache := len(record) <= maxCachedSize && b.knownRecords.GetSize() < maxConditionCacheSize
 	if _, isKnown := b.knownRecords.FindChange(b.key); !isKnown && fitsInCache {
 		b.knownRecords.SetRecord(b.key, record)
 	}
-	return decodeHeader(b.key, record)
+	return schema.DecodeHeader(b.key, record)
 }
 
 // readData is readValue for a key of the user. It leaves the engine key in b.key.
@@ -253,11 +254,11 @@ func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
 // recordEffect stores what the entry at index does not tell by itself: its sums or, without any, that it wrote nothing.
 // An addition may inherit an expiry. So if any write has one, those of all writes follow, and a byte that counts the sums.
 func (b *Batch) recordEffect(handle *shardHandle, index base.LogIndex, sums command.Counters) {
-	b.key = appendIndexKey(b.key[:0], kindNoEffect, handle.Shard, index)
+	b.key = schema.AppendIndexKey(b.key[:0], schema.KindNoEffect, handle.Shard, index)
 	b.value = append(b.value[:0], sums...)
-	if sums != "" && slices.ContainsFunc(b.expiries, func(e storedExpiry) bool { return e.deadline != 0 }) {
+	if sums != "" && slices.ContainsFunc(b.expiries, func(e schema.Expiry) bool { return e.Deadline != 0 }) {
 		for _, expiry := range b.expiries {
-			b.value = codec.AppendUint64(codec.AppendUint64(b.value, expiry.deadline), expiry.expiresAt)
+			b.value = codec.AppendUint64(codec.AppendUint64(b.value, expiry.Deadline), expiry.ExpiresAt)
 		}
 		b.value = append(b.value, byte(len(sums)/wordSize))
 	}
@@ -290,7 +291,7 @@ func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (Effect, err
 	if index < record.noEffectFirst || index > record.noEffectLast {
 		return Effect{HasWritten: true}, nil
 	}
-	value, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil)
+	value, found, err := s.engine.Get(schema.AppendIndexKey(nil, schema.KindNoEffect, shard, index), nil)
 	effect := Effect{HasWritten: !found || len(value) > 0, Sums: command.Counters(value)}
 	if err == nil {
 		effect.Installed, err = s.readInstalledPart(&record, index)
@@ -301,7 +302,7 @@ func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (Effect, err
 	reader := codec.MakeReader(value[:len(value)-1])
 	effect.Sums = command.Counters(reader.ReadFixed(int(value[len(value)-1]) * wordSize))
 	for range reader.GetRemaining() / (2 * wordSize) {
-		expiry := storedExpiry{int64(reader.ReadUint64()), int64(reader.ReadUint64())}
+		expiry := schema.Expiry{Deadline: int64(reader.ReadUint64()), ExpiresAt: int64(reader.ReadUint64())}
 		effect.Expiries = append(effect.Expiries, record.clock.expiry.describeExpiry(expiry))
 	}
 	return effect, reader.Finish()

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // The archive is an index of the log (journal/archive-by-reference.md). Each entry has a record with its offset, which is
@@ -57,7 +58,7 @@ func (b *Batch) Archive(shard base.ShardID, previous raft.EntryID, entries []raf
 }
 
 func (b *Batch) archiveEntry(handle *shardHandle, previous raft.EntryID, entry raft.Entry) {
-	b.key = appendIndexKey(b.key[:0], kindArchive, handle.Shard, entry.Index)
+	b.key = schema.AppendIndexKey(b.key[:0], schema.KindArchive, handle.Shard, entry.Index)
 	b.value = raft.AppendEntries(raft.AppendEntryID(codec.AppendUvarint(b.value[:0], handle.archiveEnd), previous), []raft.Entry{entry})
 	headerSize := len(b.value)
 	if entry.Kind == raft.EntryNormal { // The log locates only those.
@@ -71,22 +72,22 @@ func (b *Batch) archiveEntry(handle *shardHandle, previous raft.EntryID, entry r
 }
 
 func (b *Batch) discardArchive(handle *shardHandle) {
-	b.deleteIndexRange(kindArchive, handle.Shard, handle.ArchiveFirst, handle.ArchiveLast)
+	b.deleteIndexRange(schema.KindArchive, handle.Shard, handle.ArchiveFirst, handle.ArchiveLast)
 	handle.ArchiveFirst, handle.ArchiveLast, handle.ArchiveSize, handle.archiveEnd = 0, 0, 0, 0
 	handle.uncommittedOffsets = nil
 }
 
 // deleteIndexRange deletes the keys from first to last. It does nothing if first is zero.
-func (b *Batch) deleteIndexRange(kind keyKind, shard base.ShardID, first, last base.LogIndex) {
+func (b *Batch) deleteIndexRange(kind schema.Kind, shard base.ShardID, first, last base.LogIndex) {
 	if first == 0 {
 		return
 	}
 	if last-first >= maxPointDeleteCount {
-		b.writes.DeleteRange(appendIndexKey(nil, kind, shard, first), appendIndexKey(nil, kind, shard, last+1))
+		b.writes.DeleteRange(schema.AppendIndexKey(nil, kind, shard, first), schema.AppendIndexKey(nil, kind, shard, last+1))
 		return
 	}
 	for index := first; index <= last; index++ {
-		b.key = appendIndexKey(b.key[:0], kind, shard, index)
+		b.key = schema.AppendIndexKey(b.key[:0], kind, shard, index)
 		b.writes.Delete(b.key)
 	}
 }
@@ -120,7 +121,7 @@ func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {
 	if err != nil {
 		return err
 	}
-	b.deleteIndexRange(kindArchive, shard, handle.ArchiveFirst, through)
+	b.deleteIndexRange(schema.KindArchive, shard, handle.ArchiveFirst, through)
 	handle.ArchiveFirst, handle.ArchiveSize = through+1, handle.archiveEnd-offset
 	return nil
 }
@@ -129,7 +130,7 @@ func (b *Batch) trimNoEffectRecords(handle *shardHandle, through base.LogIndex) 
 	if handle.noEffectFirst != 0 && through >= handle.noEffectFirst {
 		b.markChanged(handle)
 		handle.effectsKnownAfter = min(through, handle.noEffectLast)
-		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.effectsKnownAfter)
+		b.deleteIndexRange(schema.KindNoEffect, handle.Shard, handle.noEffectFirst, handle.effectsKnownAfter)
 		b.deleteInstalledParts(handle, handle.noEffectFirst, handle.effectsKnownAfter)
 		handle.noEffectFirst = through + 1
 		if through >= handle.noEffectLast {
@@ -158,8 +159,8 @@ func (b *Batch) findRecordOffset(handle *shardHandle, index base.LogIndex) (offs
 
 // scanArchive visits the archive records from the one that holds index.
 func scanArchive(reader engine.Reader, shard base.ShardID, index base.LogIndex, visit func(key, value []byte) (bool, error)) error {
-	start := appendIndexKey(nil, kindArchive, shard, index)
-	return engine.ScanValues(reader, start, makePrefixEnd(start[:shardPrefixSize]), visit)
+	start := schema.AppendIndexKey(nil, schema.KindArchive, shard, index)
+	return engine.ScanValues(reader, start, schema.MakePrefixEnd(start[:schema.ShardPrefixSize]), visit)
 }
 
 // ReadArchive returns consecutive archived entries that start at from and follow previous. It stops with
@@ -204,7 +205,7 @@ func (s *Store) ReadArchiveInto(
 		reader.ReadUvarint()
 		preceding := raft.ReadEntryID(&reader)
 		if listed = raft.ReadEntries(&reader, listed); reader.Finish() != nil {
-			return false, makeRecordError(key)
+			return false, schema.MakeRecordError(key)
 		}
 		if preceding.Index >= from+base.LogIndex(len(entries)) {
 			return false, nil // A concurrent TrimArchive removed from.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // AuxiliaryDamage names the unreadable records of a shard that are not part of its replicated state. Replicas retain
@@ -34,7 +35,7 @@ func (s *Store) FindAuxiliaryDamage(shard base.ShardID) (AuxiliaryDamage, error)
 // FindUnreadableAuxiliaryRecords is FindAuxiliaryDamage without the keys and request IDs. It does not read damagedRanges.
 func (s *Store) FindUnreadableAuxiliaryRecords(shard base.ShardID, damagedRanges engine.RangeSet) AuxiliaryDamage {
 	isUnreadable := func(prefix []byte) bool {
-		keys := engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)}
+		keys := engine.KeyRange{Start: prefix, End: schema.MakePrefixEnd(prefix)}
 		if slices.ContainsFunc(damagedRanges, keys.Overlaps) {
 			return true
 		}
@@ -44,10 +45,10 @@ func (s *Store) FindUnreadableAuxiliaryRecords(shard base.ShardID, damagedRanges
 	record := s.getCommitted(shard)
 	return AuxiliaryDamage{
 		IncludesHistory: record.Fault == FaultDiscarded ||
-			isUnreadable(appendKeyspacePrefix(nil, kindChanges, shard, record.keyspace)) ||
-			isUnreadable(appendKeyspacePrefix(nil, kindUndo, shard, record.keyspace)),
-		IncludesArchive: isUnreadable(appendShardPrefix(nil, kindArchive, shard)) ||
-			isUnreadable(appendShardPrefix(nil, kindNoEffect, shard)) || isUnreadable(appendShardPrefix(nil, kindInstalledPart, shard)),
+			isUnreadable(schema.AppendKeyspacePrefix(nil, schema.KindChanges, shard, record.keyspace)) ||
+			isUnreadable(schema.AppendKeyspacePrefix(nil, schema.KindUndo, shard, record.keyspace)),
+		IncludesArchive: isUnreadable(schema.AppendShardPrefix(nil, schema.KindArchive, shard)) ||
+			isUnreadable(schema.AppendShardPrefix(nil, schema.KindNoEffect, shard)) || isUnreadable(schema.AppendShardPrefix(nil, schema.KindInstalledPart, shard)),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // Batch collects changes to any number of shards. It sees its own writes, and is reusable after Commit.
@@ -31,7 +32,7 @@ type Batch struct {
 	expiryKey  []byte
 	part       []byte
 	// expiries is parallel to command.Writes.
-	expiries []storedExpiry
+	expiries []schema.Expiry
 	record   engine.Record
 	prefetch prefetchState
 }
@@ -101,9 +102,9 @@ func (b *Batch) discardContents(handle *shardHandle) {
 	}
 	// A log-only shard has an empty keyspace. All third voters are removed together, and range deletions slow every read.
 	if !handle.Applied.IsLogOnly {
-		deleteKeyspace(b.writes, handle.Shard, handle.keyspace)
+		schema.DeleteKeyspace(b.writes, handle.Shard, handle.keyspace)
 	}
-	b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
+	b.deleteIndexRange(schema.KindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
 	b.deleteInstalledParts(handle, handle.noEffectFirst, handle.noEffectLast)
 }
 

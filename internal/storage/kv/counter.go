@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // evaluateAdditions replaces each addition of b.command by the put of its sum, so that history, snapshots and backups
@@ -20,7 +21,7 @@ func (b *Batch) evaluateAdditions(handle *shardHandle) (command.Result, error) {
 			continue
 		}
 		counter, err := b.readCounter(handle, b.command.Writes[:index], write.Key)
-		current, isInteger := command.ParseCounter(counter.body)
+		current, isInteger := command.ParseCounter(counter.Body)
 		if err != nil || !isInteger {
 			return command.Result{Status: command.StatusNotInteger, FailedCondition: index}, err
 		}
@@ -29,7 +30,7 @@ func (b *Batch) evaluateAdditions(handle *shardHandle) (command.Result, error) {
 			return command.Result{Status: status, FailedCondition: index, Counters: command.MakeCounters(current)}, nil
 		}
 		if !write.Expiry.IsSet() {
-			b.expiries[index] = counter.expiry
+			b.expiries[index] = counter.Expiry
 		}
 		write.SetCounter(sum)
 		sums = append(sums, sum)
@@ -38,21 +39,21 @@ func (b *Batch) evaluateAdditions(handle *shardHandle) (command.Result, error) {
 }
 
 // readCounter returns the value of key after earlierWrites, which have no addition and are not performed yet.
-func (b *Batch) readCounter(handle *shardHandle, earlierWrites []command.Write, key []byte) (storedValue, error) {
+func (b *Batch) readCounter(handle *shardHandle, earlierWrites []command.Write, key []byte) (schema.Value, error) {
 	for index, write := range slices.Backward(earlierWrites) {
 		switch {
 		case !bytes.Equal(write.Key, key):
 		case write.Delete:
 			return absentCounter, nil
 		default:
-			return storedValue{expiry: b.expiries[index], body: write.Value}, nil
+			return schema.Value{Expiry: b.expiries[index], Body: write.Value}, nil
 		}
 	}
 	stored, err := b.readData(handle, key)
 	if err != nil || len(stored) == 0 {
 		return absentCounter, err
 	}
-	return decodeValue(b.key, stored)
+	return schema.DecodeValue(b.key, stored)
 }
 
-var absentCounter = storedValue{body: []byte("0")}
+var absentCounter = schema.Value{Body: []byte("0")}

@@ -9,6 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 func makeAddition(amount, minimum int64) command.Write {
@@ -72,7 +74,7 @@ func TestAdditions(t *testing.T) {
 
 func TestSalvageLosesWritesThatDependOnLostCounter(t *testing.T) {
 	source := surveyStore(t, buildStore(t, newTestEngine(), Options{}, 0, nil), nil)
-	source.Unreadable = Loss{makeSingleKeyRange(makeLossKey(kindData, []byte("k")))}
+	source.Unreadable = recordloss.Loss{recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, []byte("k")))}
 	source.Entries = []raft.Entry{makeWritesEntry(1, makeAddition(-1, 0), command.Write{Key: []byte("record")})}
 	loss, err := EstimateLoss(source, []*SalvageSource{source})
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // Fault says why a shard refuses to apply entries and to be read. An image, a salvage or a local repair clears it.
@@ -84,12 +85,12 @@ func (s *Store) TakeDamage() Damage {
 	defer s.damage.mutex.Unlock()
 	defer clear(s.damage.shards)
 	for _, key := range found.Keys {
-		if len(key) < shardPrefixSize {
+		if len(key) < schema.ShardPrefixSize {
 			continue
 		}
 		shard := base.ShardID(binary.BigEndian.Uint32(key[1:]))
-		if s.damage.shards[shard] = true; keyKind(key[0]) == kindArchive {
-			s.damage.archiveIndexes.Store(shard, base.LogIndex(binary.BigEndian.Uint64(key[shardPrefixSize:])))
+		if s.damage.shards[shard] = true; schema.Kind(key[0]) == schema.KindArchive {
+			s.damage.archiveIndexes.Store(shard, base.LogIndex(binary.BigEndian.Uint64(key[schema.ShardPrefixSize:])))
 		}
 	}
 	return Damage{
@@ -103,18 +104,18 @@ func (s *Store) TakeDamage() Damage {
 func (s *Store) RecheckDamagedRanges() engine.RangeSet { return s.engine.RecheckDamagedRanges() }
 
 func overlapsPrefix(keys engine.KeyRange, prefix []byte) bool {
-	return keys.Overlaps(engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)})
+	return keys.Overlaps(engine.KeyRange{Start: prefix, End: schema.MakePrefixEnd(prefix)})
 }
 
-func overlapsKeyspace(keys engine.KeyRange, shard base.ShardID, keyspace keyspaceID) bool {
-	return slices.ContainsFunc(localKeyspaceKinds, func(kind keyKind) bool {
-		return overlapsPrefix(keys, appendKeyspacePrefix(nil, kind, shard, keyspace))
+func overlapsKeyspace(keys engine.KeyRange, shard base.ShardID, keyspace schema.KeyspaceID) bool {
+	return slices.ContainsFunc(schema.LocalKeyspaceKinds, func(kind schema.Kind) bool {
+		return overlapsPrefix(keys, schema.AppendKeyspacePrefix(nil, kind, shard, keyspace))
 	})
 }
 
 // overlapsEffects reports whether keys may include records for ReadEffect.
 func overlapsEffects(keys engine.KeyRange, shard base.ShardID) bool {
-	return overlapsPrefix(keys, appendShardPrefix(nil, kindNoEffect, shard)) || overlapsPrefix(keys, appendShardPrefix(nil, kindInstalledPart, shard))
+	return overlapsPrefix(keys, schema.AppendShardPrefix(nil, schema.KindNoEffect, shard)) || overlapsPrefix(keys, schema.AppendShardPrefix(nil, schema.KindInstalledPart, shard))
 }
 
 // IsShardInRange reports whether DiscardRange(keys) can remove keys or deduplication records of shard.
@@ -124,7 +125,7 @@ func IsShardInRange(shard base.ShardID, keys engine.KeyRange) bool {
 
 // IsArchiveInRange reports whether DiscardRange(keys) would remove archived entries of shard, or records for ReadEffect.
 func (s *Store) IsArchiveInRange(shard base.ShardID, keys engine.KeyRange) bool {
-	return overlapsPrefix(keys, appendShardPrefix(nil, kindArchive, shard)) && s.getCommitted(shard).ArchiveFirst != 0 ||
+	return overlapsPrefix(keys, schema.AppendShardPrefix(nil, schema.KindArchive, shard)) && s.getCommitted(shard).ArchiveFirst != 0 ||
 		overlapsEffects(keys, shard) && s.getCommitted(shard).noEffectFirst != 0
 }
 
@@ -145,7 +146,7 @@ func (s *Store) DiscardRange(keys engine.KeyRange) error {
 				installer.fault = FaultDiscarded
 				installer.discarded = slices.Concat(installer.discarded, handle.computeRangeLoss(installer.keyspace, keys))
 			}
-			batch.writes.Set(appendKeyspacePrefix(nil, kindInstall, shard, installer.keyspace), nil, nil)
+			batch.writes.Set(schema.AppendKeyspacePrefix(nil, schema.KindInstall, shard, installer.keyspace), nil, nil)
 		}
 		if handle.exists {
 			batch.prepareDiscard(handle, keys)
@@ -164,7 +165,7 @@ func (b *Batch) prepareDiscard(handle *shardHandle, keys engine.KeyRange) {
 		handle.Fault = FaultDiscarded
 		handle.discarded = slices.Concat(handle.discarded, handle.computeRangeLoss(handle.keyspace, keys))
 	}
-	if overlapsPrefix(keys, appendShardPrefix(nil, kindArchive, handle.Shard)) {
+	if overlapsPrefix(keys, schema.AppendShardPrefix(nil, schema.KindArchive, handle.Shard)) {
 		b.discardArchive(handle)
 	}
 	if overlapsEffects(keys, handle.Shard) {

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 const (
@@ -132,7 +133,7 @@ func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 	}
 	const oldest = periodCount - 1
 	if clock.recordCounts[oldest] > 0 {
-		deletePrefix(b.writes, appendPeriodPrefix(nil, handle.Shard, handle.keyspace, clock.period-oldest))
+		schema.DeletePrefix(b.writes, schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, clock.period-oldest))
 	}
 	handle.filters[oldest].release(&b.store.filterBudget)
 	copy(handle.filters[1:], handle.filters[:])
@@ -196,7 +197,7 @@ func decodeRequestRecord(data []byte) (requestRecord, error) {
 }
 
 func (b *Batch) recordRequest(handle *shardHandle, requestID []byte, requestHash uint64, record requestRecord) {
-	b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period), requestID...)
+	b.key = append(schema.AppendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period), requestID...)
 	b.value = record.appendTo(b.value[:0])
 	b.writes.Set(b.key, b.value, nil)
 	handle.clock.recordCounts[0]++
@@ -214,7 +215,7 @@ func (b *Batch) findRequest(handle *shardHandle, requestID []byte, requestHash u
 		if !filter.mayContain(requestHash) {
 			continue
 		}
-		b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, period), requestID...)
+		b.key = append(schema.AppendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, period), requestID...)
 		data, err := b.readValue(b.key)
 		if err != nil {
 			return requestRecord{}, false, err
@@ -222,7 +223,7 @@ func (b *Batch) findRequest(handle *shardHandle, requestID []byte, requestHash u
 		if len(data) > 0 {
 			record, err := decodeRequestRecord(data)
 			if err != nil {
-				return record, false, makeRecordError(b.key)
+				return record, false, schema.MakeRecordError(b.key)
 			}
 			return record, true, nil
 		}
@@ -244,8 +245,8 @@ func (h *shardHandle) resetFilters(budget *filterBudget) {
 
 // extendFilter adds the next committed records of period to filter. recordRequest adds the newer ones.
 func (b *Batch) extendFilter(handle *shardHandle, filter *requestFilter, period uint32) error {
-	prefix := appendPeriodPrefix(nil, handle.Shard, handle.keyspace, period)
-	start, end := append(prefix, filter.nextRequestID...), makePrefixEnd(prefix)
+	prefix := schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, period)
+	start, end := append(prefix, filter.nextRequestID...), schema.MakePrefixEnd(prefix)
 	filter.state, filter.nextRequestID = filterComplete, ""
 	remainingCount := rebuildStepCount
 	err := b.reader.ScanRecords(start, end, func(cursor engine.Cursor) bool {

@@ -14,25 +14,26 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/delta"
 )
 
 // exchangeDeltas requires that every chunk of source is rebuilt exactly. It returns the bytes of both directions.
 func exchangeDeltas(t *testing.T, source, basis *Image) (exchangedSize int) {
 	var cursor []byte
 	for isLast := false; !isLast; {
-		var rebuilder ChunkRebuilder
+		var rebuilder delta.Rebuilder
 		var rebuilt []byte
 		for stepCount := 0; rebuilt == nil; stepCount++ {
 			require.Less(t, stepCount, 30)
-			encoded := AppendDeltaRequest(nil, rebuilder.GetRequest())
+			encoded := delta.AppendRequest(nil, rebuilder.GetRequest())
 			reader := codec.MakeReader(encoded)
-			answer, next, _, err := source.ReadDelta(cursor, ReadDeltaRequest(&reader))
+			answer, next, _, err := source.ReadDelta(cursor, delta.ReadRequest(&reader))
 			require.NoError(t, errors.Join(err, reader.Finish()))
 			exchangedSize += len(encoded) + len(answer)
-			rebuilt, err = rebuilder.AddAnswer(answer, next, basis)
+			rebuilt, err = rebuilder.AddAnswer(answer, next, MakeDeltaBasis(basis))
 			require.NoError(t, err)
 		}
-		expected, next, done, err := source.ReadChunk(cursor, deltaChunkSize)
+		expected, next, done, err := source.ReadChunk(cursor, delta.ChunkSize)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected, rebuilt), "the chunk at cursor=%q differs", cursor)
 		cursor, isLast = next, done
@@ -122,40 +123,20 @@ func TestDeltaSizeFollowsChanges(t *testing.T) {
 	}
 }
 
-// A collision of record hashes would make the sketch accept a wrong record of the basis.
-func TestDeltaChecksumRejectsWrongRecord(t *testing.T) {
-	shared := makePaymentWrites(raft.Entry{}, "shared", false, []int{1, 2, 3})
-	source, basis := openTestImage(t, 1, appendAfterRecovery(shared, nil)), openTestImage(t, 1, shared[:2])
-	var rebuilder ChunkRebuilder
-	runStep := func() []byte {
-		answer, next, _, err := source.ReadDelta(nil, rebuilder.GetRequest())
-		require.NoError(t, err)
-		rebuilt, err := rebuilder.AddAnswer(answer, next, basis)
-		require.NoError(t, err)
-		return rebuilt
-	}
-	for rebuilder.request.step != stepListedRecords {
-		require.Nil(t, runStep())
-	}
-	rebuilder.candidates[0].value[0]++
-	require.Nil(t, runStep())
-	require.Equal(t, readChunks(t, source, deltaChunkSize)[0], runStep())
-}
-
 func FuzzDeltaExchange(f *testing.F) {
 	shared := makePaymentWrites(raft.Entry{}, "shared", false, []int{1, 2, 3})
 	source := openTestImage(f, 1, appendAfterRecovery(shared, makePaymentWrites(raft.Entry{}, "new", false, []int{1})))
 	basis := openTestImage(f, 1, shared[:2])
-	summary, _, _, err := source.ReadDelta(nil, &DeltaRequest{})
+	summary, _, _, err := source.ReadDelta(nil, &delta.Request{})
 	require.NoError(f, err)
-	f.Add(summary, AppendDeltaRequest(nil, &DeltaRequest{step: stepSymbols, endSymbol: 9}))
+	f.Add(summary, []byte{1, 0, 9, 0})
 	f.Fuzz(func(t *testing.T, firstAnswer, request []byte) {
 		reader := codec.MakeReader(request)
-		secondAnswer, _, _, err := source.ReadDelta(nil, ReadDeltaRequest(&reader))
+		secondAnswer, _, _, err := source.ReadDelta(nil, delta.ReadRequest(&reader))
 		require.NoError(t, err)
-		var rebuilder ChunkRebuilder
+		var rebuilder delta.Rebuilder
 		for _, answer := range [][]byte{firstAnswer, secondAnswer} {
-			if _, err := rebuilder.AddAnswer(answer, nil, basis); err != nil {
+			if _, err := rebuilder.AddAnswer(answer, nil, MakeDeltaBasis(basis)); err != nil {
 				require.ErrorIs(t, err, codec.ErrMalformed)
 			}
 		}

@@ -9,7 +9,6 @@
 //   - A request ID is remembered for at least Options.DeduplicationWindow plus the delay of a repetition (see deduplicationClock).
 //   - A read at an epoch returns the state that the applied entries below it produced, or ErrHistoryExpired.
 //   - An image replaces a shard atomically, and only when all of its chunks have arrived.
-//   - A delta exchange yields the sender's image chunk, whatever the receiver's earlier copy of the shard holds.
 //   - Damaged data is never returned. ErrCorrupt fails only one call on one shard (see TakeDamage).
 //
 // All calls for one shard must come from one goroutine at a time, unless a method says otherwise.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 const (
@@ -17,36 +18,36 @@ const (
 // ListEngineKinds returns the engine.Options.Kinds of a Store's engine.
 func ListEngineKinds() []engine.Kind {
 	return []engine.Kind{
-		{Prefix: byte(kindArchive), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
-		{Prefix: byte(kindChanges), IsCompressed: true, MergeWidth: otherMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
+		{Prefix: byte(schema.KindArchive), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
+		{Prefix: byte(schema.KindChanges), IsCompressed: true, MergeWidth: otherMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
 		{
-			Prefix: byte(kindData), Separation: engine.SeparateLasting, HasFilter: true, SummaryOffset: keyspacePrefixSize,
+			Prefix: byte(schema.KindData), Separation: engine.SeparateLasting, HasFilter: true, SummaryOffset: schema.KeyspacePrefixSize,
 			MergeWidth: dataMergeWidth,
 		},
-		{Prefix: byte(kindExpiry), MergeWidth: otherMergeWidth},
-		{Prefix: byte(kindInstall), MergeWidth: dataMergeWidth},
-		{Prefix: byte(kindMetadata), MergeWidth: dataMergeWidth},
-		{Prefix: byte(kindNoEffect), HasFilter: true, MergeWidth: otherMergeWidth},
-		{Prefix: byte(kindInstalledPart), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
-		{Prefix: byte(kindRequest), HasFilter: true, MergeWidth: otherMergeWidth},
-		{Prefix: byte(kindShard), HasFilter: true, IsDeferred: true, IsCompressed: true, MergeWidth: otherMergeWidth},
+		{Prefix: byte(schema.KindExpiry), MergeWidth: otherMergeWidth},
+		{Prefix: byte(schema.KindInstall), MergeWidth: dataMergeWidth},
+		{Prefix: byte(schema.KindMetadata), MergeWidth: dataMergeWidth},
+		{Prefix: byte(schema.KindNoEffect), HasFilter: true, MergeWidth: otherMergeWidth},
+		{Prefix: byte(schema.KindInstalledPart), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
+		{Prefix: byte(schema.KindRequest), HasFilter: true, MergeWidth: otherMergeWidth},
+		{Prefix: byte(schema.KindShard), HasFilter: true, IsDeferred: true, IsCompressed: true, MergeWidth: otherMergeWidth},
 		{
-			Prefix: byte(kindUndo), Separation: engine.SeparateLasting, MergeWidth: dataMergeWidth, MakeExpiryTest: makeHistoryExpiryTest,
+			Prefix: byte(schema.KindUndo), Separation: engine.SeparateLasting, MergeWidth: dataMergeWidth, MakeExpiryTest: makeHistoryExpiryTest,
 			GetLifetime: getUndoLifetime,
 		},
-		{Prefix: byte(kindInternal), Separation: engine.SeparateTemporary, HasFilter: true, MergeWidth: dataMergeWidth},
-		{Prefix: byte(kindRemoved), Separation: engine.SeparateLasting, MergeWidth: otherMergeWidth},
+		{Prefix: byte(schema.KindInternal), Separation: engine.SeparateTemporary, HasFilter: true, MergeWidth: dataMergeWidth},
+		{Prefix: byte(schema.KindRemoved), Separation: engine.SeparateLasting, MergeWidth: otherMergeWidth},
 	}
 }
 
-// getUndoLifetime implements engine.Kind.GetLifetime. A kindUndo key is written twice only in the epoch of an undo command.
+// getUndoLifetime implements engine.Kind.GetLifetime. A schema.KindUndo key is written twice only in the epoch of an undo command.
 // Its first value then equals the second, or belongs to no snapshot that can still be read.
 func getUndoLifetime(key []byte, record engine.Record) engine.Lifetime {
-	replaced, err := decodeHeader(key, record)
-	if err != nil || len(key) < epochSize {
+	replaced, err := schema.DecodeHeader(key, record)
+	if err != nil || len(key) < schema.EpochSize {
 		return engine.UnknownLifetime
 	}
-	return engine.Lifetime{After: replaced.epoch, Last: base.Epoch(binary.BigEndian.Uint64(key[len(key)-epochSize:]))}
+	return engine.Lifetime{After: replaced.Epoch, Last: base.Epoch(binary.BigEndian.Uint64(key[len(key)-schema.EpochSize:]))}
 }
 
 // makeHistoryExpiryTest accepts the history records that the durable record of their shard has expired.
@@ -67,12 +68,12 @@ type storedItem struct{ Key, Value []byte }
 // SetStoredRecord writes an encoded record. It tells writes which part of a user's value is the body.
 func SetStoredRecord(writes engine.Writer, key, value []byte) {
 	var body []byte
-	switch keyKind(key[0]) {
-	case kindArchive, kindInternal:
+	switch schema.Kind(key[0]) {
+	case schema.KindArchive, schema.KindInternal:
 		body = value
-	case kindData, kindUndo, kindRemoved:
-		decoded, _ := decodeValue(key, value) // A malformed value has no body.
-		body = decoded.body
+	case schema.KindData, schema.KindUndo, schema.KindRemoved:
+		decoded, _ := schema.DecodeValue(key, value) // A malformed value has no body.
+		body = decoded.Body
 	}
 	writes.Set(key, value[:len(value)-len(body)], body)
 }

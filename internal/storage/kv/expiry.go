@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // A key with a ttl has a deadline on its shard's expiryClock. The leader finds the due keys in its expiry index, and
@@ -46,35 +47,21 @@ func readExpiryClock(reader *codec.Reader) expiryClock {
 	return expiryClock{int64(reader.ReadUvarint()), base.Term(reader.ReadUvarint()), int64(reader.ReadUvarint())}
 }
 
-// storedExpiry is the zero value for a permanent key.
-type storedExpiry struct {
-	// deadline is a reading of the expiryClock. expiresAt is in Unix milliseconds, and only reported.
-	deadline, expiresAt int64
-}
-
-func (e storedExpiry) appendTo(buffer []byte) []byte {
-	return codec.AppendUvarint(codec.AppendUvarint(buffer, e.deadline), e.expiresAt)
-}
-
-func readStoredExpiry(reader *codec.Reader) storedExpiry {
-	return storedExpiry{int64(reader.ReadUvarint()), int64(reader.ReadUvarint())}
-}
-
 // computeDeadline converts the expiry of a write. c must have advanced to stamp.
-func (c expiryClock) computeDeadline(expiry command.Expiry, stamp command.Stamp) storedExpiry {
+func (c expiryClock) computeDeadline(expiry command.Expiry, stamp command.Stamp) schema.Expiry {
 	if !expiry.IsSet() {
-		return storedExpiry{}
+		return schema.Expiry{}
 	}
 	expiry = stamp.ResolveExpiry(expiry)
-	return storedExpiry{c.now + expiry.TTL + expiry.TTL/driftDivisor + 1, expiry.ExpiresAt} // A reading is rounded down.
+	return schema.Expiry{Deadline: c.now + expiry.TTL + expiry.TTL/driftDivisor + 1, ExpiresAt: expiry.ExpiresAt} // A reading is rounded down.
 }
 
 // describeExpiry returns the expiry of a command.Item. An outdated c only makes the TTL longer.
-func (c expiryClock) describeExpiry(stored storedExpiry) command.Expiry {
-	if stored.deadline == 0 {
+func (c expiryClock) describeExpiry(stored schema.Expiry) command.Expiry {
+	if stored.Deadline == 0 {
 		return command.Expiry{}
 	}
-	return command.Expiry{TTL: min(max(stored.deadline-c.now, 1), command.MaxTTL.Milliseconds()), ExpiresAt: stored.expiresAt}
+	return command.Expiry{TTL: min(max(stored.Deadline-c.now, 1), command.MaxTTL.Milliseconds()), ExpiresAt: stored.ExpiresAt}
 }
 
 // applyExpiration executes b.command, after the expiry clock has advanced to its stamp.
@@ -94,7 +81,7 @@ func (b *Batch) applyExpiration(handle *shardHandle, version base.Version) error
 		if err != nil {
 			return err
 		}
-		if header.expiry.deadline == due.Deadline && due.Deadline <= now {
+		if header.Expiry.Deadline == due.Deadline && due.Deadline <= now {
 			deletes = append(deletes, command.Write{Key: due.Key, Delete: true})
 		}
 	}

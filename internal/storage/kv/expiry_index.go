@@ -10,9 +10,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// The expiry index has a kindExpiry record for every key with a deadline, and may have outdated records. Each replica
+// The expiry index has a schema.KindExpiry record for every key with a deadline, and may have outdated records. Each replica
 // derives its own from the headers of its values. No result depends on it, and no image or checksum covers it.
 
 // noDeadline is the earliest deadline of an empty index.
@@ -33,13 +34,13 @@ type expirySummary struct {
 	observedReading, indexedReading int64
 }
 
-func appendExpiryKey(buffer []byte, shard base.ShardID, keyspace keyspaceID, due command.DueKey) []byte {
-	buffer = appendKeyspacePrefix(buffer, kindExpiry, shard, keyspace)
+func appendExpiryKey(buffer []byte, shard base.ShardID, keyspace schema.KeyspaceID, due command.DueKey) []byte {
+	buffer = schema.AppendKeyspacePrefix(buffer, schema.KindExpiry, shard, keyspace)
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(due.Deadline)), due.Key...)
 }
 
 // addExpiryRecord does nothing for a key without a deadline.
-func (b *Batch) addExpiryRecord(handle *shardHandle, keyspace keyspaceID, due command.DueKey) {
+func (b *Batch) addExpiryRecord(handle *shardHandle, keyspace schema.KeyspaceID, due command.DueKey) {
 	if due.Deadline == 0 {
 		return
 	}
@@ -57,17 +58,17 @@ func (b *Batch) deleteExpiryRecord(handle *shardHandle, due command.DueKey) {
 	b.writes.Delete(b.expiryKey)
 }
 
-// indexValue takes the engine key and the header of a kindData record.
+// indexValue takes the engine key and the header of a schema.KindData record.
 func (b *Batch) indexValue(handle *shardHandle, key, header []byte) {
-	value, _ := decodeValue(key, header) // A malformed value has no deadline.
-	b.addExpiryRecord(handle, keyspaceID(key[shardPrefixSize]), command.DueKey{Key: key[keyspacePrefixSize:], Deadline: value.expiry.deadline})
+	value, _ := schema.DecodeValue(key, header) // A malformed value has no deadline.
+	b.addExpiryRecord(handle, schema.KeyspaceID(key[schema.ShardPrefixSize]), command.DueKey{Key: key[schema.KeyspacePrefixSize:], Deadline: value.Expiry.Deadline})
 }
 
 // restoreRecord is SetStoredRecord for a record of either keyspace of the shard. It maintains the expiry index.
 func (b *Batch) restoreRecord(handle *shardHandle, key, value []byte) {
 	SetStoredRecord(b.writes, key, value)
 	handle.expiry.isLatestKnown.Store(false)
-	if keyKind(key[0]) == kindData {
+	if schema.Kind(key[0]) == schema.KindData {
 		b.indexValue(handle, key, value)
 	}
 }
@@ -84,7 +85,7 @@ func (b *Batch) rebuildExpiryIndex(handle *shardHandle) error {
 		}
 		start := next
 		next = nil
-		err := b.store.engine.ScanRecords(start, makePrefixEnd(prefix), func(cursor engine.Cursor) bool {
+		err := b.store.engine.ScanRecords(start, schema.MakePrefixEnd(prefix), func(cursor engine.Cursor) bool {
 			if b.indexValue(handle, cursor.GetKey(), cursor.GetRecord().GetHead()); b.writes.GetSize() > maxSalvageBatchSize {
 				next = engine.MakeSuccessor(cursor.GetKey())
 			}
@@ -175,10 +176,10 @@ func (s *Store) ListDueKeys(shard base.ShardID, now int64, limit int) (keys []co
 	}
 	start := appendExpiryKey(nil, shard, handle.keyspace, command.DueKey{Deadline: handle.expiry.earliestDeadline.Load()})
 	earliest := int64(noDeadline)
-	err = engine.ScanUntilError(s.engine, start, makePrefixEnd(start[:keyspacePrefixSize]), func(cursor engine.Cursor) (bool, error) {
-		suffix := cursor.GetKey()[keyspacePrefixSize:]
+	err = engine.ScanUntilError(s.engine, start, schema.MakePrefixEnd(start[:schema.KeyspacePrefixSize]), func(cursor engine.Cursor) (bool, error) {
+		suffix := cursor.GetKey()[schema.KeyspacePrefixSize:]
 		if len(suffix) <= deadlineSize {
-			return false, makeRecordError(cursor.GetKey())
+			return false, schema.MakeRecordError(cursor.GetKey())
 		}
 		deadline := int64(binary.BigEndian.Uint64(suffix))
 		if earliest = min(earliest, deadline); deadline > now || len(keys) >= limit {

@@ -11,6 +11,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // modelExpiry is the zero value for a permanent key.
@@ -128,7 +130,7 @@ func (m *expiryMachine) InstallImage(t *rapid.T) {
 }
 
 func (m *expiryMachine) DiscardIndex(t *rapid.T) {
-	require.NoError(t, m.store.DiscardRange(makePrefixRange([]byte{byte(kindExpiry)})))
+	require.NoError(t, m.store.DiscardRange(recordloss.MakePrefixRange([]byte{byte(schema.KindExpiry)})))
 	require.NoError(t, m.store.DiscardAuxiliaryDamage(0, AuxiliaryDamage{}))
 	m.StartEpoch(t)
 }
@@ -178,5 +180,5 @@ func TestRenewedKeyHasOneExpiryRecord(t *testing.T) {
 		log = append(log, raft.Entry{Index: base.LogIndex(index + 1), Term: 1, Epoch: 1, Data: command.AddStamp(put, command.Stamp{Monotonic: index + 1})})
 	}
 	keys := listKeys(t, buildStore(t, newTestEngine(), Options{}, 0, log).engine)
-	require.Len(t, slices.DeleteFunc(keys, func(key string) bool { return keyKind(key[0]) != kindExpiry }), 1)
+	require.Len(t, slices.DeleteFunc(keys, func(key string) bool { return schema.Kind(key[0]) != schema.KindExpiry }), 1)
 }

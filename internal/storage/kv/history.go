@@ -11,19 +11,20 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // The history of a shard has three parts (journal/history-layout.md):
 //
 //   - Each current value carries the epoch that wrote it.
-//   - The first change of a key in an epoch keeps the replaced value in a kindUndo record, which shares its body.
+//   - The first change of a key in an epoch keeps the replaced value in a schema.KindUndo record, which shares its body.
 //     A value that was
 //     written in epoch w and replaced in epoch r belongs to the snapshots k with w < k <= r, so at most one value
 //     of a key belongs to a snapshot. A new key needs no undo record, and a deleted key no tombstone.
 //   - A list of the written keys in log order, which finds the difference between two snapshots
 //     and the keys of each command. Its end is in the shard's record, which each batch writes anyway.
 
-// maxRecentChangesSize is the size at which shardRecord.recentChanges become a kindChanges record.
+// maxRecentChangesSize is the size at which shardRecord.recentChanges become a schema.KindChanges record.
 const maxRecentChangesSize = 256
 
 // ErrHistoryExpired reports a snapshot whose replaced values are no longer stored.
@@ -38,7 +39,7 @@ type HistoryBounds struct {
 	RecoveredEpoch base.Epoch
 	// PinnedEpoch is the highest result of ComputePinnedEpoch for an applied entry.
 	PinnedEpoch base.Epoch
-	// All kindChanges records have an epoch from expiredBefore to lastChangeEpoch, which is zero before the first change.
+	// All schema.KindChanges records have an epoch from expiredBefore to lastChangeEpoch, which is zero before the first change.
 	expiredBefore, lastChangeEpoch base.Epoch
 	// undoneTo is the target of the last undo command.
 	undoneTo base.Epoch
@@ -110,7 +111,7 @@ func (k changeKind) isOnlyExported() bool { return k == changeCondition || k == 
 // of the next key; see listedCommand.
 type change struct {
 	epoch base.Epoch
-	// hasUndo is set if a kindUndo record holds the replaced value.
+	// hasUndo is set if a schema.KindUndo record holds the replaced value.
 	hasUndo bool
 	key     []byte
 	kind    changeKind
@@ -169,7 +170,7 @@ func visitAllChanges(data []byte, visit func(change)) error {
 	for reader := codec.MakeReader(data); reader.GetRemaining() > 0; {
 		next := readChange(&reader)
 		if reader.GetError() != nil {
-			return makeRecordError([]byte{byte(kindChanges)})
+			return schema.MakeRecordError([]byte{byte(schema.KindChanges)})
 		}
 		if !next.kind.isOnlyExported() {
 			visit(next)
@@ -200,7 +201,7 @@ func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base
 }
 
 // writeExpiringKey is writeKey with expiry instead of write.Expiry.
-func (b *Batch) writeExpiringKey(handle *shardHandle, write *command.Write, version base.Version, expiry storedExpiry) error {
+func (b *Batch) writeExpiringKey(handle *shardHandle, write *command.Write, version base.Version, expiry schema.Expiry) error {
 	if err := b.recordHistory(handle, write, version); errors.Is(err, ErrCorrupt) {
 		// The write replaces the unreadable value, so only the snapshots that contain that value are lost.
 		handle.dropSnapshotsThrough(b.epoch)
@@ -211,20 +212,20 @@ func (b *Batch) writeExpiringKey(handle *shardHandle, write *command.Write, vers
 		version = 0
 		b.recordDeleteForRewinds(handle, write.Key)
 	}
-	b.storeValue(handle, write.Key, storedValue{version: version, epoch: b.epoch, expiry: expiry, body: write.Value})
+	b.storeValue(handle, write.Key, schema.Value{Version: version, Epoch: b.epoch, Expiry: expiry, Body: write.Value})
 	return nil
 }
 
 // storeValue makes value the current one of key. Version zero deletes key.
-func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
+func (b *Batch) storeValue(handle *shardHandle, key []byte, value schema.Value) {
 	b.key = handle.appendDataKey(b.key[:0], key)
-	if value.version == 0 {
+	if value.Version == 0 {
 		b.writes.Delete(b.key)
 		return
 	}
-	b.addExpiryRecord(handle, handle.keyspace, command.DueKey{Key: key, Deadline: value.expiry.deadline})
-	b.value = appendValueHeader(b.value[:0], &value)
-	b.writes.SetLogged(b.key, b.value, value.body, b.findOrigin(value.body))
+	b.addExpiryRecord(handle, handle.keyspace, command.DueKey{Key: key, Deadline: value.Expiry.Deadline})
+	b.value = schema.AppendValueHeader(b.value[:0], &value)
+	b.writes.SetLogged(b.key, b.value, value.Body, b.findOrigin(value.Body))
 }
 
 // findOrigin returns the zero value unless body is a part of the entry that is being applied.
@@ -243,16 +244,16 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 	if err != nil {
 		return err
 	}
-	replaced, err := decodeHeader(b.key, stored)
+	replaced, err := schema.DecodeHeader(b.key, stored)
 	if err != nil {
 		return err
 	}
-	if replaced.expiry.deadline > handle.clock.expiry.now { // An expiration command deletes a record that is due.
-		b.deleteExpiryRecord(handle, command.DueKey{Key: write.Key, Deadline: replaced.expiry.deadline})
+	if replaced.Expiry.Deadline > handle.clock.expiry.now { // An expiration command deletes a record that is due.
+		b.deleteExpiryRecord(handle, command.DueKey{Key: write.Key, Deadline: replaced.Expiry.Deadline})
 	}
 	b.recordWriter(handle, version)
 	// A value that is written and replaced within one epoch is in no snapshot.
-	hasUndo := stored.Exists() && replaced.epoch != b.epoch
+	hasUndo := stored.Exists() && replaced.Epoch != b.epoch
 	kind := changeWrite
 	if b.command.IsExpiration && b.store.hasVersion4.Load() {
 		kind = changeExpiration
@@ -261,7 +262,7 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 	if !hasUndo {
 		return nil
 	}
-	b.key = appendUndoKey(b.key[:0], handle.Shard, handle.keyspace, write.Key, b.epoch)
+	b.key = schema.AppendUndoKey(b.key[:0], handle.Shard, handle.keyspace, write.Key, b.epoch)
 	b.writes.SetRecord(b.key, stored)
 	return nil
 }
@@ -342,5 +343,5 @@ func (b *Batch) sealChanges(handle *shardHandle, index base.LogIndex) {
 }
 
 func (r *shardRecord) appendRecentChangesKey(buffer []byte, index base.LogIndex) []byte {
-	return binary.BigEndian.AppendUint64(appendChangesPrefix(buffer, r.Shard, r.keyspace, r.lastChangeEpoch), uint64(index))
+	return binary.BigEndian.AppendUint64(schema.AppendChangesPrefix(buffer, r.Shard, r.keyspace, r.lastChangeEpoch), uint64(index))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // recordCondition follows the writes of a command that had a condition on another key.
@@ -33,7 +34,7 @@ func decodeRewindRequest(key []byte) (command.RequestRecord, error) {
 	request := command.RequestRecord{Result: command.Result{Status: command.StatusApplied, Version: base.Version(reader.ReadUvarint())}}
 	request.Fingerprint, request.RequestID = reader.ReadUvarint(), reader.ReadBytes()
 	if reader.Finish() != nil {
-		return command.RequestRecord{}, makeRecordError([]byte{byte(kindChanges)})
+		return command.RequestRecord{}, schema.MakeRecordError([]byte{byte(schema.KindChanges)})
 	}
 	return request, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // ExpireHistory gives up the snapshots below epoch. It deletes no record: the engine's merges drop those that isExpired accepts.
@@ -34,14 +35,14 @@ func (b *Batch) ExpireHistory(shard base.ShardID, epoch base.Epoch) {
 
 // isExpired reports whether key, an engine key of the shard, is that of a history record that no readable snapshot needs.
 func (r *shardRecord) isExpired(key []byte) bool {
-	if len(key) < keyspacePrefixSize+epochSize || keyspaceID(key[shardPrefixSize]) != r.keyspace {
+	if len(key) < schema.KeyspacePrefixSize+schema.EpochSize || schema.KeyspaceID(key[schema.ShardPrefixSize]) != r.keyspace {
 		return false // A staged image has its own HistoryStart.
 	}
-	switch keyKind(key[0]) {
-	case kindChanges:
-		return base.Epoch(binary.BigEndian.Uint64(key[keyspacePrefixSize:])) < r.getOldestEpoch()
-	case kindUndo:
-		return base.Epoch(binary.BigEndian.Uint64(key[len(key)-epochSize:])) < r.getOldestEpoch()
+	switch schema.Kind(key[0]) {
+	case schema.KindChanges:
+		return base.Epoch(binary.BigEndian.Uint64(key[schema.KeyspacePrefixSize:])) < r.getOldestEpoch()
+	case schema.KindUndo:
+		return base.Epoch(binary.BigEndian.Uint64(key[len(key)-schema.EpochSize:])) < r.getOldestEpoch()
 	default:
 		return false
 	}

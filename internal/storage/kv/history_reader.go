@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // OpenView is OpenImage without the size estimate. It is safe on any goroutine.
@@ -26,7 +27,7 @@ func (s *Store) OpenView(shard base.ShardID) (*Image, error) {
 }
 
 func loadShardRecord(reader engine.Reader, shard base.ShardID) (shardRecord, error) {
-	key := appendShardPrefix(nil, kindShard, shard)
+	key := schema.AppendShardPrefix(nil, schema.KindShard, shard)
 	data, found, err := reader.Get(key, nil)
 	if err != nil {
 		return shardRecord{}, err
@@ -36,7 +37,7 @@ func loadShardRecord(reader engine.Reader, shard base.ShardID) (shardRecord, err
 	}
 	record, err := decodeShardRecord(shard, data)
 	if err != nil {
-		return shardRecord{}, makeRecordError(key)
+		return shardRecord{}, schema.MakeRecordError(key)
 	}
 	return record, nil
 }
@@ -57,7 +58,7 @@ func (s *Image) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, e
 func (s *Image) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
 	return func(yield func(command.Item, error) bool) {
 		record := s.record.includePreUndoHistory(min(origin, target), max(origin, target))
-		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, func(key []byte, value storedValue) bool {
+		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, func(key []byte, value schema.Value) bool {
 			return yield(s.record.makeItem(key, value), nil)
 		})
 		if err != nil {
@@ -99,23 +100,23 @@ func (r *shardRecord) includePreUndoHistory(first, last base.Epoch) *shardRecord
 func (p pastReader) isCurrent() bool { return p.record.lastChangeEpoch < p.epoch }
 
 // getValue returns version zero for an absent key. The caller owns the body.
-func (p pastReader) getValue(userKey []byte) (value storedValue, err error) {
-	key := make([]byte, 0, keyspacePrefixSize+len(userKey))
-	key = append(appendKeyspacePrefix(key, kindData, p.record.Shard, p.record.keyspace), userKey...)
+func (p pastReader) getValue(userKey []byte) (value schema.Value, err error) {
+	key := make([]byte, 0, schema.KeyspacePrefixSize+len(userKey))
+	key = append(schema.AppendKeyspacePrefix(key, schema.KindData, p.record.Shard, p.record.keyspace), userKey...)
 	stored, found, err := p.reader.Get(key, nil)
 	if err == nil && found {
-		value, err = decodeValue(key, stored)
+		value, err = schema.DecodeValue(key, stored)
 	}
-	if err != nil || p.isCurrent() || found && value.epoch < p.epoch {
+	if err != nil || p.isCurrent() || found && value.Epoch < p.epoch {
 		return value, err
 	}
 	// Only the first value that was replaced in p.epoch or later can be old enough.
-	start := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, p.epoch)
-	end := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, base.MaxEpoch)
-	value = storedValue{}
+	start := schema.AppendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, p.epoch)
+	end := schema.AppendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, base.MaxEpoch)
+	value = schema.Value{}
 	err = engine.ScanValues(p.reader, start, end, func(key, stored []byte) (bool, error) {
-		replaced, err := decodeValue(key, bytes.Clone(stored))
-		if replaced.epoch < p.epoch {
+		replaced, err := schema.DecodeValue(key, bytes.Clone(stored))
+		if replaced.Epoch < p.epoch {
 			value = replaced
 		}
 		return false, err
@@ -126,17 +127,17 @@ func (p pastReader) getValue(userKey []byte) (value storedValue, err error) {
 // scanReplacedValues returns the first page of the items that exist at p.epoch and have been replaced since, among
 // the user keys from start that have prefix. If last is not nil, it ends with that key.
 func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (command.Page, error) {
-	keyspacePrefix := appendKeyspacePrefix(nil, kindUndo, p.record.Shard, p.record.keyspace)
-	end := makePrefixEnd(appendEscaped(slices.Clone(keyspacePrefix), prefix))
+	keyspacePrefix := schema.AppendKeyspacePrefix(nil, schema.KindUndo, p.record.Shard, p.record.keyspace)
+	end := schema.MakePrefixEnd(schema.AppendEscaped(slices.Clone(keyspacePrefix), prefix))
 	if last != nil {
-		end = appendUndoKey(nil, p.record.Shard, p.record.keyspace, last, base.MaxEpoch)
+		end = schema.AppendUndoKey(nil, p.record.Shard, p.record.keyspace, last, base.MaxEpoch)
 	}
 	builder := pageBuilder{limit: limit}
 	var target []byte
 	// Of the records of a key, only the first one from p.epoch on can be old enough. The scan skips the others.
-	err := engine.ScanUntilError(p.reader, appendEscaped(keyspacePrefix, start), end, func(cursor engine.Cursor) (bool, error) {
+	err := engine.ScanUntilError(p.reader, schema.AppendEscaped(keyspacePrefix, start), end, func(cursor engine.Cursor) (bool, error) {
 		key := cursor.GetKey()
-		userKey, replacedEpoch, err := decodeUndoKey(key[keyspacePrefixSize:])
+		userKey, replacedEpoch, err := schema.DecodeUndoKey(key[schema.KeyspacePrefixSize:])
 		if err != nil {
 			return false, err
 		}
@@ -144,10 +145,10 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 		if replacedEpoch < p.epoch {
 			nextEpoch = p.epoch
 		}
-		target = binary.BigEndian.AppendUint64(append(target[:0], key[:len(key)-epochSize]...), uint64(nextEpoch))
+		target = binary.BigEndian.AppendUint64(append(target[:0], key[:len(key)-schema.EpochSize]...), uint64(nextEpoch))
 		cursor.SkipTo(target)
 		cursor.SkipOtherEpochs(p.epoch)
-		if header, err := decodeHeader(key, cursor.GetRecord()); err != nil || replacedEpoch < p.epoch || header.epoch >= p.epoch {
+		if header, err := schema.DecodeHeader(key, cursor.GetRecord()); err != nil || replacedEpoch < p.epoch || header.Epoch >= p.epoch {
 			return true, err
 		}
 		return builder.addStoredItem(p.record, userKey, cursor)
@@ -156,7 +157,7 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 }
 
 // visitDifferences implements Image.IterateDifferences with the target p.epoch. visit owns its arguments.
-func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, visit func([]byte, storedValue) bool) error {
+func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, visit func([]byte, schema.Value) bool) error {
 	keys, err := p.listChangedKeys(min(origin, p.epoch), max(origin, p.epoch), prefix)
 	if err != nil {
 		return err

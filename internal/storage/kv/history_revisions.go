@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // Revision is the state in which the entries of Epoch left a key. An absent key has version zero.
@@ -49,15 +50,15 @@ func (s *Image) visitRevisions(first, end base.Epoch, visit func(Revision) bool)
 }
 
 // readRevision returns the value that epoch left in userKey. laterEpochs are those of its next changes, if known.
-func (s *Image) readRevision(userKey []byte, epoch base.Epoch, laterEpochs []base.Epoch) (storedValue, error) {
+func (s *Image) readRevision(userKey []byte, epoch base.Epoch, laterEpochs []base.Epoch) (schema.Value, error) {
 	if len(laterEpochs) == 0 {
 		return pastReader{s.view, &s.record, epoch + 1}.getValue(userKey)
 	}
 	// getValue would find the same record with a scan. That bypasses the block cache, so it reads a block for each value.
-	key := appendUndoKey(nil, s.record.Shard, s.record.keyspace, userKey, laterEpochs[0])
+	key := schema.AppendUndoKey(nil, s.record.Shard, s.record.keyspace, userKey, laterEpochs[0])
 	stored, found, err := s.view.Get(key, nil)
 	if err != nil || !found {
-		return storedValue{}, err
+		return schema.Value{}, err
 	}
-	return decodeValue(key, stored)
+	return schema.DecodeValue(key, stored)
 }

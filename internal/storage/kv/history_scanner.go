@@ -4,9 +4,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// changeBufferSize is the size of the kindChanges records from which a changeScanner stops reading ahead.
+// changeBufferSize is the size of the schema.KindChanges records from which a changeScanner stops reading ahead.
 const changeBufferSize = 64 << 10
 
 // changeScanner reads the changes of a shard from an epoch on, in log order. It keeps no iterator open, so its user may
@@ -14,7 +15,7 @@ const changeBufferSize = 64 << 10
 type changeScanner struct {
 	reader     engine.Reader
 	firstEpoch base.Epoch
-	// unread has the kindChanges records that follow buffer, and recentChanges follow those. Start is nil once both
+	// unread has the schema.KindChanges records that follow buffer, and recentChanges follow those. Start is nil once both
 	// have been read.
 	unread        engine.KeyRange
 	recentChanges []byte
@@ -24,10 +25,10 @@ type changeScanner struct {
 }
 
 func makeChangeScanner(reader engine.Reader, record *shardRecord, firstEpoch base.Epoch) changeScanner {
-	start := appendChangesPrefix(nil, record.Shard, record.keyspace, firstEpoch)
+	start := schema.AppendChangesPrefix(nil, record.Shard, record.keyspace, firstEpoch)
 	return changeScanner{
 		reader: reader, firstEpoch: firstEpoch, recentChanges: record.recentChanges,
-		unread: engine.KeyRange{Start: start, End: makePrefixEnd(start[:keyspacePrefixSize])},
+		unread: engine.KeyRange{Start: start, End: schema.MakePrefixEnd(start[:schema.KeyspacePrefixSize])},
 	}
 }
 
@@ -42,7 +43,7 @@ func (s *changeScanner) readNext() (next change, found bool, err error) {
 		}
 		reader := codec.MakeReader(s.buffer)
 		if next = readChange(&reader); reader.GetError() != nil {
-			return change{}, false, makeRecordError([]byte{byte(kindChanges)})
+			return change{}, false, schema.MakeRecordError([]byte{byte(schema.KindChanges)})
 		}
 		s.buffer = s.buffer[len(s.buffer)-reader.GetRemaining():]
 		if next.epoch >= s.firstEpoch && (!next.kind.isOnlyExported() || s.includesConditions) {

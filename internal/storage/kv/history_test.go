@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // maxModelEpoch exceeds the epochs of most generated logs.
@@ -82,7 +83,7 @@ func (m *storeModel) verifyCompleteExpiry(t *rapid.T) {
 	m.flush(t)
 	m.crash(t) // This runs the merges.
 	for _, key := range listKeys(t, m.store.engine) {
-		require.NotContains(t, []keyKind{kindChanges, kindUndo}, keyKind(key[0]))
+		require.NotContains(t, []schema.Kind{schema.KindChanges, schema.KindUndo}, schema.Kind(key[0]))
 	}
 }
 
@@ -148,6 +149,6 @@ func TestLaggingReplicaExpiresEpochsThatItAppliesLate(t *testing.T) {
 	expireHistory()
 	removeGarbage(t, store.engine)
 	for _, key := range listKeys(t, store.engine) {
-		require.NotEqual(t, kindChanges, keyKind(key[0]))
+		require.NotEqual(t, schema.KindChanges, schema.Kind(key[0]))
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // Image is the state of one shard at one applied index: its keys, deduplication records and history. Its
@@ -113,39 +114,35 @@ func readImageHeader(reader *codec.Reader) imageHeader {
 }
 
 // scanRecords visits the records of kinds from cursor on, with their keys relative to the keyspace.
-func (s *Image) scanRecords(kinds []keyKind, cursor []byte, visit func(kind keyKind, key, value []byte) bool) error {
+func (s *Image) scanRecords(kinds []schema.Kind, cursor []byte, visit func(kind schema.Kind, key, value []byte) bool) error {
 	if err := s.record.checkFault(); err != nil {
 		return err
 	}
 	for _, kind := range kinds {
-		prefix := appendKeyspacePrefix(nil, kind, s.record.Shard, s.record.keyspace)
+		prefix := schema.AppendKeyspacePrefix(nil, kind, s.record.Shard, s.record.keyspace)
 		start, proceed := prefix, true
-		if len(cursor) > 0 && keyKind(cursor[0]) > kind {
+		if len(cursor) > 0 && schema.Kind(cursor[0]) > kind {
 			continue
-		} else if len(cursor) > 0 && keyKind(cursor[0]) == kind {
+		} else if len(cursor) > 0 && schema.Kind(cursor[0]) == kind {
 			start = slices.Concat(prefix, cursor[1:])
 		}
-		err := engine.ScanUntilError(s.view, start, makePrefixEnd(prefix), func(stored engine.Cursor) (bool, error) {
+		err := engine.ScanUntilError(s.view, start, schema.MakePrefixEnd(prefix), func(stored engine.Cursor) (bool, error) {
 			if s.record.isExpired(stored.GetKey()) {
 				return true, nil
 			}
 			value, err := stored.ReadValue()
-			proceed = err == nil && visit(kind, stored.GetKey()[keyspacePrefixSize:], value)
+			proceed = err == nil && visit(kind, stored.GetKey()[schema.KeyspacePrefixSize:], value)
 			return proceed, err
 		})
-		if err == nil && proceed && kind == kindChanges && len(s.record.recentChanges) > 0 {
+		if err == nil && proceed && kind == schema.KindChanges && len(s.record.recentChanges) > 0 {
 			// The recent changes are sent as the record that sealChanges would make of them.
-			proceed = visit(kind, s.record.appendRecentChangesKey(nil, s.record.Applied.Index)[keyspacePrefixSize:], s.record.recentChanges)
+			proceed = visit(kind, s.record.appendRecentChangesKey(nil, s.record.Applied.Index)[schema.KeyspacePrefixSize:], s.record.recentChanges)
 		}
 		if err != nil || !proceed {
 			return s.damage.observeError(s.record.Shard, err)
 		}
 	}
 	return nil
-}
-
-func appendRecord(buffer []byte, kind keyKind, key, value []byte) []byte {
-	return codec.AppendBytes(codec.AppendBytes(append(buffer, byte(kind)), key), value)
 }
 
 // ReadChunk returns the records from cursor, which is nil for the first chunk, through the one that reaches
@@ -155,29 +152,23 @@ func (s *Image) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, done
 	expectedSize := int(min(int64(max(maxBytes, 0)), s.GetEstimatedSize()))
 	chunk = slices.Grow(s.beginChunk(cursor), expectedSize+expectedSize/8)
 	headerSize := len(chunk)
-	err = s.scanRecords(keyspaceKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
+	err = s.scanRecords(schema.KeyspaceKinds[:], cursor, func(kind schema.Kind, key, value []byte) bool {
 		if len(chunk)-headerSize >= max(maxBytes, 1) {
 			next = append([]byte{byte(kind)}, key...)
 			return false
 		}
-		chunk = appendRecord(chunk, kind, key, value)
+		chunk = schema.AppendChunkRecord(chunk, kind, key, value)
 		return true
 	})
 	if err != nil {
 		return nil, nil, false, err
 	}
-	return finishChunk(append(chunk, 0), next), next, next == nil, nil
+	return schema.FinishChunk(append(chunk, 0), next), next, next == nil, nil
 }
 
 // beginChunk returns the part of a chunk that precedes its records.
 func (s *Image) beginChunk(cursor []byte) []byte {
 	return codec.AppendBytes(s.appendHeader([]byte{FormatVersion}), cursor)
-}
-
-// finishChunk appends the part of a chunk that follows its records and their terminator.
-func finishChunk(chunk, next []byte) []byte {
-	chunk = codec.AppendBytes(chunk, next)
-	return codec.AppendUint64(chunk, xxhash.Sum64(chunk))
 }
 
 // Checksum summarizes a Image. Replicas of a shard at the same applied index have equal checksums.
@@ -195,15 +186,15 @@ func (s *Image) ComputeChecksum() (Checksum, error) {
 	var checksum Checksum
 	digest, buffer := xxhash.New(), s.appendReplicatedHeader(nil)
 	_, _ = digest.Write(buffer)
-	err := s.scanRecords([]keyKind{kindData, kindRequest, kindInternal, kindRemoved}, nil, func(kind keyKind, key, value []byte) bool {
-		buffer = appendRecord(buffer[:0], kind, key, value)
+	err := s.scanRecords([]schema.Kind{schema.KindData, schema.KindRequest, schema.KindInternal, schema.KindRemoved}, nil, func(kind schema.Kind, key, value []byte) bool {
+		buffer = schema.AppendChunkRecord(buffer[:0], kind, key, value)
 		_, _ = digest.Write(buffer)
 		switch kind {
-		case kindData:
+		case schema.KindData:
 			checksum.KeyCount++
-			decoded, _ := decodeValue(nil, value) // A malformed value changes the hash.
-			checksum.DataSize += int64(len(key) + len(decoded.body))
-		case kindRequest:
+			decoded, _ := schema.DecodeValue(nil, value) // A malformed value changes the hash.
+			checksum.DataSize += int64(len(key) + len(decoded.Body))
+		case schema.KindRequest:
 			checksum.RequestCount++
 		}
 		return true
@@ -217,12 +208,7 @@ type chunk struct {
 	header        imageHeader
 	encodedHeader []byte
 	cursor, next  []byte
-	records       []chunkRecord
-}
-
-type chunkRecord struct {
-	kind       keyKind
-	key, value []byte
+	records       []schema.ChunkRecord
 }
 
 func decodeChunk(data []byte) (chunk, error) {
@@ -236,9 +222,9 @@ func decodeChunk(data []byte) (chunk, error) {
 	reader := codec.MakeReader(data[1:end])
 	result := chunk{header: readImageHeader(&reader)}
 	result.encodedHeader = data[:end-reader.GetRemaining()]
-	result.cursor, result.records = reader.ReadBytes(), readRecords(&reader)
+	result.cursor, result.records = reader.ReadBytes(), schema.ReadChunkRecords(&reader)
 	for _, record := range result.records {
-		if !record.isValid(result.header.clock.period) {
+		if !isValidRecord(&record, result.header.clock.period) {
 			reader.Fail()
 		}
 	}
@@ -246,34 +232,26 @@ func decodeChunk(data []byte) (chunk, error) {
 	return result, reader.Finish()
 }
 
-// readRecords decodes records up to a zero byte. It does not validate them.
-func readRecords(reader *codec.Reader) (records []chunkRecord) {
-	for kind := reader.ReadUint8(); kind != 0; kind = reader.ReadUint8() {
-		records = append(records, chunkRecord{keyKind(kind), reader.ReadBytes(), reader.ReadBytes()})
-	}
-	return records
-}
-
-func (r *chunkRecord) isValid(period uint32) bool {
-	switch r.kind {
-	case kindChanges:
-		return keyspacePrefixSize+len(r.key) == changesKeySize && visitChanges(r.value, func(change) {}) == nil
-	case kindData:
-		_, err := decodeValue(nil, r.value)
+func isValidRecord(r *schema.ChunkRecord, period uint32) bool {
+	switch r.Kind {
+	case schema.KindChanges:
+		return schema.KeyspacePrefixSize+len(r.Key) == schema.ChangesKeySize && visitChanges(r.Value, func(change) {}) == nil
+	case schema.KindData:
+		_, err := schema.DecodeValue(nil, r.Value)
 		return err == nil
-	case kindRequest:
-		_, err := decodeRequestRecord(r.value)
-		return err == nil && len(r.key) > periodSize &&
-			(period-binary.BigEndian.Uint32(r.key) < periodCount || isReapplicationRecord(r.key))
-	case kindUndo:
-		_, _, keyErr := decodeUndoKey(r.key)
-		_, valueErr := decodeValue(nil, r.value)
+	case schema.KindRequest:
+		_, err := decodeRequestRecord(r.Value)
+		return err == nil && len(r.Key) > schema.PeriodSize &&
+			(period-binary.BigEndian.Uint32(r.Key) < periodCount || isReapplicationRecord(r.Key))
+	case schema.KindUndo:
+		_, _, keyErr := schema.DecodeUndoKey(r.Key)
+		_, valueErr := schema.DecodeValue(nil, r.Value)
 		return keyErr == nil && valueErr == nil
-	case kindRemoved:
-		_, err := decodeValue(nil, r.value)
-		return err == nil && len(r.key) == removedKeySize
-	case kindInternal:
-		return len(r.key) > 0
+	case schema.KindRemoved:
+		_, err := schema.DecodeValue(nil, r.Value)
+		return err == nil && len(r.Key) == removedKeySize
+	case schema.KindInternal:
+		return len(r.Key) > 0
 	default:
 		return false
 	}

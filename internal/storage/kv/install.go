@@ -10,6 +10,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // ErrInstallEnded reports an Installer that was committed or aborted. DeleteShard and a later
@@ -22,14 +24,14 @@ var ErrInstallEnded = errors.New("image installation has ended")
 type Installer struct {
 	batch    *Batch
 	handle   *shardHandle
-	keyspace keyspaceID
+	keyspace schema.KeyspaceID
 	// header is set by the first chunk. cursor is that of the expected chunk, and empty after the last.
 	header        *imageHeader
 	encodedHeader string
 	cursor        []byte
 	// fault and discarded are set when DiscardRange removes staged records.
 	fault     Fault
-	discarded Loss
+	discarded recordloss.Loss
 }
 
 // BeginInstall starts to replace the contents of shard, which need not exist.
@@ -39,9 +41,9 @@ func (s *Store) BeginInstall(shard base.ShardID) (*Installer, error) {
 	// A shard that is created meanwhile uses keyspace 0, like the record of one that does not exist.
 	handle.installer = &Installer{batch: batch, handle: handle, keyspace: 1 - handle.keyspace}
 	if handle.exists { // The keyspace is empty, but an unreadable range may cover it.
-		deleteKeyspace(batch.writes, shard, handle.installer.keyspace)
+		schema.DeleteKeyspace(batch.writes, shard, handle.installer.keyspace)
 	}
-	batch.writes.Set(appendKeyspacePrefix(nil, kindInstall, shard, handle.installer.keyspace), nil, nil)
+	batch.writes.Set(schema.AppendKeyspacePrefix(nil, schema.KindInstall, shard, handle.installer.keyspace), nil, nil)
 	return handle.installer, batch.Commit()
 }
 
@@ -65,8 +67,8 @@ func (i *Installer) WriteChunk(data []byte) error {
 	}
 	i.header, i.encodedHeader, i.cursor = &header, string(decoded.encodedHeader), decoded.next
 	for _, record := range decoded.records {
-		i.batch.key = append(appendKeyspacePrefix(i.batch.key[:0], record.kind, shard, i.keyspace), record.key...)
-		i.batch.restoreRecord(i.handle, i.batch.key, record.value)
+		i.batch.key = append(schema.AppendKeyspacePrefix(i.batch.key[:0], record.Kind, shard, i.keyspace), record.Key...)
+		i.batch.restoreRecord(i.handle, i.batch.key, record.Value)
 	}
 	return i.batch.Commit()
 }
@@ -101,7 +103,7 @@ func (i *Installer) replaceShard(meta raft.ImageMeta, keepsArchive bool) error {
 		batch.discardArchive(handle)
 	}
 	replaced := handle.shardRecord
-	batch.writes.Delete(appendKeyspacePrefix(nil, kindInstall, handle.Shard, i.keyspace))
+	batch.writes.Delete(schema.AppendKeyspacePrefix(nil, schema.KindInstall, handle.Shard, i.keyspace))
 	handle.installer, handle.shardRecord = nil, shardRecord{
 		ShardState:        ShardState{Shard: handle.Shard, Applied: meta, Fault: i.fault, HistoryBounds: i.header.history},
 		exists:            true,
@@ -135,19 +137,19 @@ func (b *Batch) discardInstall(handle *shardHandle) {
 	}
 }
 
-func deleteStagedKeyspace(writes engine.WriteBatch, shard base.ShardID, keyspace keyspaceID) {
-	deleteKeyspace(writes, shard, keyspace)
-	writes.Delete(appendKeyspacePrefix(nil, kindInstall, shard, keyspace))
+func deleteStagedKeyspace(writes engine.WriteBatch, shard base.ShardID, keyspace schema.KeyspaceID) {
+	schema.DeleteKeyspace(writes, shard, keyspace)
+	writes.Delete(schema.AppendKeyspacePrefix(nil, schema.KindInstall, shard, keyspace))
 }
 
 // discardIncompleteInstalls deletes the images that a previous process was staging.
 func discardIncompleteInstalls(reader engine.Reader, writes engine.WriteBatch) error {
-	prefix := []byte{byte(kindInstall)}
-	return engine.ScanValues(reader, prefix, makePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
-		if len(key) != keyspacePrefixSize {
-			return false, makeRecordError(key)
+	prefix := []byte{byte(schema.KindInstall)}
+	return engine.ScanValues(reader, prefix, schema.MakePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		if len(key) != schema.KeyspacePrefixSize {
+			return false, schema.MakeRecordError(key)
 		}
-		deleteStagedKeyspace(writes, base.ShardID(binary.BigEndian.Uint32(key[1:])), keyspaceID(key[shardPrefixSize]))
+		deleteStagedKeyspace(writes, base.ShardID(binary.BigEndian.Uint32(key[1:])), schema.KeyspaceID(key[schema.ShardPrefixSize]))
 		return true, nil
 	})
 }

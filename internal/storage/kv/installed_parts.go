@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -17,14 +18,14 @@ type InstalledPart struct {
 	Data []byte
 }
 
-// These follow the index in a kindInstalledPart key.
+// These follow the index in a schema.KindInstalledPart key.
 const (
 	installedJobSuffix = iota
 	installedDataSuffix
 )
 
 func makeInstalledPartKey(shard base.ShardID, index base.LogIndex, suffix byte) []byte {
-	return append(appendIndexKey(nil, kindInstalledPart, shard, index), suffix)
+	return append(schema.AppendIndexKey(nil, schema.KindInstalledPart, shard, index), suffix)
 }
 
 func (b *Batch) recordInstalledPart(handle *shardHandle, job *staging.Job, part engine.Record) {
@@ -37,7 +38,7 @@ func (b *Batch) recordInstalledPart(handle *shardHandle, job *staging.Job, part 
 // deleteInstalledParts takes the inclusive bounds of the indexes. first is zero if there are none.
 func (b *Batch) deleteInstalledParts(handle *shardHandle, first, last base.LogIndex) {
 	if first != 0 && first <= handle.jobs.GetLastStepIndex() {
-		b.writes.DeleteRange(appendIndexKey(nil, kindInstalledPart, handle.Shard, first), appendIndexKey(nil, kindInstalledPart, handle.Shard, last+1))
+		b.writes.DeleteRange(schema.AppendIndexKey(nil, schema.KindInstalledPart, handle.Shard, first), schema.AppendIndexKey(nil, schema.KindInstalledPart, handle.Shard, last+1))
 	}
 }
 
@@ -53,7 +54,7 @@ func (s *Store) readInstalledPart(record *shardRecord, index base.LogIndex) (*In
 	reader, key := codec.MakeReader(encodedJob), makeInstalledPartKey(record.Shard, index, installedDataSuffix)
 	part := &InstalledPart{Job: staging.ReadJob(&reader)}
 	if part.Data, found, err = s.engine.Get(key, nil); err != nil || !found || reader.Finish() != nil {
-		return nil, cmp.Or(err, makeRecordError(key))
+		return nil, cmp.Or(err, schema.MakeRecordError(key))
 	}
 	return part, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -35,12 +36,12 @@ func (r *shardRecord) checkUnlocked(epoch base.Epoch) error {
 	return nil
 }
 
-func (r *shardRecord) makeJobPrefix(space namespace, id command.JobID) []byte {
+func (r *shardRecord) makeJobPrefix(space schema.Namespace, id command.JobID) []byte {
 	return binary.BigEndian.AppendUint64(r.appendNamespacePrefix(nil, space), uint64(id))
 }
 
 func (r *shardRecord) makePartKey(id command.JobID, index int) []byte {
-	return binary.BigEndian.AppendUint32(r.makeJobPrefix(namespaceJobPart, id), uint32(index))
+	return binary.BigEndian.AppendUint32(r.makeJobPrefix(schema.NamespaceJobPart, id), uint32(index))
 }
 
 // applyJobCommand executes c as the command of b.entry.
@@ -101,7 +102,7 @@ func (s *jobShard) LoadPart(job *staging.Job) ([]byte, error) {
 	b, key := s.batch, s.handle.makePartKey(job.ID, job.Cursor)
 	record, err := b.readRecord(key)
 	if err != nil || !record.Exists() {
-		return nil, cmp.Or(err, makeRecordError(key))
+		return nil, cmp.Or(err, schema.MakeRecordError(key))
 	}
 	s.loaded = append(s.loaded[:0], record...)
 	b.part, err = b.reader.ReadValue(key, s.loaded, b.part[:0])
@@ -116,8 +117,8 @@ func (s *jobShard) ReleasePart(job *staging.Job) {
 }
 
 func (s *jobShard) DeleteRecords(job *staging.Job) {
-	for _, space := range [...]namespace{namespaceJobPart, namespaceJobScratch} {
-		deletePrefix(s.batch.writes, s.handle.makeJobPrefix(space, job.ID))
+	for _, space := range [...]schema.Namespace{schema.NamespaceJobPart, schema.NamespaceJobScratch} {
+		schema.DeletePrefix(s.batch.writes, s.handle.makeJobPrefix(space, job.ID))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -138,7 +139,7 @@ func (f *jobFixture) requireNoJobRecords() {
 	require.NoError(f.t, batch.TrimArchive(0, base.LogIndex(len(f.log))))
 	require.NoError(f.t, batch.Commit())
 	for _, key := range listKeys(f.t, f.store.engine) {
-		require.NotContains(f.t, []keyKind{kindInternal, kindInstalledPart}, keyKind(key[0]))
+		require.NotContains(f.t, []schema.Kind{schema.KindInternal, schema.KindInstalledPart}, schema.Kind(key[0]))
 	}
 }
 

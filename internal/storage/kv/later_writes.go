@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // IsWrittenAfter reports whether an entry after start may have stored version in epoch. A Reapplication stores the
@@ -21,9 +22,9 @@ func IsWrittenAfter(start raft.ImageMeta, version base.Version, epoch base.Epoch
 func (s *Image) IterateWritesAfter(start raft.ImageMeta) iter.Seq2[command.Item, error] {
 	return func(yield func(command.Item, error) bool) {
 		proceed := true
-		err := s.scanRecords([]keyKind{kindData}, nil, func(kind keyKind, key, stored []byte) bool {
-			value, err := decodeValue([]byte{byte(kind)}, stored)
-			if err != nil || IsWrittenAfter(start, value.version, value.epoch) {
+		err := s.scanRecords([]schema.Kind{schema.KindData}, nil, func(kind schema.Kind, key, stored []byte) bool {
+			value, err := schema.DecodeValue([]byte{byte(kind)}, stored)
+			if err != nil || IsWrittenAfter(start, value.Version, value.Epoch) {
 				proceed = yield(s.record.makeItem(key, value), err) && err == nil
 			}
 			return proceed
@@ -37,19 +38,19 @@ func (s *Image) IterateWritesAfter(start raft.ImageMeta) iter.Seq2[command.Item,
 // VisitVersions visits each version in the keys, the request IDs and the history, with repetitions and zeros.
 func (s *Image) VisitVersions(visit func(base.Version)) error {
 	var decodeError error
-	err := s.scanRecords([]keyKind{kindChanges, kindData, kindRequest, kindUndo}, nil, func(kind keyKind, _, stored []byte) bool {
-		var value storedValue
+	err := s.scanRecords([]schema.Kind{schema.KindChanges, schema.KindData, schema.KindRequest, schema.KindUndo}, nil, func(kind schema.Kind, _, stored []byte) bool {
+		var value schema.Value
 		var record requestRecord
 		switch kind {
-		case kindChanges:
+		case schema.KindChanges:
 			decodeError = visitAllChanges(stored, func(c change) { visit(c.version) })
-		case kindRequest:
+		case schema.KindRequest:
 			record, decodeError = decodeRequestRecord(stored)
 		default:
-			value, decodeError = decodeValue([]byte{byte(kind)}, stored)
+			value, decodeError = schema.DecodeValue([]byte{byte(kind)}, stored)
 		}
 		if decodeError == nil {
-			visit(max(value.version, record.result.Version))
+			visit(max(value.Version, record.result.Version))
 		}
 		return decodeError == nil
 	})

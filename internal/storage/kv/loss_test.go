@@ -8,11 +8,15 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 func TestRangeLossNamesOnlyRecordsOfItsKeyspace(t *testing.T) {
 	record := shardRecord{ShardState: ShardState{Shard: 7}}
-	makeKey := func(key string) []byte { return append(appendKeyspacePrefix(nil, kindData, 7, 0), key...) }
+	makeKey := func(key string) []byte {
+		return append(schema.AppendKeyspacePrefix(nil, schema.KindData, 7, 0), key...)
+	}
 	for _, test := range []struct {
 		start, end []byte
 		expected   []string
@@ -21,7 +25,7 @@ func TestRangeLossNamesOnlyRecordsOfItsKeyspace(t *testing.T) {
 		{makeKey("a"), makeKey("c"), []string{`every key from "a" and below "c"`}},
 		{[]byte("a"), makeKey("c"), []string{`every key from "" and below "c"`}},
 		{makeKey("a"), []byte("s"), []string{`every key from "a" on`, "any request ID"}},
-		{appendKeyspacePrefix(nil, kindData, 7, 1), []byte("e"), []string{}},
+		{schema.AppendKeyspacePrefix(nil, schema.KindData, 7, 1), []byte("e"), []string{}},
 	} {
 		loss := record.computeRangeLoss(0, engine.KeyRange{Start: test.start, End: test.end})
 		require.Equal(t, test.expected, loss.DescribeRanges())
@@ -29,7 +33,7 @@ func TestRangeLossNamesOnlyRecordsOfItsKeyspace(t *testing.T) {
 }
 
 func FuzzDecodeSalvagePlan(f *testing.F) {
-	f.Add((&SalvagePlan{Replica: 5, Loss: Loss{makeSingleKeyRange([]byte("dkey")), makeSingleKeyRange([]byte("r"))}}).Encode())
+	f.Add((&SalvagePlan{Replica: 5, Loss: recordloss.Loss{recordloss.MakeSingleKeyRange([]byte("dkey")), recordloss.MakeSingleKeyRange([]byte("r"))}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		plan, err := DecodeSalvagePlan(data)
 		if err != nil {

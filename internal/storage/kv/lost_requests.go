@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 // maxLostRequestRangeCount bounds the size of a shardRecord. More ranges are replaced by one that covers them.
@@ -28,20 +29,20 @@ func (l lostRequests) appendTo(buffer []byte) []byte {
 
 func readLostRequests(reader *codec.Reader) lostRequests {
 	lost := lostRequests{string(reader.ReadBytes()), int64(reader.ReadUvarint()), int64(reader.ReadUvarint())}
-	if _, err := DecodeLoss([]byte(lost.ranges)); err != nil {
+	if _, err := recordloss.Decode([]byte(lost.ranges)); err != nil {
 		reader.Fail()
 	}
 	return lost
 }
 
-func (l lostRequests) decodeRanges() Loss {
-	ranges, _ := DecodeLoss([]byte(l.ranges)) // readLostRequests has validated them.
+func (l lostRequests) decodeRanges() recordloss.Loss {
+	ranges, _ := recordloss.Decode([]byte(l.ranges)) // readLostRequests has validated them.
 	return ranges
 }
 
 // containsSlot exempts the writes of a restore or a revert, which repair the shard and are idempotent.
 func (l lostRequests) containsSlot(slotID []byte) bool {
-	return l.ranges != "" && !command.IsRewindRequestID(slotID) && l.decodeRanges().containsRecord(makeRequestLossKey(0, slotID))
+	return l.ranges != "" && !command.IsRewindRequestID(slotID) && l.decodeRanges().ContainsRecord(recordloss.MakeRequestKey(0, slotID))
 }
 
 // advanceTo returns l after an expiration command. It counts at most one step, because the first two stamps after a salvage can
@@ -71,16 +72,16 @@ func (p *SalvagePatch) computeLostRequests(windowSeconds uint32) lostRequests {
 	for _, record := range p.records {
 		isRecorded[string(record.Key)] = true
 	}
-	var ranges Loss
+	var ranges recordloss.Loss
 	for distance := range uint32(periodCount) {
-		period := makePrefixRange(makeRequestLossKey(clock.period-distance, nil))
-		for _, lost := range p.Loss.intersectLoss(Loss{period}) {
-			if isSingleKey(lost) && isRecorded[string(lost.Start)] {
+		period := recordloss.MakePrefixRange(recordloss.MakeRequestKey(clock.period-distance, nil))
+		for _, lost := range p.Loss.Intersect(recordloss.Loss{period}) {
+			if recordloss.IsSingleKey(lost) && isRecorded[string(lost.Start)] {
 				continue
 			}
-			moved := engine.KeyRange{Start: makeRequestLossKey(0, lost.Start[len(period.Start):]), End: makeRequestLossKey(1, nil)}
+			moved := engine.KeyRange{Start: recordloss.MakeRequestKey(0, lost.Start[len(period.Start):]), End: recordloss.MakeRequestKey(1, nil)}
 			if !slices.Equal(lost.End, period.End) {
-				moved.End = makeRequestLossKey(0, lost.End[len(period.Start):])
+				moved.End = recordloss.MakeRequestKey(0, lost.End[len(period.Start):])
 			}
 			ranges = append(ranges, moved)
 		}
@@ -88,8 +89,8 @@ func (p *SalvagePatch) computeLostRequests(windowSeconds uint32) lostRequests {
 	if len(ranges) == 0 {
 		return clock.lost
 	}
-	if ranges = MergeLosses(ranges, clock.lost.decodeRanges()).fillSingleKeyGaps(); len(ranges) > maxLostRequestRangeCount {
-		ranges = Loss{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
+	if ranges = recordloss.Merge(ranges, clock.lost.decodeRanges()).FillSingleKeyGaps(); len(ranges) > maxLostRequestRangeCount {
+		ranges = recordloss.Loss{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
 	}
 	return lostRequests{string(ranges.Encode()), computeRetryDuration(windowSeconds).Milliseconds(), clock.expiry.now}
 }

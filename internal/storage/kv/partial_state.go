@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 var errUnknownRecord = fmt.Errorf("%w: no replica has supplied the record", ErrCorrupt)
@@ -17,7 +19,7 @@ var errUnknownRecord = fmt.Errorf("%w: no replica has supplied the record", ErrC
 type partialState struct {
 	engine.Engine
 	// unknown and written are valid after foldChanges.
-	unknown, written Loss
+	unknown, written recordloss.Loss
 	// isKnownByKey has the later changes of single records. Inserting each into a Loss would take quadratic time.
 	isKnownByKey map[string]bool
 	// isDiverged makes every read fail, although the records still count as known.
@@ -57,17 +59,17 @@ func (s *partialState) Get(key, buffer []byte) ([]byte, bool, error) {
 
 // GetRecord implements engine.Reader.
 func (s *partialState) GetRecord(key, buffer []byte) (engine.Record, error) {
-	lossKey := findLossKey(key)
+	lossKey := recordloss.FindKey(key)
 	isKnown, isChanged := s.isKnownByKey[string(lossKey)]
-	isUnknown := s.isDiverged || !isKnown && (isChanged || s.unknown.containsRecord(lossKey))
-	if allTombstones.containsRecord(lossKey) && (isUnknown || s.lacksTombstones) {
+	isUnknown := s.isDiverged || !isKnown && (isChanged || s.unknown.ContainsRecord(lossKey))
+	if recordloss.AllTombstones.ContainsRecord(lossKey) && (isUnknown || s.lacksTombstones) {
 		if !s.needsTombstones {
 			s.lacksTombstones = true
 			return nil, nil
 		}
 		isUnknown = true
 	}
-	if isUnknown && s.ignoresHold && bytes.HasPrefix(lossKey, makeRequestLossKey(reapplicationPeriod, nil)) {
+	if isUnknown && s.ignoresHold && bytes.HasPrefix(lossKey, recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil)) {
 		return nil, nil
 	}
 	if lossKey != nil && isUnknown {
@@ -79,13 +81,13 @@ func (s *partialState) GetRecord(key, buffer []byte) (engine.Record, error) {
 // ScanRecords implements engine.Reader.
 func (s *partialState) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
 	s.foldChanges()
-	if s.isDiverged || len(computeScratchLoss(start, end).intersectLoss(s.unknown)) > 0 {
+	if s.isDiverged || len(computeScratchLoss(start, end).Intersect(s.unknown)) > 0 {
 		return errUnknownRecord
 	}
 	return s.Engine.ScanRecords(start, end, visit)
 }
 
-func computeScratchLoss(start, end []byte) Loss {
+func computeScratchLoss(start, end []byte) recordloss.Loss {
 	return new(shardRecord).computeRangeLoss(0, engine.KeyRange{Start: start, End: end})
 }
 
@@ -95,10 +97,10 @@ func (s *partialState) NewWriteBatch() engine.WriteBatch {
 }
 
 // markWritten records that a command has written changed, or with !isKnown, that it may have.
-func (s *partialState) markWritten(changed Loss, isKnown bool) {
-	var ranges Loss
+func (s *partialState) markWritten(changed recordloss.Loss, isKnown bool) {
+	var ranges recordloss.Loss
 	for _, keys := range changed {
-		if isSingleKey(keys) {
+		if recordloss.IsSingleKey(keys) {
 			s.isKnownByKey[string(keys.Start)] = isKnown
 		} else {
 			ranges = append(ranges, keys)
@@ -106,33 +108,33 @@ func (s *partialState) markWritten(changed Loss, isKnown bool) {
 	}
 	if len(ranges) > 0 {
 		s.foldChanges()
-		s.foldRanges(MergeLosses(ranges), isKnown)
+		s.foldRanges(recordloss.Merge(ranges), isKnown)
 	}
 }
 
 func (s *partialState) foldChanges() {
-	rangesByKnown := map[bool]Loss{}
+	rangesByKnown := map[bool]recordloss.Loss{}
 	for _, key := range slices.Sorted(maps.Keys(s.isKnownByKey)) {
 		isKnown := s.isKnownByKey[key]
-		rangesByKnown[isKnown] = append(rangesByKnown[isKnown], makeSingleKeyRange([]byte(key)))
+		rangesByKnown[isKnown] = append(rangesByKnown[isKnown], recordloss.MakeSingleKeyRange([]byte(key)))
 	}
 	clear(s.isKnownByKey)
 	for _, isKnown := range []bool{false, true} {
-		s.foldRanges(MergeLosses(rangesByKnown[isKnown]), isKnown)
+		s.foldRanges(recordloss.Merge(rangesByKnown[isKnown]), isKnown)
 	}
 }
 
-func (s *partialState) foldRanges(changed Loss, isKnown bool) {
-	s.written = MergeLosses(s.written, changed)
+func (s *partialState) foldRanges(changed recordloss.Loss, isKnown bool) {
+	s.written = recordloss.Merge(s.written, changed)
 	if isKnown {
-		s.unknown = s.unknown.subtractLoss(changed)
+		s.unknown = s.unknown.Subtract(changed)
 	} else {
-		s.unknown = MergeLosses(s.unknown, changed)
+		s.unknown = recordloss.Merge(s.unknown, changed)
 	}
 }
 
 // loadRecords makes ranges known, with records as their contents. It must follow foldChanges.
-func (s *partialState) loadRecords(ranges Loss, records []storedItem) error {
+func (s *partialState) loadRecords(ranges recordloss.Loss, records []storedItem) error {
 	outdated, err := s.listRecords(ranges)
 	if err != nil {
 		return err
@@ -144,15 +146,15 @@ func (s *partialState) loadRecords(ranges Loss, records []storedItem) error {
 	for _, record := range records {
 		writes.Set(new(shardRecord).makeEngineKey(record.Key), record.Value, nil)
 	}
-	s.unknown = s.unknown.subtractLoss(ranges)
+	s.unknown = s.unknown.Subtract(ranges)
 	return writes.Commit()
 }
 
 // listRecords includes the outdated values of unknown records.
-func (s *partialState) listRecords(ranges Loss) (records []storedItem, err error) {
+func (s *partialState) listRecords(ranges recordloss.Loss) (records []storedItem, err error) {
 	for ; len(ranges) > 0 && err == nil; ranges = ranges[1:] {
 		err = visitRange(s.Engine, new(shardRecord).makeEngineRange(ranges[0]), func(key, value []byte) bool {
-			records = append(records, storedItem{Key: findLossKey(key), Value: bytes.Clone(value)})
+			records = append(records, storedItem{Key: recordloss.FindKey(key), Value: bytes.Clone(value)})
 			return true
 		})
 	}
@@ -166,7 +168,7 @@ type partialBatch struct {
 }
 
 func (b partialBatch) markKnown(key []byte) {
-	if lossKey := findLossKey(key); lossKey != nil {
+	if lossKey := recordloss.FindKey(key); lossKey != nil {
 		b.state.isKnownByKey[string(lossKey)] = true
 	}
 }

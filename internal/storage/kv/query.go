@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // Query reads the committed state of shard. The caller owns the returned Page.
@@ -43,7 +44,7 @@ func (p pastReader) runQuery(query *command.Query) (command.Page, error) {
 	switch query.Kind {
 	case command.QueryGet:
 		value, err := p.getValue(query.Key)
-		if err != nil || value.version == 0 {
+		if err != nil || value.Version == 0 {
 			return command.Page{}, err
 		}
 		return command.Page{Items: []command.Item{p.record.makeItem(nil, value)}}, nil
@@ -96,17 +97,17 @@ func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
 
 // scanCurrentValues ends with the key last, which has prefix, unless that is nil.
 func (p pastReader) scanCurrentValues(prefix, start, last []byte, limit int) (command.Page, error) {
-	keyspacePrefix := appendKeyspacePrefix(nil, kindData, p.record.Shard, p.record.keyspace)
-	end := makePrefixEnd(slices.Concat(keyspacePrefix, prefix))
+	keyspacePrefix := schema.AppendKeyspacePrefix(nil, schema.KindData, p.record.Shard, p.record.keyspace)
+	end := schema.MakePrefixEnd(slices.Concat(keyspacePrefix, prefix))
 	if last != nil {
 		end = slices.Concat(keyspacePrefix, last, []byte{0})
 	}
 	builder := pageBuilder{limit: limit}
 	err := engine.ScanUntilError(p.reader, slices.Concat(keyspacePrefix, start), end, func(cursor engine.Cursor) (bool, error) {
-		if header, err := decodeHeader(cursor.GetKey(), cursor.GetRecord()); err != nil || header.epoch >= p.epoch {
+		if header, err := schema.DecodeHeader(cursor.GetKey(), cursor.GetRecord()); err != nil || header.Epoch >= p.epoch {
 			return true, err
 		}
-		return builder.addStoredItem(p.record, cursor.GetKey()[keyspacePrefixSize:], cursor)
+		return builder.addStoredItem(p.record, cursor.GetKey()[schema.KeyspacePrefixSize:], cursor)
 	})
 	return builder.page, err
 }
@@ -133,7 +134,7 @@ func (b *pageBuilder) addStoredItem(record *shardRecord, userKey []byte, cursor 
 	if err != nil {
 		return false, err
 	}
-	value, err := decodeValue(cursor.GetKey(), stored)
+	value, err := schema.DecodeValue(cursor.GetKey(), stored)
 	return err == nil && b.addItem(record.makeItem(userKey, value)), err
 }
 

@@ -8,15 +8,12 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/reapply"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// reapplicationPeriod precedes every period of a deduplicationClock, so its kindRequest records never expire. It holds
-// each reapply.Record, the supersededLists and the tombstones.
-const reapplicationPeriod = 0
-
-// isReapplicationRecord takes the part of a kindRequest key that follows the keyspace.
+// isReapplicationRecord takes the part of a schema.KindRequest key that follows the keyspace.
 func isReapplicationRecord(key []byte) bool {
-	return binary.BigEndian.Uint32(key) == reapplicationPeriod
+	return binary.BigEndian.Uint32(key) == schema.ReapplicationPeriod
 }
 
 func countPromotions(term base.Term) uint32 {
@@ -105,7 +102,7 @@ func (s *reapplyShard) runTransaction(header *command.Reapplication, run func(*r
 }
 
 func (s *reapplyShard) makeRecordKey(id []byte) []byte {
-	return append(appendPeriodPrefix(nil, s.handle.Shard, s.handle.keyspace, reapplicationPeriod), id...)
+	return append(schema.AppendPeriodPrefix(nil, s.handle.Shard, s.handle.keyspace, schema.ReapplicationPeriod), id...)
 }
 
 func (s *reapplyShard) LoadRecord(id []byte) (reapply.Record, bool, error) {
@@ -217,7 +214,7 @@ func (s *reapplyShard) performWrite(write *command.ExportedWrite) error {
 		return nil
 	}
 	current, err := s.batch.readHeader(s.handle, write.Key)
-	if err != nil || current.expiry.deadline == 0 {
+	if err != nil || current.Expiry.Deadline == 0 {
 		return err
 	}
 	return s.batch.writeKey(s.handle, &command.Write{Key: write.Key, Delete: true}, write.Version)
@@ -229,7 +226,7 @@ func (b *Batch) loadRequestRecord(recordKey []byte) (record requestRecord, found
 		return requestRecord{}, false, err
 	}
 	if record, err = decodeRequestRecord(data); err != nil {
-		return requestRecord{}, false, makeRecordError(recordKey)
+		return requestRecord{}, false, schema.MakeRecordError(recordKey)
 	}
 	return record, true, nil
 }

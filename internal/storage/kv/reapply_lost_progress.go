@@ -8,16 +8,18 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/reapply"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
 func makePositionLossKey(promotionCount uint32, suffix ...byte) []byte {
-	return append(makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, promotionCount, nil)), suffix...)
+	return append(recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, promotionCount, nil)), suffix...)
 }
 
-// recordLostProgress marks each generation whose records of reapplicationPeriod may be in loss. pending has the entries that
+// recordLostProgress marks each generation whose records of schema.ReapplicationPeriod may be in loss. pending has the entries that
 // follow the target's applied one.
-func (m *merger) recordLostProgress(loss Loss, pending []raft.Entry) error {
+func (m *merger) recordLostProgress(loss recordloss.Loss, pending []raft.Entry) error {
 	lastTerm := m.target.GetApplied().Term
 	for _, entry := range pending {
 		if entry.Kind == raft.EntryNormal && command.IsReapplication(entry.Data) {
@@ -50,9 +52,9 @@ func (m *merger) recordLostProgress(loss Loss, pending []raft.Entry) error {
 	return nil
 }
 
-func findLostClasses(loss Loss, generation base.Generation) (lost reapply.RecordClass) {
+func findLostClasses(loss recordloss.Loss, generation base.Generation) (lost reapply.RecordClass) {
 	isLost := func(prefix []byte) bool {
-		return len(loss.intersectLoss(Loss{makePrefixRange(makeRequestLossKey(reapplicationPeriod, prefix))})) > 0
+		return len(loss.Intersect(recordloss.Loss{recordloss.MakePrefixRange(recordloss.MakeRequestKey(schema.ReapplicationPeriod, prefix))})) > 0
 	}
 	if isLost(reapply.MakeShardPrefix(generation)) {
 		lost |= reapply.ShardRecords
@@ -63,7 +65,7 @@ func findLostClasses(loss Loss, generation base.Generation) (lost reapply.Record
 	return lost
 }
 
-// markUndecidedCommand takes a command that a salvage could not evaluate. Its records of reapplicationPeriod may exist on
+// markUndecidedCommand takes a command that a salvage could not evaluate. Its records of schema.ReapplicationPeriod may exist on
 // another replica.
 func (m *merger) markUndecidedCommand(decoded *command.Command) {
 	m.handle.updateReapplyState(func(state *reapply.State) {

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // A replica applies the failed entry again, which must not find its own position.
@@ -18,7 +19,7 @@ func TestUnreadableRewindLeavesReapplicationPosition(t *testing.T) {
 	batch := shard.store.NewBatch()
 	handle, err := batch.findHandle(0)
 	require.NoError(t, err)
-	batch.writes.Set(append(appendPeriodPrefix(nil, 0, handle.keyspace, handle.clock.period), makeSlotID(nil, 0)...), []byte{0xff}, nil)
+	batch.writes.Set(append(schema.AppendPeriodPrefix(nil, 0, handle.keyspace, handle.clock.period), makeSlotID(nil, 0)...), []byte{0xff}, nil)
 	require.NoError(t, batch.Commit())
 	expectedCount := shard.countRequestRecords()
 

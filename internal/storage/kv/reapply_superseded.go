@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/reapply"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // supersededList has the results of command.MakeSupersededRange for one generation, and the rewinds that followed one of
@@ -21,7 +22,7 @@ type supersededList struct {
 }
 
 func (b *Batch) loadSupersededList(handle *shardHandle, generation uint32) (*supersededList, error) {
-	id := appendReapplicationID(appendPeriodPrefix(nil, handle.Shard, handle.keyspace, reapplicationPeriod), generation, nil)
+	id := appendReapplicationID(schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, schema.ReapplicationPeriod), generation, nil)
 	list := &supersededList{keyPrefix: slices.Clip(append(id, 1))}
 	for {
 		key := list.makeKey(len(list.records))
@@ -32,7 +33,7 @@ func (b *Batch) loadSupersededList(handle *shardHandle, generation uint32) (*sup
 		// The rewind of the same command ends at its RestoreEpoch, and must not cover the record.
 		record := command.RequestRecord{Result: stored.result, Fingerprint: stored.fingerprint, Epoch: max(stored.epoch, base.Epoch(stored.fingerprint))}
 		if record.DecodeAnnotation([]byte(stored.annotation)) != nil || len(record.Scope) != 1 && record.Rewind == nil {
-			return list, makeRecordError(key)
+			return list, schema.MakeRecordError(key)
 		}
 		list.records = append(list.records, record)
 	}

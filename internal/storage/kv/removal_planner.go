@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/removal"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 const (
@@ -80,7 +81,7 @@ func newRemovalPlanner(image *Image) (*RemovalPlanner, error) {
 	p := &RemovalPlanner{
 		image: image, target: record.removals.Target, phase: record.removals.Phase, set: removal.DescribeRunningSet(&record.Applied),
 		changes:     makeChangeScanner(image.view, record, record.removals.Target),
-		nextRequest: appendKeyspacePrefix(nil, kindRequest, record.Shard, record.keyspace),
+		nextRequest: schema.AppendKeyspacePrefix(nil, schema.KindRequest, record.Shard, record.keyspace),
 	}
 	record.removals.SetPhase(command.RemovalDone) // The lock does not apply to this view.
 	err := record.checkReadable(p.target)
@@ -147,7 +148,7 @@ func (p *RemovalPlanner) addRestorations(step *command.RemovalStep, remainingSiz
 			return err
 		}
 		*remainingSize -= removalLookupSize
-		switch existedAtTarget := replaced.version != 0 && replaced.epoch < p.target; {
+		switch existedAtTarget := replaced.Version != 0 && replaced.Epoch < p.target; {
 		case existedAtTarget && next.hasUndo:
 			step.Restorations = append(step.Restorations, command.KeyRestoration{Key: next.key, ReplacedEpoch: next.epoch})
 			*remainingSize -= replaced.size / restoredSizeDivisor
@@ -165,10 +166,10 @@ func (p *RemovalPlanner) findReplacedValue(c change) (valueLocation, error) {
 	if !c.hasUndo {
 		return pastReader{view, record, p.target}.locateReplacedValue(c.key)
 	}
-	key := appendUndoKey(nil, record.Shard, record.keyspace, c.key, c.epoch)
+	key := schema.AppendUndoKey(nil, record.Shard, record.keyspace, c.key, c.epoch)
 	stored, err := view.GetRecord(key, nil)
 	if err != nil || !stored.Exists() {
-		return valueLocation{}, cmp.Or(err, makeRecordError(key))
+		return valueLocation{}, cmp.Or(err, schema.MakeRecordError(key))
 	}
 	return makeValueLocation(key, stored)
 }
@@ -178,7 +179,7 @@ func (p *RemovalPlanner) findReplacedValue(c change) (valueLocation, error) {
 func (p *RemovalPlanner) addRequestDeletions(step *command.RemovalStep, remainingSize *int) error {
 	start := p.nextRequest
 	p.phase = command.RemovalDone
-	return engine.ScanValues(p.image.view, start, makePrefixEnd(start[:keyspacePrefixSize]), func(key, value []byte) (bool, error) {
+	return engine.ScanValues(p.image.view, start, schema.MakePrefixEnd(start[:schema.KeyspacePrefixSize]), func(key, value []byte) (bool, error) {
 		if *remainingSize <= 0 {
 			p.phase, p.nextRequest = command.RemovalUndoing, bytes.Clone(key)
 			return false, nil
@@ -186,10 +187,10 @@ func (p *RemovalPlanner) addRequestDeletions(step *command.RemovalStep, remainin
 		*remainingSize -= removalRecordSize + len(key)
 		record, err := decodeRequestRecord(value)
 		if err != nil {
-			return false, makeRecordError(key)
+			return false, schema.MakeRecordError(key)
 		}
 		if record.epoch >= p.target && !isTombstoneFrom(key, p.set.Generation) {
-			step.DeletedRequests = append(step.DeletedRequests, bytes.Clone(key[keyspacePrefixSize:]))
+			step.DeletedRequests = append(step.DeletedRequests, bytes.Clone(key[schema.KeyspacePrefixSize:]))
 		}
 		return true, nil
 	})

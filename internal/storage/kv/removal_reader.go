@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // removalItemSize is what a key or a request ID adds to RemovalPage.Size besides its bytes. It bounds the time of a page.
@@ -136,18 +137,18 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 		initial, err := pastReader{r.image.view, &r.image.record, item.epoch}.locateValue(item.key)
 		piece.Writes = append(piece.Writes, command.ExportedWrite{
 			Write: command.Write{Key: item.key}, Version: item.unit, IsCondition: true,
-			IsAbsent: (item.isExpired || initial.version == 0) && !item.isReplaced,
+			IsAbsent: (item.isExpired || initial.Version == 0) && !item.isReplaced,
 		})
 		page.Size += removalItemSize + len(item.key)
 		return err
 	}
 	value, err := r.findValue(item)
-	expiry := r.image.record.clock.expiry.describeExpiry(value.expiry)
+	expiry := r.image.record.clock.expiry.describeExpiry(value.Expiry)
 	piece.Writes = append(piece.Writes, command.ExportedWrite{
-		Write:   command.Write{Key: item.key, Value: value.body, Delete: value.version == 0, Expiry: expiry},
-		Version: cmp.Or(value.version, item.version),
+		Write:   command.Write{Key: item.key, Value: value.Body, Delete: value.Version == 0, Expiry: expiry},
+		Version: cmp.Or(value.Version, item.version),
 	})
-	if value.version != 0 {
+	if value.Version != 0 {
 		page.replacedEpochs = append(page.replacedEpochs, value.replacedEpoch)
 	}
 	page.Size += removalItemSize + len(item.key) + value.size
@@ -161,7 +162,7 @@ func (r *RemovalReader) findValue(item *removalItem) (valueLocation, error) {
 		return reader.locateValue(item.key)
 	}
 	value, err := reader.getValue(item.key)
-	return valueLocation{storedValue: value, size: len(value.body)}, err
+	return valueLocation{Value: value, size: len(value.Body)}, err
 }
 
 // advanceEpoch makes followingItems current, and reads ahead to learn whether they are the last.
@@ -182,7 +183,7 @@ func (r *RemovalReader) advanceEpoch() (err error) {
 // readEpoch returns the items of the epoch of r.next.
 func (r *RemovalReader) readEpoch() (items []removalItem, err error) {
 	if r.next.version == 0 {
-		return nil, makeRecordError([]byte{byte(kindChanges)})
+		return nil, schema.MakeRecordError([]byte{byte(schema.KindChanges)})
 	}
 	epoch, builder := r.next.epoch, unitBuilder{lastWriters: map[string]int{}, expiredKeys: map[string]bool{}}
 	var rewindRequests []command.RequestRecord

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/removal"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -75,7 +76,7 @@ func (b *Batch) applyRemovalStep(handle *shardHandle, step *command.RemovalStep)
 		b.restoreKey(handle, restoration.Key, restoredValues[index])
 	}
 	for _, suffix := range step.DeletedRequests {
-		b.key = append(appendKeyspacePrefix(b.key[:0], kindRequest, handle.Shard, handle.keyspace), suffix...)
+		b.key = append(schema.AppendKeyspacePrefix(b.key[:0], schema.KindRequest, handle.Shard, handle.keyspace), suffix...)
 		b.writes.Delete(b.key)
 	}
 	b.advanceRemoval(handle, step)
@@ -124,8 +125,8 @@ func (b *Batch) loadRemovedValues(handle *shardHandle, part *command.RemovalPart
 	records := make([]engine.Record, len(puts))
 	for index, put := range puts {
 		record, header, err := b.loadValueRecord(handle, put.Key, part.ReplacedEpochs[index])
-		if err != nil || header.version != put.Version {
-			return nil, cmp.Or(err, makeRecordError(b.key))
+		if err != nil || header.Version != put.Version {
+			return nil, cmp.Or(err, schema.MakeRecordError(b.key))
 		}
 		records[index] = record
 	}
@@ -140,8 +141,8 @@ func (b *Batch) loadRestoredValues(handle *shardHandle, restorations []command.K
 			continue
 		}
 		record, header, err := b.loadValueRecord(handle, restoration.Key, restoration.ReplacedEpoch)
-		if err != nil || header.epoch >= handle.removals.Target {
-			return nil, cmp.Or(err, makeRecordError(b.key))
+		if err != nil || header.Epoch >= handle.removals.Target {
+			return nil, cmp.Or(err, schema.MakeRecordError(b.key))
 		}
 		records[index] = record
 	}
@@ -150,20 +151,20 @@ func (b *Batch) loadRestoredValues(handle *shardHandle, restorations []command.K
 
 // loadValueRecord returns a copy of the record that replacedEpoch has replaced, or with zero of the current one. It leaves
 // the engine key in b.key. A replica that has lost its history fails with ErrCorrupt, and so continues from an image.
-func (b *Batch) loadValueRecord(handle *shardHandle, userKey []byte, replacedEpoch base.Epoch) (engine.Record, storedValue, error) {
+func (b *Batch) loadValueRecord(handle *shardHandle, userKey []byte, replacedEpoch base.Epoch) (engine.Record, schema.Value, error) {
 	if replacedEpoch == 0 {
 		b.key = handle.appendDataKey(b.key[:0], userKey)
 	} else {
-		b.key = appendUndoKey(b.key[:0], handle.Shard, handle.keyspace, userKey, replacedEpoch)
+		b.key = schema.AppendUndoKey(b.key[:0], handle.Shard, handle.keyspace, userKey, replacedEpoch)
 	}
 	record, err := b.readRecord(b.key)
 	if err != nil {
-		return nil, storedValue{}, err
+		return nil, schema.Value{}, err
 	}
 	if !record.Exists() {
-		return nil, storedValue{}, fmt.Errorf("%w: shard=%d lacks a value with replacedEpoch=%d", ErrCorrupt, handle.Shard, replacedEpoch)
+		return nil, schema.Value{}, fmt.Errorf("%w: shard=%d lacks a value with replacedEpoch=%d", ErrCorrupt, handle.Shard, replacedEpoch)
 	}
-	header, err := decodeHeader(b.key, record)
+	header, err := schema.DecodeHeader(b.key, record)
 	return bytes.Clone(record), header, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // promotedLog is the log of shard 0, which its methods extend.
@@ -237,7 +238,7 @@ func TestReleaseDeletesOnlyItsGeneration(t *testing.T) {
 	log.appendCommand(command.AppendRemovalRelease(nil, 3))
 	log.applyTo(store)
 	require.Zero(t, store.getCommitted(0).removals)
-	require.False(t, slices.ContainsFunc(listKeys(t, store.engine), func(key string) bool { return keyKind(key[0]) == kindRemoved }))
+	require.False(t, slices.ContainsFunc(listKeys(t, store.engine), func(key string) bool { return schema.Kind(key[0]) == schema.KindRemoved }))
 }
 
 func TestChecksumCoversRemovedWrites(t *testing.T) {

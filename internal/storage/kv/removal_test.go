@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // removalLog is a random log whose entries from removedIndex on have the epoch target or a later one.
@@ -139,8 +140,8 @@ func TestRemovalUnitsMatchModel(t *testing.T) {
 func listReplicatedRecords(t *testing.T, store *Store) (records []string) {
 	image, err := store.OpenImage(0)
 	require.NoError(t, err)
-	require.NoError(t, image.scanRecords([]keyKind{kindData, kindRequest}, nil, func(kind keyKind, key, value []byte) bool {
-		records = append(records, string(appendRecord(nil, kind, key, value)))
+	require.NoError(t, image.scanRecords([]schema.Kind{schema.KindData, schema.KindRequest}, nil, func(kind schema.Kind, key, value []byte) bool {
+		records = append(records, string(schema.AppendChunkRecord(nil, kind, key, value)))
 		return true
 	}))
 	require.NoError(t, image.Close())
@@ -165,7 +166,7 @@ func TestRemovalCopiesNoStoredValueIntoMemory(t *testing.T) {
 	store := buildStore(t, newTestEngine(), Options{}, 0, []raft.Entry{put})
 	require.NoError(t, store.Flush())
 	reader := openRemoval(t, store, []raft.Entry{overwrite}, 1)
-	stored, err := reader.image.view.GetRecord(appendUndoKey(nil, 0, 0, []byte("key"), 2), nil)
+	stored, err := reader.image.view.GetRecord(schema.AppendUndoKey(nil, 0, 0, []byte("key"), 2), nil)
 	require.NoError(t, err)
 	require.True(t, stored.Exists())
 	require.Less(t, len(stored), 100)

@@ -9,9 +9,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// This file has the kindRemoved records. Each is a storedValue. The body of the first record of a part lists its pieces,
+// This file has the schema.KindRemoved records. Each is a schema.Value. The body of the first record of a part lists its pieces,
 // and each further record is the value of one put in them.
 
 // removedKeySize is the size of the generation, the index of the part and the index of the record within it.
@@ -21,7 +22,7 @@ const removedKeySize = 12
 var ErrRemovedWriteLost = errors.New("a salvage has dropped a removed write")
 
 func (r *shardRecord) makeRemovedSetPrefix(generation base.Generation) []byte {
-	return binary.BigEndian.AppendUint32(appendKeyspacePrefix(nil, kindRemoved, r.Shard, r.keyspace), uint32(generation))
+	return binary.BigEndian.AppendUint32(schema.AppendKeyspacePrefix(nil, schema.KindRemoved, r.Shard, r.keyspace), uint32(generation))
 }
 
 func (r *shardRecord) makeRemovedPartPrefix(generation base.Generation, partIndex int) []byte {
@@ -57,7 +58,7 @@ func (b *Batch) storeRemovalPart(handle *shardHandle, part *command.RemovalPart,
 	}
 	prefix := handle.makeRemovedPartPrefix(part.Generation, part.Index)
 	b.key = binary.BigEndian.AppendUint32(append(b.key[:0], prefix...), 0)
-	b.writes.Set(b.key, appendValueHeader(nil, &storedValue{}), codec.AppendByteSlices(nil, part.Pieces))
+	b.writes.Set(b.key, schema.AppendValueHeader(nil, &schema.Value{}), codec.AppendByteSlices(nil, part.Pieces))
 	for index, value := range values {
 		b.key = binary.BigEndian.AppendUint32(b.key[:len(prefix)], uint32(index+1))
 		b.writes.SetRecord(b.key, value)
@@ -67,7 +68,7 @@ func (b *Batch) storeRemovalPart(handle *shardHandle, part *command.RemovalPart,
 // releaseRemovedWrites deletes the stored writes that the promotion to generation has removed.
 func (b *Batch) releaseRemovedWrites(handle *shardHandle, generation base.Generation) {
 	if _, found := handle.removals.FindSet(generation); found {
-		deletePrefix(b.writes, handle.makeRemovedSetPrefix(generation))
+		schema.DeletePrefix(b.writes, handle.makeRemovedSetPrefix(generation))
 		handle.removals.ReleaseSet(generation)
 	}
 }
@@ -90,7 +91,7 @@ func (s *Image) ReadRemovedPart(generation base.Generation, partIndex int) (page
 	reader := codec.MakeReader(list)
 	pieces, puts, err := decodeRemovalPieces(reader.ReadByteSlices())
 	if err != nil || reader.Finish() != nil {
-		return page, s.damage.observeError(s.record.Shard, makeRecordError(prefix))
+		return page, s.damage.observeError(s.record.Shard, schema.MakeRecordError(prefix))
 	}
 	page = RemovalPage{Pieces: pieces, Size: len(list) + removalItemSize*len(puts), HasMore: partIndex+1 < set.PartCount}
 	for index, put := range puts {
@@ -109,9 +110,9 @@ func (s *Image) readRemovedRecord(partPrefix []byte, index int) (body []byte, _ 
 	if err == nil && !found {
 		return nil, fmt.Errorf("%w: shard=%d", ErrRemovedWriteLost, s.record.Shard)
 	}
-	var value storedValue
+	var value schema.Value
 	if err == nil {
-		value, err = decodeValue(key, stored)
+		value, err = schema.DecodeValue(key, stored)
 	}
-	return value.body, s.damage.observeError(s.record.Shard, err)
+	return value.Body, s.damage.observeError(s.record.Shard, err)
 }

@@ -7,12 +7,13 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // The files replay_reapply*.go give the entries of `dr reconcile apply` from below version.V5 their original results, and
 // read what those left behind. Their rules must not change: package reapply has the current ones.
 //
-// The ID of their records in reapplicationPeriod is a generation, followed by the hash of:
+// The ID of their records in schema.ReapplicationPeriod is a generation, followed by the hash of:
 //
 //   - nothing, for the position of the last Reapplication. The fingerprint holds its RemainingPartCount.
 //   - a key, for the first Reapplication with that key that had a conflict. Later writes of the key build on the one
@@ -146,7 +147,7 @@ func (r reapplier) performWrites(requests reappliedRequests) error {
 }
 
 func (r reapplier) makeRecordKey(key []byte) []byte {
-	return appendReapplicationID(appendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, reapplicationPeriod), r.promotionCount, key)
+	return appendReapplicationID(schema.AppendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, schema.ReapplicationPeriod), r.promotionCount, key)
 }
 
 func (r reapplier) makeAbsenceKey(key []byte) []byte { return append(r.makeRecordKey(key), 0) }
@@ -181,7 +182,7 @@ func (s *Image) readPosition(promotionCount uint32) (requestRecord, error) {
 
 // readReapplicationRecord takes what follows the ID of the position.
 func (s *Image) readReapplicationRecord(promotionCount uint32, suffix ...byte) (requestRecord, error) {
-	key := appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), promotionCount, nil)
+	key := appendReapplicationID(schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, schema.ReapplicationPeriod), promotionCount, nil)
 	value, found, err := s.view.Get(append(key, suffix...), nil)
 	if !found || err != nil {
 		return requestRecord{}, err

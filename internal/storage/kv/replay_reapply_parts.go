@@ -8,9 +8,11 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/reapply"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// These follow the ID of a position in the records that reapplicationPeriod describes.
+// These follow the ID of a position in the records that schema.ReapplicationPeriod describes.
 const (
 	releaseSuffix = iota + 1
 	partialRevertSuffix
@@ -138,8 +140,8 @@ func (s *Image) FindPartialEpochs(first, last base.Epoch) (lowest, highest base.
 		if err = s.visitUnrecordedPartialEpochs(count, first, addEpochs); err != nil {
 			break
 		}
-		prefix := append(appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), count, nil), 0)
-		err = engine.ScanValues(s.view, prefix, makePrefixEnd(prefix), func(_, value []byte) (bool, error) {
+		prefix := append(appendReapplicationID(schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, schema.ReapplicationPeriod), count, nil), 0)
+		err = engine.ScanValues(s.view, prefix, schema.MakePrefixEnd(prefix), func(_, value []byte) (bool, error) {
 			parts, err := decodeRequestRecord(value)
 			if err != nil {
 				return false, err
@@ -183,7 +185,7 @@ func (s *Image) visitInterruptedEpochs(visit func(start, end base.Epoch)) error 
 type imageRecords struct{ image *Image }
 
 func (r imageRecords) LoadRecord(id []byte) (reapply.Record, bool, error) {
-	value, isFound, err := r.image.view.Get(r.image.record.makeEngineKey(makeRequestLossKey(reapplicationPeriod, id)), nil)
+	value, isFound, err := r.image.view.Get(r.image.record.makeEngineKey(recordloss.MakeRequestKey(schema.ReapplicationPeriod, id)), nil)
 	if !isFound || err != nil {
 		return reapply.Record{}, false, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // A part ended once it reached minLegacyPartSize. Each write and request ID counted as at least minLegacyItemSize.
@@ -49,9 +50,9 @@ func (s *Image) visitLargeReapplications(position requestRecord, visit func(star
 		if start = c.epoch + 1; !c.isReapplied {
 			size = 0
 		} else if size < minLegacyPartSize && readErr == nil {
-			var value storedValue
+			var value schema.Value
 			value, readErr = pastReader{s.view, &s.record, start}.getValue(c.key)
-			size += max(len(c.key)+len(value.body), minLegacyItemSize)
+			size += max(len(c.key)+len(value.Body), minLegacyItemSize)
 		}
 	})
 	return cmp.Or(err, readErr)

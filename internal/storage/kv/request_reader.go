@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // StoredRequest is a remembered request ID. Those of one Period expire together.
@@ -39,7 +40,7 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 		// Epochs and periods both increase along the log, so no record of the unread periods exceeds highestEpoch.
 		highestEpoch := s.record.GetLastCommandEpoch()
 		for period := newest; period >= oldest && highestEpoch >= first; period-- {
-			for start := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period); start != nil; {
+			for start := schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period); start != nil; {
 				page, next, err := s.readRequestPage(period, start)
 				for _, record := range page {
 					highestEpoch = min(highestEpoch, record.Epoch)
@@ -62,15 +63,15 @@ const requestPageLength = 1024
 // readRequestPage returns the records of period from the key start on, and the key that follows them, or nil at the end.
 // With an error, it returns the records before that.
 func (s *Image) readRequestPage(period uint32, start []byte) (page []StoredRequest, next []byte, err error) {
-	prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
-	err = engine.ScanValues(s.view, start, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+	prefix := schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
+	err = engine.ScanValues(s.view, start, schema.MakePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 		if len(page) == requestPageLength {
 			next = slices.Clone(key)
 			return false, nil
 		}
 		record, err := decodeSlot(key[len(prefix):], value)
 		if err != nil || len(key) == len(prefix) {
-			return false, makeRecordError(key)
+			return false, schema.MakeRecordError(key)
 		}
 		isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize && !hasReappliedAnnotation(value)
 		page = append(page, StoredRequest{Period: period, RequestRecord: record, IsInLaterSlot: isInLaterSlot})

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // After a restore or a revert, one request ID can have several records: a removed write is executed again, and a later
@@ -67,14 +68,14 @@ func (b *Batch) appendPeriodSlots(records []command.RequestRecord, handle *shard
 		if !handle.filters[distance].mayContain(xxhash.Sum64(slotID)) {
 			return records, nil
 		}
-		b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period-uint32(distance)), slotID...)
+		b.key = append(schema.AppendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period-uint32(distance)), slotID...)
 		value, err := b.readValue(b.key)
 		if err != nil || len(value) == 0 {
 			return records, err
 		}
 		record, err := decodeSlot(slotID, value)
 		if err != nil {
-			return nil, makeRecordError(b.key)
+			return nil, schema.MakeRecordError(b.key)
 		}
 		records = append(records, record)
 	}
@@ -92,12 +93,12 @@ func (b *Batch) storeSlot(handle *shardHandle, slot uint32, record *command.Requ
 func (s *Image) ListRewinds(epoch base.Epoch) (command.Rewinds, error) {
 	var records []command.RequestRecord
 	for period, newest := s.GetRequestPeriods(); period <= newest; period++ {
-		prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
+		prefix := schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
 		start, end := slices.Concat(prefix, makeSlotID(nil, 0)), slices.Concat(prefix, makeSlotID(nil, math.MaxUint32))
 		err := engine.ScanValues(s.view, start, end, func(key, value []byte) (bool, error) {
 			record, err := decodeSlot(key[len(prefix):], value)
 			if err != nil {
-				return false, makeRecordError(key)
+				return false, schema.MakeRecordError(key)
 			}
 			if record.Epoch < epoch {
 				records = append(records, record)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
 // restoredTerm is the first term whose versions exceed those of four generations.
@@ -36,5 +37,5 @@ func TestRestoredShardDoesNotDescendFromDroppedEntry(t *testing.T) {
 	}
 	changed, err := openTestImage(t, 1, recovered).ListChangedKeys(raft.EntryID{Term: restoredTerm, Index: 2}, 1)
 	require.NoError(t, err)
-	require.Equal(t, allUserKeys, changed)
+	require.Equal(t, recordloss.AllUserKeys, changed)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -56,7 +57,7 @@ func decodePartOfJob(job *staging.Job, data []byte) *command.RewindPart {
 func (b *Batch) recordDeleteForRewinds(handle *shardHandle, key []byte) {
 	for job := range handle.jobs.IterateActiveJobs {
 		if isStagingRewind(job) && bytes.HasPrefix(key, []byte(job.Prefix)) {
-			b.writes.Set(append(handle.makeJobPrefix(namespaceJobScratch, job.ID), key...), codec.AppendUvarint(nil, b.epoch), nil)
+			b.writes.Set(append(handle.makeJobPrefix(schema.NamespaceJobScratch, job.ID), key...), codec.AppendUvarint(nil, b.epoch), nil)
 		}
 	}
 }
@@ -70,7 +71,7 @@ func (h rewindHandler) ValidatePart(job *staging.Job, data []byte) (isValid bool
 		reject(command.StatusJobMalformed, nil)
 		return false, nil
 	}
-	deletePrefix := slices.Grow(h.handle.makeJobPrefix(namespaceJobScratch, job.ID), command.MaxKeySize)
+	deletePrefix := slices.Grow(h.handle.makeJobPrefix(schema.NamespaceJobScratch, job.ID), command.MaxKeySize)
 	h.prefetchKeys(part)
 	for index := range part.Writes {
 		if isChanged, err := h.isKeyChanged(&part.Writes[index], part.ComparedEpoch, deletePrefix); isChanged || err != nil {

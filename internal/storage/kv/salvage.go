@@ -9,6 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // maxSalvageBatchSize bounds the batches in which a salvage writes the records that it has recovered.
@@ -24,20 +26,20 @@ var ErrSalvageRefused = errors.New("the salvage is refused")
 // Replicas therefore cannot diverge, whichever records they can still read.
 type SalvagePlan struct {
 	Replica base.ReplicaID
-	Loss    Loss
+	Loss    recordloss.Loss
 	// Discardable has the unreadable ranges of all replicas. Each of their records is in Loss or readable elsewhere.
-	Discardable Loss
+	Discardable recordloss.Loss
 }
 
 // Encode returns the data of a raft.EntrySalvage.
 func (p *SalvagePlan) Encode() []byte {
-	return p.Discardable.appendTo(p.Loss.appendTerminated(codec.AppendUint64(nil, p.Replica)))
+	return p.Discardable.AppendTo(p.Loss.AppendTerminated(codec.AppendUint64(nil, p.Replica)))
 }
 
 // DecodeSalvagePlan decodes the result of Encode, or a plan of cluster version 2, which ends within Loss.
 func DecodeSalvagePlan(data []byte) (SalvagePlan, error) {
 	reader := codec.MakeReader(data)
-	plan := SalvagePlan{Replica: base.ReplicaID(reader.ReadUint64()), Loss: readLoss(&reader), Discardable: readLoss(&reader)}
+	plan := SalvagePlan{Replica: base.ReplicaID(reader.ReadUint64()), Loss: recordloss.Read(&reader), Discardable: recordloss.Read(&reader)}
 	return plan, reader.Finish()
 }
 
@@ -53,12 +55,12 @@ func FindSalvagePlan(entry *raft.Entry) (plan SalvagePlan, found bool) {
 // SalvagePatch takes one replica from the applied entry Base to the state after a SalvagePlan.
 type SalvagePatch struct {
 	Base raft.EntryID
-	Loss Loss
+	Loss recordloss.Loss
 	// records are the new contents of replaced, which covers Loss. Their keys are like the bounds of a Loss.
-	replaced Loss
+	replaced recordloss.Loss
 	records  []storedItem
 	// unreadable is the part of replaced that the replica cannot read.
-	unreadable Loss
+	unreadable recordloss.Loss
 	result     shardRecord
 }
 
@@ -68,8 +70,8 @@ func (p *SalvagePatch) GetPlanID() raft.EntryID { return p.result.Applied.EntryI
 // Encode returns the input of DecodeSalvagePatch.
 func (p *SalvagePatch) Encode() []byte {
 	buffer := codec.AppendBytes(raft.AppendEntryID(nil, p.Base), p.result.appendTo(nil))
-	for _, loss := range []Loss{p.Loss, p.replaced, p.unreadable} {
-		buffer = loss.appendTerminated(buffer)
+	for _, loss := range []recordloss.Loss{p.Loss, p.replaced, p.unreadable} {
+		buffer = loss.AppendTerminated(buffer)
 	}
 	return appendLossRecords(buffer, p.records)
 }
@@ -80,7 +82,7 @@ func DecodeSalvagePatch(data []byte) (*SalvagePatch, error) {
 	patch := &SalvagePatch{Base: raft.ReadEntryID(&reader)}
 	var err error
 	patch.result, err = decodeShardRecord(0, reader.ReadBytes())
-	patch.Loss, patch.replaced, patch.unreadable = readLoss(&reader), readLoss(&reader), readLoss(&reader)
+	patch.Loss, patch.replaced, patch.unreadable = recordloss.Read(&reader), recordloss.Read(&reader), recordloss.Read(&reader)
 	patch.records = readLossRecords(&reader)
 	return patch, errors.Join(err, reader.Finish())
 }
@@ -96,7 +98,7 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 	if applied := handle.Applied.EntryID; applied != patch.Base {
 		return fmt.Errorf("%w: shard=%d has applied entry=%v, expected %v", ErrSalvageRefused, shard, applied, patch.Base)
 	}
-	if !patch.unreadable.Covers(MergeLosses(handle.discarded)) {
+	if !patch.unreadable.Covers(recordloss.Merge(handle.discarded)) {
 		return fmt.Errorf("%w: shard=%d has discarded records since its survey", ErrSalvageRefused, shard)
 	}
 	// The unreadable records can exceed any batch. They count as discarded until the last one commits.
@@ -110,7 +112,7 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 	}
 	var remaining []storedItem
 	for _, record := range patch.records {
-		if !patch.unreadable.containsRecord(record.Key) {
+		if !patch.unreadable.ContainsRecord(record.Key) {
 			remaining = append(remaining, record)
 			continue
 		}
@@ -121,7 +123,7 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 			}
 		}
 	}
-	batch.deleteRecords(handle, patch.replaced.subtractLoss(patch.unreadable))
+	batch.deleteRecords(handle, patch.replaced.Subtract(patch.unreadable))
 	for _, record := range remaining {
 		batch.restoreRecord(handle, handle.makeEngineKey(record.Key), record.Value)
 	}
@@ -131,9 +133,9 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 	return errors.Join(batch.Commit(), s.Flush())
 }
 
-func (b *Batch) deleteRecords(handle *shardHandle, deleted Loss) {
+func (b *Batch) deleteRecords(handle *shardHandle, deleted recordloss.Loss) {
 	for _, lost := range deleted {
-		if keys := handle.makeEngineRange(lost); isSingleKey(lost) {
+		if keys := handle.makeEngineRange(lost); recordloss.IsSingleKey(lost) {
 			b.writes.Delete(keys.Start)
 		} else {
 			b.writes.DeleteRange(keys.Start, keys.End)
@@ -160,11 +162,11 @@ func (s *Store) GetSalvageIndex(shard base.ShardID) base.LogIndex {
 
 // makeLossRewind returns the command.Rewind that stops the remembered request IDs from acknowledging a write to one of
 // lostKeys. Nobody knows which of those writes was the last, so a retry must not execute again either.
-func makeLossRewind(lostKeys Loss, lastEpoch base.Epoch) *command.Rewind {
+func makeLossRewind(lostKeys recordloss.Loss, lastEpoch base.Epoch) *command.Rewind {
 	rewind := &command.Rewind{End: lastEpoch + 1, IsFinished: true, IsInexact: true}
 	for _, lost := range lostKeys {
 		rewind.Bounds = append(rewind.Bounds, lost.Start[1:])
-		if keyKind(lost.End[0]) == kindData {
+		if schema.Kind(lost.End[0]) == schema.KindData {
 			rewind.Bounds = append(rewind.Bounds, lost.End[1:])
 		}
 	}
@@ -181,7 +183,7 @@ func makeLossRewind(lostKeys Loss, lastEpoch base.Epoch) *command.Rewind {
 func (b *Batch) discardHistory(handle *shardHandle) {
 	handle.dropSnapshotsThrough(handle.Applied.Epoch)
 	handle.recentChanges = nil
-	for _, kind := range [...]keyKind{kindChanges, kindUndo} {
-		deletePrefix(b.writes, appendKeyspacePrefix(nil, kind, handle.Shard, handle.keyspace))
+	for _, kind := range [...]schema.Kind{schema.KindChanges, schema.KindUndo} {
+		schema.DeletePrefix(b.writes, schema.AppendKeyspacePrefix(nil, kind, handle.Shard, handle.keyspace))
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // A merger may lack an input of a command that a later replica has applied. The records of that replica usually tell the
@@ -22,22 +24,22 @@ type commandEvidence struct {
 func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command) (_ []command.Write, isProven bool, _ error) {
 	evidence := commandEvidence{decoded, base.ComputeVersion(entry.Term, entry.Index)}
 	writtenKeys, _ := listAccesses(decoded)
-	var slots Loss
+	var slots recordloss.Loss
 	if len(decoded.RequestID) > 0 {
 		slots = m.listRequestSlots(decoded.RequestID)
 	}
-	ranges := MergeLosses(writtenKeys, listConditionKeys(decoded), slots)
+	ranges := recordloss.Merge(writtenKeys, listConditionKeys(decoded), slots)
 	for _, source := range m.linked {
 		if m.getIndex(source) < entry.Index || m.hasReversal(entry.Index, m.getIndex(source)) {
 			continue
 		}
-		records, err := m.readRecords(source, ranges.subtractLoss(source.unusable))
+		records, err := m.readRecords(source, ranges.Subtract(source.unusable))
 		if err != nil {
 			return nil, false, err
 		}
 		var results []command.Result
 		for _, record := range records {
-			if keyKind(record.Key[0]) == kindRequest {
+			if schema.Kind(record.Key[0]) == schema.KindRequest {
 				stored, err := decodeRequestRecord(record.Value)
 				if err != nil {
 					return nil, false, err
@@ -49,7 +51,7 @@ func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command
 		}
 		// An execution records its result in the period of the entry, which source must still have.
 		hasAllResults := source.record.clock.period-m.handle.clock.period < periodCount &&
-			len(slots.intersectLoss(source.unusable)) == 0
+			len(slots.Intersect(source.unusable)) == 0
 		if writes, isProven := evidence.evaluateResults(results, hasAllResults); isProven {
 			return writes, true, nil
 		}
@@ -59,15 +61,15 @@ func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command
 
 func (e commandEvidence) evaluateKey(record storedItem) (_ []command.Write, isProven bool) {
 	key := record.Key[1:]
-	value, err := decodeValue(nil, record.Value)
-	if err != nil || value.version > e.version {
+	value, err := schema.DecodeValue(nil, record.Value)
+	if err != nil || value.Version > e.version {
 		return nil, false
 	}
-	if value.version == e.version {
+	if value.Version == e.version {
 		return e.replaceAdditions(nil)
 	}
 	// The key had this value before the command.
-	isViolated := func(c command.Condition) bool { return bytes.Equal(c.Key, key) && c.Version != value.version }
+	isViolated := func(c command.Condition) bool { return bytes.Equal(c.Key, key) && c.Version != value.Version }
 	return nil, command.FindLastWrite(e.Writes, key) != nil || slices.ContainsFunc(e.Conditions, isViolated)
 }
 
@@ -117,17 +119,17 @@ func listReversalIndexes(entries []raft.Entry) (indexes []base.LogIndex) {
 
 // performProvenWrites performs the result of findPerformedWrites for decoded. The result of an addition lacks the expiry
 // that it has inherited, so it returns the counters for which that is unknown.
-func (m *merger) performProvenWrites(decoded *command.Command, writes []command.Write, version base.Version) (unknown Loss, _ error) {
+func (m *merger) performProvenWrites(decoded *command.Command, writes []command.Write, version base.Version) (unknown recordloss.Loss, _ error) {
 	for index := range writes {
 		write := &writes[index]
-		written := Loss{makeSingleKeyRange(makeLossKey(kindData, write.Key))}
+		written := recordloss.Loss{recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, write.Key))}
 		expiry := m.handle.clock.expiry.computeDeadline(write.Expiry, decoded.Stamp)
 		if decoded.Writes[index].Add == nil || write.Expiry.IsSet() {
-			unknown = unknown.subtractLoss(written)
+			unknown = unknown.Subtract(written)
 		} else if previous, err := m.batch.readHeader(m.handle, write.Key); err == nil {
-			expiry = previous.expiry
+			expiry = previous.Expiry
 		} else if m.mayHaveDeadline(write.Key) {
-			unknown, m.mayExpire[string(write.Key)] = MergeLosses(unknown, written), true
+			unknown, m.mayExpire[string(write.Key)] = recordloss.Merge(unknown, written), true
 		}
 		if err := m.batch.writeExpiringKey(m.handle, write, version, expiry); err != nil {
 			return nil, err
@@ -140,7 +142,7 @@ func (m *merger) performProvenWrites(decoded *command.Command, writes []command.
 func (m *merger) mayHaveDeadline(key []byte) bool {
 	engineKey := m.handle.appendDataKey(nil, key)
 	record, _ := m.state.Engine.GetRecord(engineKey, nil) // An engine without files fails no read.
-	outdated, _ := decodeHeader(engineKey, record)
-	return outdated.expiry.deadline != 0 || m.mayExpire[string(key)] ||
+	outdated, _ := schema.DecodeHeader(engineKey, record)
+	return outdated.Expiry.Deadline != 0 || m.mayExpire[string(key)] ||
 		slices.ContainsFunc(m.linked, func(source *SalvageSource) bool { return source.Expiring.ContainsKey(key) })
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // This file salvages a shard without a leader. No replica passes a SalvagePlan: the result is an image that replaces all
@@ -45,7 +47,7 @@ func (l *logSuffix) prependEntries(other logSuffix) {
 
 // MergedImage is the state of a shard without the records in Loss. It has no history.
 type MergedImage struct {
-	Loss   Loss
+	Loss   recordloss.Loss
 	header Image
 	target *SalvageSource
 	patch  *SalvagePatch
@@ -141,9 +143,9 @@ func (r StoppedReplica) openSource(shard base.ShardID, log *logSuffix) (*Survey,
 // locateDamagedRanges reads the keys of shard, and returns Damage.Ranges. Without a scrub, the engine knows an unreadable
 // block only once a read has failed at it.
 func (s *Store) locateDamagedRanges(shard base.ShardID) []engine.KeyRange {
-	var pending Loss
-	for _, kind := range lossKinds {
-		pending = append(pending, makePrefixRange(appendKeyspacePrefix(nil, kind, shard, s.getCommitted(shard).keyspace)))
+	var pending recordloss.Loss
+	for _, kind := range recordloss.Kinds {
+		pending = append(pending, recordloss.MakePrefixRange(schema.AppendKeyspacePrefix(nil, kind, shard, s.getCommitted(shard).keyspace)))
 	}
 	for len(pending) > 0 {
 		searched := pending[0]
@@ -152,7 +154,7 @@ func (s *Store) locateDamagedRanges(shard base.ShardID) []engine.KeyRange {
 			continue
 		}
 		if known := s.engine.TakeDamage().Ranges; slices.ContainsFunc(known, searched.Overlaps) {
-			pending = append(pending, Loss{searched}.subtractLoss(known)...)
+			pending = append(pending, recordloss.Loss{searched}.Subtract(known)...)
 		}
 	}
 	return s.engine.TakeDamage().Ranges
@@ -164,25 +166,25 @@ func (m *MergedImage) SendChunks(maxBytes int, send func(chunk []byte, isFirst, 
 	chunk := m.header.beginChunk(nil)
 	addRecords := func(records []storedItem) error {
 		for _, record := range records {
-			if chunk = appendRecord(chunk, keyKind(record.Key[0]), record.Key[1:], record.Value); len(chunk) < maxBytes {
+			if chunk = schema.AppendChunkRecord(chunk, schema.Kind(record.Key[0]), record.Key[1:], record.Value); len(chunk) < maxBytes {
 				continue
 			}
 			chunkCount++
 			cursor := binary.BigEndian.AppendUint64(nil, chunkCount) // An Installer only compares cursors.
-			if err := send(finishChunk(append(chunk, 0), cursor), chunkCount == 1, false); err != nil {
+			if err := send(schema.FinishChunk(append(chunk, 0), cursor), chunkCount == 1, false); err != nil {
 				return err
 			}
 			chunk = m.header.beginChunk(cursor)
 		}
 		return nil
 	}
-	if err := m.target.visitRecords(allRecords.subtractLoss(m.patch.replaced), addRecords); err != nil {
+	if err := m.target.visitRecords(recordloss.AllRecords.Subtract(m.patch.replaced), addRecords); err != nil {
 		return fmt.Errorf("shard=%d: %w", m.header.record.Shard, err)
 	}
 	if err := addRecords(m.patch.records); err != nil {
 		return err
 	}
-	return send(finishChunk(append(chunk, 0), nil), chunkCount == 0, true)
+	return send(schema.FinishChunk(append(chunk, 0), nil), chunkCount == 0, true)
 }
 
 // Close releases the views of the stopped replicas.

@@ -7,6 +7,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -16,10 +18,10 @@ import (
 //   - Any other job that has not ended is rejected with command.StatusProgressLost. If some replica may have installed a
 //     part of it, the Loss lists the keys that it has not written. Those keep their values.
 
-func (m *merger) listJobRecords(id command.JobID) Loss {
-	return Loss{
-		makePrefixRange(findLossKey(m.handle.makeJobPrefix(namespaceJobPart, id))),
-		makePrefixRange(findLossKey(m.handle.makeJobPrefix(namespaceJobScratch, id))),
+func (m *merger) listJobRecords(id command.JobID) recordloss.Loss {
+	return recordloss.Loss{
+		recordloss.MakePrefixRange(recordloss.FindKey(m.handle.makeJobPrefix(schema.NamespaceJobPart, id))),
+		recordloss.MakePrefixRange(recordloss.FindKey(m.handle.makeJobPrefix(schema.NamespaceJobScratch, id))),
 	}
 }
 
@@ -39,9 +41,9 @@ func (m *merger) listExecutedJobs(entries []raft.Entry) (ids []command.JobID) {
 }
 
 // listJobInputs returns the records of listExecutedJobs, and the records that their known parts may read.
-func (m *merger) listJobInputs(entries []raft.Entry) (inputs Loss, _ error) {
+func (m *merger) listJobInputs(entries []raft.Entry) (inputs recordloss.Loss, _ error) {
 	for _, id := range m.listExecutedJobs(entries) {
-		inputs = append(append(inputs, allRequests...), m.listJobRecords(id)...)
+		inputs = append(append(inputs, recordloss.AllRequests...), m.listJobRecords(id)...)
 		if job, isBegun := m.handle.jobs.FindJob(id); isBegun {
 			keys, err := m.listRemainingKeys(&job)
 			if err != nil {
@@ -55,7 +57,7 @@ func (m *merger) listJobInputs(entries []raft.Entry) (inputs Loss, _ error) {
 
 // partKeys are the keys in some parts of a job.
 type partKeys struct {
-	written, read Loss
+	written, read recordloss.Loss
 	// isIncomplete is set if one of those parts is unknown.
 	isIncomplete bool
 }
@@ -75,7 +77,7 @@ func (k *partKeys) addPart(kind command.JobKind, data []byte) {
 }
 
 // listStagedKeys returns the keys in the part of c, whose kind only an earlier entry tells.
-func listStagedKeys(c *command.JobCommand) Loss {
+func listStagedKeys(c *command.JobCommand) recordloss.Loss {
 	var keys partKeys
 	for kind := command.JobRewind; kind < command.JobKindCount; kind++ {
 		keys.addPart(kind, c.Part)
@@ -107,14 +109,14 @@ func (m *merger) abandonJob(job staging.Job, isPending bool) error {
 		return err
 	}
 	if keys.isIncomplete {
-		keys.written = Loss{makePrefixRange(makeLossKey(kindData, []byte(job.Prefix)))}
+		keys.written = recordloss.Loss{recordloss.MakePrefixRange(recordloss.MakeKey(schema.KindData, []byte(job.Prefix)))}
 	}
 	m.rejectJob(job)
 	if !isPending {
-		m.state.markWritten(slices.Concat(keys.written, allRequests, m.listJobRecords(job.ID)), false)
+		m.state.markWritten(slices.Concat(keys.written, recordloss.AllRequests, m.listJobRecords(job.ID)), false)
 		return nil
 	}
-	m.state.isDiverged, m.omissions = true, append(m.omissions, markUnwritten(MergeLosses(keys.written))...)
+	m.state.isDiverged, m.omissions = true, append(m.omissions, markUnwritten(recordloss.Merge(keys.written))...)
 	if job.Phase == staging.PhaseInstalling && job.Cursor > 0 { // A remembered request may have only some of its writes.
 		rewind := &command.Rewind{End: job.Commit.Epoch + 1, Prefix: []byte(job.Prefix), IsFinished: true, IsInexact: true}
 		if job.Kind != command.JobRewind {
@@ -126,14 +128,14 @@ func (m *merger) abandonJob(job staging.Job, isPending bool) error {
 	return nil
 }
 
-// markUnwritten returns the kindUnwritten ranges for keys. One range replaces more than maxExactLossCount.
-func markUnwritten(keys Loss) (marked Loss) {
+// markUnwritten returns the recordloss.KindUnwritten ranges for keys. One range replaces more than maxExactLossCount.
+func markUnwritten(keys recordloss.Loss) (marked recordloss.Loss) {
 	if len(keys) > maxExactLossCount {
-		keys = Loss{{Start: keys[0].Start, End: keys[len(keys)-1].End}}
+		keys = recordloss.Loss{{Start: keys[0].Start, End: keys[len(keys)-1].End}}
 	}
 	for _, next := range keys {
-		endKind := kindUnwritten + keyKind(next.End[0]) - kindData
-		marked = append(marked, engine.KeyRange{Start: makeLossKey(kindUnwritten, next.Start[1:]), End: makeLossKey(endKind, next.End[1:])})
+		endKind := recordloss.KindUnwritten + schema.Kind(next.End[0]) - schema.KindData
+		marked = append(marked, engine.KeyRange{Start: recordloss.MakeKey(recordloss.KindUnwritten, next.Start[1:]), End: recordloss.MakeKey(endKind, next.End[1:])})
 	}
 	return marked
 }
@@ -151,7 +153,7 @@ func (m *merger) endUnfinishedWork() error {
 		case staging.PhaseStaging, staging.PhaseValidating: // The keys that it has compared may be lost.
 			m.rejectJob(job)
 		case staging.PhaseInstalling:
-			if len(MergeLosses(m.listJobRecords(job.ID)).intersectLoss(m.state.unknown)) == 0 {
+			if len(recordloss.Merge(m.listJobRecords(job.ID)).Intersect(m.state.unknown)) == 0 {
 				continue
 			}
 			if err := m.abandonJob(job, true); err != nil {
@@ -169,9 +171,9 @@ func (m *merger) endUnfinishedWork() error {
 
 // replayAbandonment follows an earlier plan with loss. A replica that has executed it evaluates the later commands without
 // the work that endUnfinishedWork ends.
-func (m *merger) replayAbandonment(loss Loss, isPending bool) (err error) {
+func (m *merger) replayAbandonment(loss recordloss.Loss, isPending bool) (err error) {
 	omissions, isDiverged := m.omissions, m.state.isDiverged
-	isUnwritten := func(keys engine.KeyRange) bool { return keyKind(keys.Start[0]) == kindUnwritten }
+	isUnwritten := func(keys engine.KeyRange) bool { return schema.Kind(keys.Start[0]) == recordloss.KindUnwritten }
 	if job, isRunning := m.handle.jobs.FindRunningJob(); isRunning && slices.ContainsFunc(loss, isUnwritten) {
 		err = m.abandonJob(job, isPending)
 	}

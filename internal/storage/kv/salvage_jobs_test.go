@@ -14,6 +14,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -50,11 +52,11 @@ func makeSalvagedJobLog(t *testing.T) []raft.Entry {
 }
 
 func makePartDamage(index int) engine.KeyRange {
-	return makeSingleKeyRange(new(shardRecord).makePartKey(salvagedJobID, index))
+	return recordloss.MakeSingleKeyRange(new(shardRecord).makePartKey(salvagedJobID, index))
 }
 
 func makeKeyDamage(key string) engine.KeyRange {
-	return makeSingleKeyRange(new(shardRecord).appendDataKey(nil, []byte(key)))
+	return recordloss.MakeSingleKeyRange(new(shardRecord).appendDataKey(nil, []byte(key)))
 }
 
 // completeSalvagedJob returns the job after its remaining steps, and the value of each key.
@@ -68,7 +70,7 @@ func completeSalvagedJob(t *testing.T, store *Store) (staging.Job, map[string]st
 	}
 	job, found := store.getCommitted(0).jobs.FindJob(salvagedJobID)
 	require.True(t, found)
-	partPrefix := new(shardRecord).makeJobPrefix(namespaceJobPart, salvagedJobID)
+	partPrefix := new(shardRecord).makeJobPrefix(schema.NamespaceJobPart, salvagedJobID)
 	require.False(t, slices.ContainsFunc(listKeys(t, store.engine), func(key string) bool { return bytes.HasPrefix([]byte(key), partPrefix) }))
 	return job, values
 }
@@ -89,11 +91,11 @@ func TestSalvageListsRemainingKeysOfInstallation(t *testing.T) {
 		expected []string
 	}{
 		{makePartDamage(2), []string{prefix + `every key from "key" and below "kez"`}},
-		{makePrefixRange(appendKeyspacePrefix(nil, kindRequest, 0, 0)), []string{prefix + `key "key1"`, prefix + `key "key2"`}},
+		{recordloss.MakePrefixRange(schema.AppendKeyspacePrefix(nil, schema.KindRequest, 0, 0)), []string{prefix + `key "key1"`, prefix + `key "key2"`}},
 	} {
 		log := makeSalvagedJobLog(t)[:salvagedValidatedCount+2]
 		store, loss := salvageRange(t, version.Latest, log, test.damaged, salvagedValidatedCount+1)
-		require.Equal(t, test.expected, loss.subtractLoss(allRequests).DescribeRanges())
+		require.Equal(t, test.expected, loss.Subtract(recordloss.AllRequests).DescribeRanges())
 		job, _ := completeSalvagedJob(t, store)
 		require.Equal(t, command.StatusProgressLost, job.Result.Status)
 
@@ -107,7 +109,7 @@ func TestSalvageListsRemainingKeysOfInstallation(t *testing.T) {
 func TestSalvageBesideJobListsEveryDifference(t *testing.T) {
 	damages := []engine.KeyRange{
 		makePartDamage(0), makePartDamage(2), makeKeyDamage("other"), makeKeyDamage("key0"), makeKeyDamage("key2"),
-		makePrefixRange(appendKeyspacePrefix(nil, kindRequest, 0, 0)), makePrefixRange(appendKeyspacePrefix(nil, kindInternal, 0, 0)),
+		recordloss.MakePrefixRange(schema.AppendKeyspacePrefix(nil, schema.KindRequest, 0, 0)), recordloss.MakePrefixRange(schema.AppendKeyspacePrefix(nil, schema.KindInternal, 0, 0)),
 	}
 	for seed := range uint64(400) {
 		random, wholeLog := rand.New(rand.NewPCG(seed, 3)), makeSalvagedJobLog(t)
@@ -122,7 +124,7 @@ func TestSalvageBesideJobListsEveryDifference(t *testing.T) {
 			key, expected := fmt.Sprint("key", index), []string{"new"}
 			if isAbsent {
 				expected = []string{"old"}
-			} else if loss.containsRecord(makeLossKey(kindUnwritten, []byte(key))) {
+			} else if loss.ContainsRecord(recordloss.MakeKey(recordloss.KindUnwritten, []byte(key))) {
 				expected = append(expected, "old")
 			}
 			if loss.ContainsKey([]byte(key)) {

@@ -11,6 +11,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // ErrSurveyOutdated reports a replica that has applied entries since its Survey.
@@ -18,8 +20,8 @@ var ErrSurveyOutdated = errors.New("a replica has changed since its survey")
 
 // ReplicaReader calls the methods of an Image of one replica's current state.
 type ReplicaReader interface {
-	ReadExcerpt(ranges Loss) (*Excerpt, error)
-	ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (Loss, error)
+	ReadExcerpt(ranges recordloss.Loss) (*Excerpt, error)
+	ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (recordloss.Loss, error)
 }
 
 // SalvageSource is a replica from which a salvage reads.
@@ -31,7 +33,7 @@ type SalvageSource struct {
 	// DescendantTerm is what FindDescendantTerm of an earlier survey of the target has returned for the applied entry.
 	DescendantTerm base.Term
 	// unusable has the records that the replica cannot supply.
-	unusable Loss
+	unusable recordloss.Loss
 }
 
 // merger combines the replicas of a shard into the state that one of them, the target, will have after its entries.
@@ -47,7 +49,7 @@ type merger struct {
 	// isEstimate omits the values that no command reads.
 	isEstimate bool
 	// confirmed is the Loss of the plan at which MergeReplicas ends, if there is one.
-	confirmed Loss
+	confirmed recordloss.Loss
 
 	state  *partialState
 	batch  *Batch
@@ -62,34 +64,34 @@ type merger struct {
 	mayExpire map[string]bool
 	// undecidedRequests fail the retries of the commands with an unknown outcome.
 	undecidedRequests []command.RequestRecord
-	// omissions has undoLoss and the kindUnwritten ranges of the Loss.
-	omissions Loss
+	// omissions has recordloss.UndoRange and the recordloss.KindUnwritten ranges of the Loss.
+	omissions recordloss.Loss
 }
 
 // EstimateLoss returns the Loss that MergeReplicas would find after a plan that is proposed now. sources include target.
-func EstimateLoss(target *SalvageSource, sources []*SalvageSource) (Loss, error) {
+func EstimateLoss(target *SalvageSource, sources []*SalvageSource) (recordloss.Loss, error) {
 	m := &merger{target: target, isEstimate: true}
 	if err := m.mergeSources(sources, target.Entries); err != nil {
 		return nil, err
 	}
 	deleted, err := m.listUnreadableDeletes()
-	m.state.unknown = MergeLosses(m.state.unknown, deleted)
+	m.state.unknown = recordloss.Merge(m.state.unknown, deleted)
 	return m.computeLoss(), err
 }
 
 // listUnreadableDeletes returns the records that an advancing target will delete within a damaged range before the merge.
 // A survey cannot tell them from the unreadable records of that range.
-func (m *merger) listUnreadableDeletes() (Loss, error) {
+func (m *merger) listUnreadableDeletes() (recordloss.Loss, error) {
 	if !m.target.IsAdvancing {
 		return nil, nil
 	}
-	written := MergeLosses(m.state.written).intersectLoss(m.target.DamagedRanges)
+	written := recordloss.Merge(m.state.written).Intersect(m.target.DamagedRanges)
 	records, err := m.state.listRecords(written)
-	var existing Loss
+	var existing recordloss.Loss
 	for _, record := range records {
-		existing = append(existing, makeSingleKeyRange(record.Key))
+		existing = append(existing, recordloss.MakeSingleKeyRange(record.Key))
 	}
-	return written.subtractLoss(MergeLosses(existing)), err
+	return written.Subtract(recordloss.Merge(existing)), err
 }
 
 // MergeReplicas returns the patch that takes target past the SalvagePlan at planIndex, which is among its entries.
@@ -111,7 +113,7 @@ func MergeReplicas(target *SalvageSource, sources []*SalvageSource, planIndex ba
 	if err := m.recordLostProgress(patch.Loss, pending); err != nil {
 		return nil, err
 	}
-	patch.replaced, patch.result = MergeLosses(target.Unreadable, m.state.written), m.handle.shardRecord
+	patch.replaced, patch.result = recordloss.Merge(target.Unreadable, m.state.written), m.handle.shardRecord
 	patch.result.HistoryStart = target.record.HistoryStart
 	var err error
 	patch.records, err = m.state.listRecords(patch.replaced)
@@ -130,7 +132,7 @@ func (m *merger) getIndex(source *SalvageSource) base.LogIndex {
 func (m *merger) mergeSources(sources []*SalvageSource, pending []raft.Entry) error {
 	applied := m.target.GetApplied()
 	for _, source := range sources {
-		source.unusable = source.Unreadable.subtractLoss(source.Readable)
+		source.unusable = source.Unreadable.Subtract(source.Readable)
 		if source.IsAdvancing || source.HasEntry(applied) {
 			m.linked = append(m.linked, source)
 		} else if source.GetApplied().Index < applied.Index {
@@ -191,11 +193,11 @@ func (m *merger) openState() error {
 }
 
 // listPossibleRecords returns the ranges in which the shard can have records, according to its clock.
-func (m *merger) listPossibleRecords() Loss {
+func (m *merger) listPossibleRecords() recordloss.Loss {
 	period := m.handle.clock.period
-	return MergeLosses(allUserKeys, allHiddenRecords, Loss{
-		makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)),
-		{Start: makeRequestLossKey(period+1-periodCount, nil), End: makeRequestLossKey(period+1, nil)},
+	return recordloss.Merge(recordloss.AllUserKeys, recordloss.AllHiddenRecords, recordloss.Loss{
+		recordloss.MakePrefixRange(recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil)),
+		{Start: recordloss.MakeRequestKey(period+1-periodCount, nil), End: recordloss.MakeRequestKey(period+1, nil)},
 	})
 }
 
@@ -206,7 +208,7 @@ func (m *merger) adoptRecord(source *SalvageSource) {
 }
 
 // loadUnknownRecords takes from source what the target cannot read and what entries read, except for excluded.
-func (m *merger) loadUnknownRecords(source *SalvageSource, excluded Loss, entries []raft.Entry) error {
+func (m *merger) loadUnknownRecords(source *SalvageSource, excluded recordloss.Loss, entries []raft.Entry) error {
 	if len(m.listExecutedJobs(entries)) > 0 { // Only their parts tell which keys they read.
 		if err := m.loadInputs(source, excluded, entries); err != nil {
 			return err
@@ -215,19 +217,19 @@ func (m *merger) loadUnknownRecords(source *SalvageSource, excluded Loss, entrie
 	return m.loadInputs(source, excluded, entries)
 }
 
-func (m *merger) loadInputs(source *SalvageSource, excluded Loss, entries []raft.Entry) error {
+func (m *merger) loadInputs(source *SalvageSource, excluded recordloss.Loss, entries []raft.Entry) error {
 	inputs, err := m.listInputs(entries)
 	if err != nil {
 		return err
 	}
-	loaded := MergeLosses(inputs, m.target.Unreadable).intersectLoss(m.state.unknown).subtractLoss(excluded)
+	loaded := recordloss.Merge(inputs, m.target.Unreadable).Intersect(m.state.unknown).Subtract(excluded)
 	ranges := loaded
 	if m.isEstimate {
-		ranges = loaded.intersectLoss(inputs)
+		ranges = loaded.Intersect(inputs)
 	}
 	// A record within a damaged range must not join an adjacent range, because only a get can read it.
-	scanned, scanErr := m.readRecords(source, ranges.subtractLoss(source.Readable))
-	single, getErr := m.readRecords(source, ranges.intersectLoss(source.Readable))
+	scanned, scanErr := m.readRecords(source, ranges.Subtract(source.Readable))
+	single, getErr := m.readRecords(source, ranges.Intersect(source.Readable))
 	if err := errors.Join(scanErr, getErr); err != nil {
 		return err
 	}
@@ -237,7 +239,7 @@ func (m *merger) loadInputs(source *SalvageSource, excluded Loss, entries []raft
 // loadUnchangedKeys takes those keys from a lagging source that have not changed since, according to the history of a
 // replica that has applied the same commands as the target.
 func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) error {
-	var unchanged Loss
+	var unchanged recordloss.Loss
 	for _, current := range m.linked {
 		missing := current.Entries[:m.getIndex(m.target)-m.getIndex(current)]
 		changesKeys := func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal || entry.Kind == raft.EntrySalvage }
@@ -252,9 +254,9 @@ func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) 
 		if err != nil {
 			return err
 		}
-		unchanged = MergeLosses(unchanged, allUserKeys.subtractLoss(changed))
+		unchanged = recordloss.Merge(unchanged, recordloss.AllUserKeys.Subtract(changed))
 	}
-	return m.loadUnknownRecords(source, MergeLosses(source.unusable, m.state.unknown.subtractLoss(unchanged)), entries)
+	return m.loadUnknownRecords(source, recordloss.Merge(source.unusable, m.state.unknown.Subtract(unchanged)), entries)
 }
 
 // isAboutToLoseHistory reports whether the source will drop its history before a merge can read it. A removal does that,
@@ -269,11 +271,11 @@ func (s *SalvageSource) isAboutToLoseHistory() bool {
 			return false
 		}
 		writtenKeys, _ := listAccesses(&decoded)
-		return len(MergeLosses(writtenKeys).intersectLoss(s.unusable)) > 0
+		return len(recordloss.Merge(writtenKeys).Intersect(s.unusable)) > 0
 	})
 }
 
-func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []storedItem, err error) {
+func (m *merger) readRecords(source *SalvageSource, ranges recordloss.Loss) (records []storedItem, err error) {
 	err = source.visitRecords(ranges, func(part []storedItem) error {
 		records = append(records, part...)
 		return nil
@@ -282,7 +284,7 @@ func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []stor
 }
 
 // visitRecords passes the records in ranges to visit, one Excerpt at a time.
-func (s *SalvageSource) visitRecords(ranges Loss, visit func([]storedItem) error) error {
+func (s *SalvageSource) visitRecords(ranges recordloss.Loss, visit func([]storedItem) error) error {
 	for len(ranges) > 0 {
 		count := 0
 		for size := 0; count < len(ranges) && size < command.MaxRequestSize/2; count++ {
@@ -302,7 +304,7 @@ func (s *SalvageSource) visitRecords(ranges Loss, visit func([]storedItem) error
 		if excerpt.hasMore && len(excerpt.records) > 0 {
 			read.End = engine.MakeSuccessor(excerpt.records[len(excerpt.records)-1].Key)
 		}
-		ranges = ranges.subtractLoss(Loss{read})
+		ranges = ranges.Subtract(recordloss.Loss{read})
 	}
 	return nil
 }
@@ -312,33 +314,33 @@ func (s *SalvageSource) visitRecords(ranges Loss, visit func([]storedItem) error
 const maxExactLossCount = 100
 
 // computeLoss omits tombstones, whose loss only adds conflicts to a reconcile.
-func (m *merger) computeLoss() Loss {
-	changed := MergeLosses(m.target.Unreadable, m.state.written)
-	loss := changed.intersectLoss(m.state.unknown).intersectLoss(m.listPossibleRecords()).subtractLoss(allTombstones)
+func (m *merger) computeLoss() recordloss.Loss {
+	changed := recordloss.Merge(m.target.Unreadable, m.state.written)
+	loss := changed.Intersect(m.state.unknown).Intersect(m.listPossibleRecords()).Subtract(recordloss.AllTombstones)
 	if len(loss) > maxExactLossCount {
-		joined := loss.fillSingleKeyGaps()
+		joined := loss.FillSingleKeyGaps()
 		if len(m.confirmed) > 0 { // The listing may have had few enough ranges to be exact.
-			joined = MergeLosses(loss, joined.intersectLoss(m.confirmed))
+			joined = recordloss.Merge(loss, joined.Intersect(m.confirmed))
 		}
 		loss = joined
 	}
-	return MergeLosses(loss, m.omissions)
+	return recordloss.Merge(loss, m.omissions)
 }
 
 // dropUnknownRecords deletes them. It then adds the records that make a retry fail if its command has
 // written a lost key, or has an unknown outcome.
-func (m *merger) dropUnknownRecords(loss Loss) error {
-	lostKeys, records := loss.intersectLoss(allUserKeys), m.undecidedRequests
-	if len(m.listRequestSlots(nil).intersectLoss(m.state.unknown)) > 0 {
-		lostKeys = allUserKeys // A lost command.Rewind may have removed any write.
+func (m *merger) dropUnknownRecords(loss recordloss.Loss) error {
+	lostKeys, records := loss.Intersect(recordloss.AllUserKeys), m.undecidedRequests
+	if len(m.listRequestSlots(nil).Intersect(m.state.unknown)) > 0 {
+		lostKeys = recordloss.AllUserKeys // A lost command.Rewind may have removed any write.
 	}
 	m.batch.epoch, m.state.isDiverged = m.handle.Applied.Epoch, false
 	if len(lostKeys) > 0 {
 		records = append(records, command.RequestRecord{Rewind: makeLossRewind(lostKeys, m.batch.epoch)})
 	}
 	// An incomplete set would hide a delete, or that a client has written a lost key since the promotion.
-	if len(lostKeys) > 0 || len(allTombstones.intersectLoss(m.state.unknown)) > 0 {
-		m.state.markWritten(allTombstones, false)
+	if len(lostKeys) > 0 || len(recordloss.AllTombstones.Intersect(m.state.unknown)) > 0 {
+		m.state.markWritten(recordloss.AllTombstones, false)
 	}
 	if err := m.state.loadRecords(m.state.unknown, nil); err != nil {
 		return err

@@ -14,6 +14,8 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 const mergeKeyCount, mergeEntryCount = 12, 60
@@ -124,9 +126,9 @@ func (s *mergeScenario) buildDamagedStore(appliedCount int) *Store {
 	database := enginetest.NewOpenDisk(ListEngineKinds())
 	store := buildStore(s.t, database.GetEngine(), s.options, 0, s.entries[:appliedCount])
 	var keys [][]byte
-	require.NoError(s.t, store.engine.ScanRecords([]byte{byte(kindChanges)}, []byte{byte(kindShard)}, func(cursor engine.Cursor) bool {
+	require.NoError(s.t, store.engine.ScanRecords([]byte{byte(schema.KindChanges)}, []byte{byte(schema.KindShard)}, func(cursor engine.Cursor) bool {
 		key := cursor.GetKey()
-		if kind := keyKind(key[0]); kind == kindData || !s.hasAllOutcomes && (kind == kindRequest || kind == kindChanges) {
+		if kind := schema.Kind(key[0]); kind == schema.KindData || !s.hasAllOutcomes && (kind == schema.KindRequest || kind == schema.KindChanges) {
 			keys = append(keys, slices.Clone(key))
 		}
 		return true
@@ -143,12 +145,12 @@ func (s *mergeScenario) buildDamagedStore(appliedCount int) *Store {
 }
 
 // checkResult requires that each key and each retry has its true result, unless loss explains the difference.
-func (s *mergeScenario) checkResult(salvaged *Store, loss Loss, targetCount int) {
+func (s *mergeScenario) checkResult(salvaged *Store, loss recordloss.Loss, targetCount int) {
 	for index := range mergeKeyCount {
 		if key := makeMergeKey(index); loss.ContainsKey(key) {
 			require.Empty(s.t, s.getItems(salvaged, key))
 			// With tombstones, a reconcile would take the key for one that no client has written since the promotion.
-			tombstones, err := surveyStore(s.t, salvaged, nil).ReadExcerpt(allTombstones)
+			tombstones, err := surveyStore(s.t, salvaged, nil).ReadExcerpt(recordloss.AllTombstones)
 			require.NoError(s.t, err)
 			require.Empty(s.t, tombstones.records)
 		} else {
@@ -242,7 +244,7 @@ func TestRestoreContinuesAfterSalvage(t *testing.T) {
 	}
 	store := buildStore(t, newTestEngine(), Options{}, 0, entries[:2])
 	source := surveyStore(t, store, entries)
-	source.Unreadable = allUserKeys
+	source.Unreadable = recordloss.AllUserKeys
 	patch, err := MergeReplicas(source, []*SalvageSource{source}, 3)
 	require.NoError(t, err)
 	require.NoError(t, store.SalvageShard(0, patch))

@@ -11,6 +11,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // salvageAfterReapplications returns a shard that has processed exported, and then lost the records with lostPrefix.
@@ -35,7 +37,7 @@ func salvageAfterPromotions(t *testing.T, promotionCount uint32, lostPrefix []by
 	shard, device := newPromotedShard(t), enginetest.NewOpenDisk(ListEngineKinds())
 	shard.store = buildStore(t, device.GetEngine(), Options{}, 0, log[:len(log)-1])
 	shard.promotionCount = promotionCount
-	damaged := makePrefixRange(new(shardRecord).makeEngineKey(lostPrefix))
+	damaged := recordloss.MakePrefixRange(new(shardRecord).makeEngineKey(lostPrefix))
 	device.DamageRange(damaged)
 	source := surveyStore(t, shard.store, log)
 	patch, err := MergeReplicas(source, []*SalvageSource{source}, base.LogIndex(len(log)))
@@ -58,7 +60,7 @@ func TestSalvageKeepsReappliedPosition(t *testing.T) {
 	} {
 		put, deletion := makeReapplication(1, "put", unconditionalRules), makeReapplication(2, "delete", unconditionalRules)
 		put.Legacy, deletion.Legacy, deletion.Writes[0].Delete = test.legacy, test.legacy, true
-		shard := salvageAfterReapplications(t, makeRequestLossKey(reapplicationPeriod, nil), put, deletion)
+		shard := salvageAfterReapplications(t, recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil), put, deletion)
 		require.Equal(t, test.expected, shard.reapplyTransaction(put))
 		require.Empty(t, shard.listUserKeys())
 		require.Equal(t, test.expected, shard.reapplyRequest(3, "next", unconditionalRules))
@@ -67,13 +69,13 @@ func TestSalvageKeepsReappliedPosition(t *testing.T) {
 
 func TestSalvageOfConflictRecordsMakesResultsUnknown(t *testing.T) {
 	refused := makeReapplication(1, "refused", command.ReapplicationRules{IsRefused: true})
-	shard := salvageAfterReapplications(t, makeRequestLossKey(reapplicationPeriod, nil), refused)
+	shard := salvageAfterReapplications(t, recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil), refused)
 	require.Equal(t, command.StatusProgressLost, shard.reapplyTransaction(refused))
 	require.Equal(t, command.StatusProgressLost, shard.reapplyRequest(2, "dependent", conditionalRules))
 }
 
 func TestSalvageOfLaterDeleteStopsWholeTransaction(t *testing.T) {
-	lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, []byte("b")))
+	lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 1, []byte("b")))
 	shard := salvageAfterPromotions(t, 2, lostPrefix, makeLaterTransaction(command.ExportedWrite{Write: command.Write{Key: []byte("b"), Delete: true}}))
 	require.Equal(t, command.StatusProgressLost, shard.finishJob(shard.stageTransaction("a", "b")).Status)
 	require.Empty(t, shard.listUserKeys())
@@ -86,7 +88,7 @@ func TestSalvageOfConflictKeyAffectsOnlyUnprocessedTransactions(t *testing.T) {
 		rules := command.ReapplicationRules{IsUnconditional: true}
 		first, second, third := makeTransaction(1, "first", rules), makeTransaction(2, "second", rules), makeTransaction(3, "third", rules)
 		second.Writes[0].Delete, second.FirstDiverged, second.LastDiverged = true, 2, 2 // Its key has a record even without a conflict.
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, second.Writes[0].Key))
+		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 1, second.Writes[0].Key))
 		for hasConflict, expected := range map[bool]command.Status{true: command.StatusProgressLost, false: command.StatusApplied} {
 			second.IsRefused = hasConflict
 			shard := salvageAfterReapplications(t, lostPrefix, first, second)
@@ -102,7 +104,7 @@ func TestReapplicationConflictsAfterSalvageOfOverlap(t *testing.T) {
 		earlier, later := makeTransaction(1, "earlier", rules), makeTransaction(base.VersionsPerGeneration+1, "later", rules)
 		later.Generation, later.Writes[0].IsUpdate = 2, true
 		applyLaterExport := func(lostGeneration uint32) command.Status {
-			lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, later.Writes[0].Key))
+			lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, lostGeneration, later.Writes[0].Key))
 			return salvageAfterPromotions(t, 2, lostPrefix, earlier).applyCommand(encodeReapplication(later))
 		}
 		require.Equal(t, command.StatusConditionFailed, applyLaterExport(1))
@@ -114,7 +116,7 @@ func TestReapplicationConflictsAfterSalvageOfVersion3Conflict(t *testing.T) {
 	first := makeVersion3Reapplication(1, "put", command.ReapplicationRules{})
 	first.IsRefused = true
 	repeatPut := func(lostGeneration uint32) command.Status {
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, first.Writes[0].Key))
+		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, lostGeneration, first.Writes[0].Key))
 		return salvageAfterReapplications(t, lostPrefix, first).reapplyRequest(1, "put", command.ReapplicationRules{})
 	}
 	require.Equal(t, command.StatusRefused, repeatPut(2))
@@ -131,19 +133,19 @@ func TestSalvageKeepsKeysOfDryRun(t *testing.T) {
 	}
 	device := enginetest.NewOpenDisk(ListEngineKinds())
 	store := buildStore(t, device.GetEngine(), Options{}, 0, log[:2])
-	device.DamageRange(makePrefixRange(new(shardRecord).makeEngineKey(makePositionLossKey(1))))
+	device.DamageRange(recordloss.MakePrefixRange(new(shardRecord).makeEngineKey(makePositionLossKey(1))))
 	source := surveyStore(t, store, log)
 	patch, err := MergeReplicas(source, []*SalvageSource{source}, base.LogIndex(len(log)))
 	require.NoError(t, err)
 	require.NotEmpty(t, patch.Loss)
-	require.Empty(t, patch.Loss.intersectLoss(allUserKeys))
+	require.Empty(t, patch.Loss.Intersect(recordloss.AllUserKeys))
 }
 
 func TestSalvageKeepsHoldOfPartialTransaction(t *testing.T) {
 	part := makeVersion4Reapplication(1, "first", command.ReapplicationRules{})
 	part.Legacy.RemainingPartCount = 1
 	queryHold := func(lostKey []byte) command.Status {
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
+		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
 		return salvageAfterReapplications(t, lostPrefix, part).runHoldAction(command.HoldQuery)
 	}
 	require.Equal(t, command.StatusRefused, queryHold([]byte("other")))
@@ -159,7 +161,7 @@ func TestSalvageOfOtherKeysSplitsNoTransaction(t *testing.T) {
 	first.Generation, first.Legacy.RemainingPartCount, last.Generation, last.Writes[0].Key = 2, 1, 2, []byte("b")
 	query := &command.Reapplication{Legacy: &command.LegacyReapplication{HasVersion4: true, HoldAction: command.HoldQuery}, IsDryRun: true, ReapplicationRules: first.ReapplicationRules}
 	isCompletedOrHeld := func(lostGeneration uint32) bool {
-		lostPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, lostGeneration, []byte("other")))
+		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, lostGeneration, []byte("other")))
 		shard := salvageAfterPromotions(t, 2, lostPrefix, first)
 		require.Equal(t, command.StatusRefused, shard.applyCommand(encodeReapplication(query)))
 		return shard.applyCommand(encodeReapplication(last)) == command.StatusApplied ||
@@ -174,7 +176,7 @@ func TestInterruptedLegacyTransactionStaysKnown(t *testing.T) {
 	part.Legacy.RemainingPartCount = 1
 	later := makeLaterTransaction(command.ExportedWrite{Write: command.Write{Key: []byte("unrelated"), Delete: true}})
 	later.Legacy = &command.LegacyReapplication{HasVersion4: true}
-	unrelatedPrefix := makeRequestLossKey(reapplicationPeriod, appendReapplicationID(nil, 3, nil))
+	unrelatedPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 3, nil))
 	for name, shard := range map[string]*promotedShard{
 		"salvaged position":                      salvageAfterPromotions(t, 1, makePositionLossKey(1), part),
 		"salvaged position of earlier promotion": salvageAfterPromotions(t, 2, makePositionLossKey(1), part),

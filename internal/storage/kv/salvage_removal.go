@@ -4,7 +4,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/removal"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // A merger has no history, so it cannot perform the steps of a removal. isPending says that its target has not either.
@@ -15,16 +17,16 @@ func (m *merger) skipRemovalStep(entry *raft.Entry, step *command.RemovalStep, i
 		m.abandonRemoval(m.handle.removals.Target, entry.Epoch)
 		return
 	}
-	var outputs Loss
+	var outputs recordloss.Loss
 	if step.Part != nil {
-		outputs = append(outputs, makePrefixRange(findLossKey(m.handle.makeRemovedSetPrefix(step.Part.Generation))))
+		outputs = append(outputs, recordloss.MakePrefixRange(recordloss.FindKey(m.handle.makeRemovedSetPrefix(step.Part.Generation))))
 	}
 	for _, restoration := range step.Restorations {
-		outputs = append(outputs, makeSingleKeyRange(makeLossKey(kindData, restoration.Key)))
+		outputs = append(outputs, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, restoration.Key)))
 		m.mayExpire[string(restoration.Key)] = true
 	}
 	for _, suffix := range step.DeletedRequests {
-		outputs = append(outputs, makeSingleKeyRange(makeLossKey(kindRequest, suffix)))
+		outputs = append(outputs, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindRequest, suffix)))
 	}
 	m.state.markWritten(outputs, false)
 	m.batch.advanceRemoval(m.handle, step)
@@ -42,7 +44,7 @@ func (m *merger) skipUndoEntry(entry *raft.Entry, target base.Epoch, isPending b
 
 // abandonRemoval leaves each key as it is. Any record may then differ from that of a replica which has completed the removal.
 func (m *merger) abandonRemoval(target, epoch base.Epoch) {
-	m.state.isDiverged, m.omissions = true, append(m.omissions, undoLoss)
+	m.state.isDiverged, m.omissions = true, append(m.omissions, recordloss.UndoRange)
 	// The steps so far may have removed writes without their request IDs.
 	rewind := &command.Rewind{First: target, End: max(epoch, target) + 1, IsFinished: true, IsInexact: true}
 	m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{Rewind: rewind})

@@ -10,12 +10,16 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
 // listAccesses returns the keys that a command may write, and the request IDs that it may record.
-func listAccesses(decoded *command.Command) (writtenKeys Loss, requestIDs [][]byte) {
-	addKey := func(key []byte) { writtenKeys = append(writtenKeys, makeSingleKeyRange(makeLossKey(kindData, key))) }
+func listAccesses(decoded *command.Command) (writtenKeys recordloss.Loss, requestIDs [][]byte) {
+	addKey := func(key []byte) {
+		writtenKeys = append(writtenKeys, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, key)))
+	}
 	for _, write := range decoded.Writes {
 		addKey(write.Key)
 	}
@@ -40,33 +44,33 @@ func listAccesses(decoded *command.Command) (writtenKeys Loss, requestIDs [][]by
 	return writtenKeys, requestIDs
 }
 
-func listConditionKeys(decoded *command.Command) (keys Loss) {
+func listConditionKeys(decoded *command.Command) (keys recordloss.Loss) {
 	for _, condition := range decoded.Conditions {
-		keys = append(keys, makeSingleKeyRange(makeLossKey(kindData, condition.Key)))
+		keys = append(keys, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, condition.Key)))
 	}
 	for index := 0; decoded.Reapplication != nil && index < len(decoded.Reapplication.Writes); index++ {
 		if write := &decoded.Reapplication.Writes[index]; write.IsCondition {
-			keys = append(keys, makeSingleKeyRange(makeLossKey(kindData, write.Key)))
+			keys = append(keys, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, write.Key)))
 		}
 	}
 	return keys
 }
 
 // listRequestSlots returns the ranges of the records of requestID in the remembered periods.
-func (m *merger) listRequestSlots(requestID []byte) (slots Loss) {
+func (m *merger) listRequestSlots(requestID []byte) (slots recordloss.Loss) {
 	for distance := range uint32(periodCount) {
 		period := m.handle.clock.period - distance
-		slots = append(slots, makeSingleKeyRange(makeRequestLossKey(period, makeSlotID(requestID, 0))), engine.KeyRange{
-			Start: makeRequestLossKey(period, makeSlotID(requestID, 1)),
-			End:   makeRequestLossKey(period, makeSlotID(requestID, math.MaxUint32)),
+		slots = append(slots, recordloss.MakeSingleKeyRange(recordloss.MakeRequestKey(period, makeSlotID(requestID, 0))), engine.KeyRange{
+			Start: recordloss.MakeRequestKey(period, makeSlotID(requestID, 1)),
+			End:   recordloss.MakeRequestKey(period, makeSlotID(requestID, math.MaxUint32)),
 		})
 	}
-	return MergeLosses(slots)
+	return recordloss.Merge(slots)
 }
 
 // listInputs returns the existing records that entries may read. An omission would only enlarge the loss.
-func (m *merger) listInputs(entries []raft.Entry) (Loss, error) {
-	inputs := append(m.listRequestSlots(nil), makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)))
+func (m *merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
+	inputs := append(m.listRequestSlots(nil), recordloss.MakePrefixRange(recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil)))
 	var decoded command.Command
 	for index := range entries {
 		if entries[index].Kind != raft.EntryNormal {
@@ -84,11 +88,11 @@ func (m *merger) listInputs(entries []raft.Entry) (Loss, error) {
 			inputs = append(inputs, writtenKeys...)
 		}
 		if len(requestIDs) > 0 { // One window of request IDs is cheaper to read than six ranges for each entry.
-			inputs = append(inputs, allRequests...)
+			inputs = append(inputs, recordloss.AllRequests...)
 		}
 	}
 	jobInputs, err := m.listJobInputs(entries)
-	return MergeLosses(inputs, jobInputs), err
+	return recordloss.Merge(inputs, jobInputs), err
 }
 
 // disableFilters makes each lookup of a request ID read the partialState.
@@ -111,7 +115,7 @@ func (m *merger) replayEntries(entries []raft.Entry) error {
 	}
 	if m.state.lacksTombstones {
 		m.state.lacksTombstones = false
-		m.state.markWritten(allTombstones, false)
+		m.state.markWritten(recordloss.AllTombstones, false)
 	}
 	m.state.foldChanges()
 	return nil
@@ -127,11 +131,11 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 		}
 		// Another replica may have executed the plan, and evaluated the later commands without its Loss.
 		m.state.lacksTombstones = true
-		m.state.markWritten(plan.Loss.intersectLoss(allRecords), false)
+		m.state.markWritten(plan.Loss.Intersect(recordloss.AllRecords), false)
 		if !isPending {
 			m.state.markWritten(m.listRequestSlots(nil), false) // The result of makeLossRewind.
 		}
-		if !isPending && !allRecords.Covers(plan.Loss) { // It may have abandoned a removal or a job.
+		if !isPending && !recordloss.AllRecords.Covers(plan.Loss) { // It may have abandoned a removal or a job.
 			m.state.markWritten(m.listPossibleRecords(), false)
 		}
 		return false, m.replayAbandonment(plan.Loss, isPending)
@@ -195,7 +199,7 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 		}
 	}
 	for _, requestID := range requestIDs {
-		slot := makeSingleKeyRange(makeRequestLossKey(m.handle.clock.period, makeSlotID(requestID, 0)))
+		slot := recordloss.MakeSingleKeyRange(recordloss.MakeRequestKey(m.handle.clock.period, makeSlotID(requestID, 0)))
 		outputs = append(outputs, slot)
 		if len(decoded.RequestID) > 0 {
 			m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{
@@ -206,7 +210,7 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 	}
 	if decoded.Reapplication != nil || decoded.IsSupersededRange() || decoded.IsLaterRewind() {
 		m.markUndecidedCommand(decoded)
-		outputs = append(outputs, makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)))
+		outputs = append(outputs, recordloss.MakePrefixRange(recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil)))
 	}
 	m.state.markWritten(outputs, false)
 	return nil

@@ -13,11 +13,13 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // salvageRange returns the restarted result of a salvage of replicas that have applied appliedCounts entries of log, and
 // cannot read damaged. The first of them is the target.
-func salvageRange(t *testing.T, clusterVersion version.Version, log []raft.Entry, damaged engine.KeyRange, appliedCounts ...int) (*Store, Loss) {
+func salvageRange(t *testing.T, clusterVersion version.Version, log []raft.Entry, damaged engine.KeyRange, appliedCounts ...int) (*Store, recordloss.Loss) {
 	plan := raft.Entry{Index: base.LogIndex(len(log) + 1), Term: 1, Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()}
 	var stores []*Store
 	var sources []*SalvageSource
@@ -42,7 +44,7 @@ func salvageRange(t *testing.T, clusterVersion version.Version, log []raft.Entry
 
 func TestRetryOfLostRequestIDFails(t *testing.T) {
 	const startTime = 1000
-	damaged := makePrefixRange(append(appendPeriodPrefix(nil, 0, 0, periodCount), "lost"...))
+	damaged := recordloss.MakePrefixRange(append(schema.AppendPeriodPrefix(nil, 0, 0, periodCount), "lost"...))
 	store, _ := salvageRange(t, version.V4, []raft.Entry{makePut(1, startTime, "lost-1", "key", nil)}, damaged, 1)
 	lastIndex := base.LogIndex(2)
 	applyEntry := func(entry raft.Entry) command.Status {
@@ -65,7 +67,7 @@ func TestRetryOfLostRequestIDFails(t *testing.T) {
 // new leader whose clock is clockOffsetSeconds ahead.
 func putAfterSalvage(t *testing.T, requestID string, clockOffsetSeconds uint32) command.Status {
 	const startTime = 1000
-	damaged := makePrefixRange(append(appendPeriodPrefix(nil, 0, 0, periodCount), "lost"...))
+	damaged := recordloss.MakePrefixRange(append(schema.AppendPeriodPrefix(nil, 0, 0, periodCount), "lost"...))
 	store, _ := salvageRange(t, version.V4, []raft.Entry{makePut(1, startTime, "lost-1", "key", nil)}, damaged, 1)
 	put, results := makePut(3, startTime+clockOffsetSeconds, requestID, "key", nil), make([]command.Result, 1)
 	put.Term++
@@ -90,7 +92,7 @@ func TestSalvageMakesNoCounterPermanent(t *testing.T) {
 	expiring.Expiry.TTL = 1e6
 	first := command.AppendCommand(nil, &command.Command{Writes: []command.Write{expiring, permanent}})
 	log := []raft.Entry{{Index: 1, Term: 1, Data: command.AddStamp(first, command.Stamp{Monotonic: 1})}, {Index: 2, Term: 1, Data: second}}
-	store, loss := salvageRange(t, version.V4, log, makePrefixRange(appendKeyspacePrefix(nil, kindData, 0, 0)), 2, 1)
+	store, loss := salvageRange(t, version.V4, log, recordloss.MakePrefixRange(schema.AppendKeyspacePrefix(nil, schema.KindData, 0, 0)), 2, 1)
 	page, err := store.Query(0, &command.Query{Kind: command.QueryScan, Limit: 10})
 	require.NoError(t, err)
 	require.Equal(t, []command.Item{{Key: permanent.Key, Value: []byte("2"), Version: base.ComputeVersion(1, 2)}}, page.Items)

@@ -10,6 +10,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // This file has what a salvage reads from each replica.
@@ -18,14 +20,14 @@ import (
 const maxExcerptSize = 4 << 20
 
 // ComputeRangeLoss returns the records of shard that DiscardRange(keys) would remove. It does no I/O.
-func (s *Store) ComputeRangeLoss(shard base.ShardID, keys engine.KeyRange) Loss {
+func (s *Store) ComputeRangeLoss(shard base.ShardID, keys engine.KeyRange) recordloss.Loss {
 	record := s.getCommitted(shard)
 	return record.computeRangeLoss(record.keyspace, keys)
 }
 
 // FindUnreadableRecords reads the whole shard, except for damagedRanges, which are those of Damage. It is safe on any
 // goroutine.
-func (s *Store) FindUnreadableRecords(shard base.ShardID, damagedRanges []engine.KeyRange) (Loss, error) {
+func (s *Store) FindUnreadableRecords(shard base.ShardID, damagedRanges []engine.KeyRange) (recordloss.Loss, error) {
 	record, err := s.findRecord(shard)
 	if err != nil {
 		return nil, err
@@ -34,24 +36,24 @@ func (s *Store) FindUnreadableRecords(shard base.ShardID, damagedRanges []engine
 	for _, damaged := range damagedRanges {
 		loss = append(loss, record.computeRangeLoss(record.keyspace, damaged)...)
 	}
-	for _, kind := range lossKinds {
-		prefix := appendKeyspacePrefix(nil, kind, shard, record.keyspace)
-		for _, part := range (Loss{makePrefixRange(prefix)}).subtractLoss(damagedRanges) {
+	for _, kind := range recordloss.Kinds {
+		prefix := schema.AppendKeyspacePrefix(nil, kind, shard, record.keyspace)
+		for _, part := range (recordloss.Loss{recordloss.MakePrefixRange(prefix)}).Subtract(damagedRanges) {
 			keys, err := engine.FindUnreadableValues(s.engine, part)
 			if err != nil {
 				return nil, fmt.Errorf("shard=%d has damage whose keys are not located yet: %w", shard, err)
 			}
 			for _, key := range keys {
-				loss = append(loss, makeSingleKeyRange(makeLossKey(kind, key[keyspacePrefixSize:])))
+				loss = append(loss, recordloss.MakeSingleKeyRange(recordloss.MakeKey(kind, key[schema.KeyspacePrefixSize:])))
 			}
 		}
 	}
-	return MergeLosses(loss), nil
+	return recordloss.Merge(loss), nil
 }
 
 // FindReadableRecords returns the records of shard within damagedRanges that can still be read one by one. An unreadable
 // block holds only a few of the keys in its range. It is safe on any goroutine.
-func (s *Store) FindReadableRecords(shard base.ShardID, damagedRanges []engine.KeyRange) (readable Loss, err error) {
+func (s *Store) FindReadableRecords(shard base.ShardID, damagedRanges []engine.KeyRange) (readable recordloss.Loss, err error) {
 	// Like ReadExcerpt it uses a view, because the engine itself may still have an unreadable record in memory.
 	record, view := s.getCommitted(shard), s.engine.OpenView(shard)
 	defer view.Close()
@@ -64,46 +66,46 @@ func (s *Store) FindReadableRecords(shard base.ShardID, damagedRanges []engine.K
 			}
 			for _, key := range keys {
 				if value, _, err = view.Get(key, value[:0]); err == nil {
-					readable = append(readable, makeSingleKeyRange(findLossKey(key)))
+					readable = append(readable, recordloss.MakeSingleKeyRange(recordloss.FindKey(key)))
 				} else if !errors.Is(err, ErrCorrupt) {
 					return nil, err
 				}
 			}
 		}
 	}
-	return MergeLosses(readable).subtractLoss(MergeLosses(record.discarded)), nil
+	return recordloss.Merge(readable).Subtract(recordloss.Merge(record.discarded)), nil
 }
 
 // FindExpiringKeys returns the keys within searched that may have a deadline, according to the expiry index of shard. It
 // is safe on any goroutine.
-func (s *Store) FindExpiringKeys(shard base.ShardID, searched Loss) (expiring Loss) {
-	record, searched := s.getCommitted(shard), searched.intersectLoss(allUserKeys)
+func (s *Store) FindExpiringKeys(shard base.ShardID, searched recordloss.Loss) (expiring recordloss.Loss) {
+	record, searched := s.getCommitted(shard), searched.Intersect(recordloss.AllUserKeys)
 	if !record.clock.expiry.isStarted() || len(searched) == 0 {
 		return nil
 	}
-	prefix := appendKeyspacePrefix(nil, kindExpiry, shard, record.keyspace)
-	err := s.engine.ScanRecords(prefix, makePrefixEnd(prefix), func(cursor engine.Cursor) bool {
+	prefix := schema.AppendKeyspacePrefix(nil, schema.KindExpiry, shard, record.keyspace)
+	err := s.engine.ScanRecords(prefix, schema.MakePrefixEnd(prefix), func(cursor engine.Cursor) bool {
 		key := cursor.GetKey()
-		if key = makeLossKey(kindData, key[min(len(prefix)+deadlineSize, len(key)):]); searched.containsRecord(key) {
-			expiring = append(expiring, makeSingleKeyRange(key))
+		if key = recordloss.MakeKey(schema.KindData, key[min(len(prefix)+deadlineSize, len(key)):]); searched.ContainsRecord(key) {
+			expiring = append(expiring, recordloss.MakeSingleKeyRange(key))
 		}
 		return true
 	})
 	if err != nil || record.Fault == FaultDiscarded { // The index may be incomplete.
 		return searched
 	}
-	return MergeLosses(expiring)
+	return recordloss.Merge(expiring)
 }
 
 // Survey describes one replica of a shard.
 type Survey struct {
-	Unreadable Loss
+	Unreadable recordloss.Loss
 	// DamagedRanges is the part of Unreadable that DiscardRange has yet to remove.
-	DamagedRanges Loss
+	DamagedRanges recordloss.Loss
 	// Readable is the result of FindReadableRecords, a part of DamagedRanges.
-	Readable Loss
+	Readable recordloss.Loss
 	// Expiring is the result of FindExpiringKeys for Unreadable.
-	Expiring Loss
+	Expiring recordloss.Loss
 	// SharingShards are the other shards of the node that still need their records in an unreadable range of this replica.
 	SharingShards []base.ShardID
 	// IsStopped is set if the replica applies no entries.
@@ -147,12 +149,12 @@ func (s *Survey) FindDescendantTerm(earlier raft.EntryID) base.Term {
 // Encode returns the input of DecodeSurvey.
 func (s *Survey) Encode() []byte {
 	buffer := codec.AppendUvarint(codec.AppendBytes(nil, s.record.appendTo(nil)), s.windowSeconds)
-	buffer = s.Unreadable.appendTerminated(codec.AppendBool(buffer, s.IsStopped))
-	buffer = raft.AppendEntries(s.Readable.appendTerminated(s.DamagedRanges.appendTerminated(buffer)), s.Entries)
+	buffer = s.Unreadable.AppendTerminated(codec.AppendBool(buffer, s.IsStopped))
+	buffer = raft.AppendEntries(s.Readable.AppendTerminated(s.DamagedRanges.AppendTerminated(buffer)), s.Entries)
 	if len(s.SharingShards) == 0 {
-		return s.Expiring.appendTo(buffer)
+		return s.Expiring.AppendTo(buffer)
 	}
-	buffer = s.Expiring.appendTerminated(buffer)
+	buffer = s.Expiring.AppendTerminated(buffer)
 	for _, shard := range s.SharingShards {
 		buffer = codec.AppendUvarint(buffer, shard)
 	}
@@ -164,8 +166,8 @@ func DecodeSurvey(data []byte) (*Survey, error) {
 	reader := codec.MakeReader(data)
 	record, err := decodeShardRecord(0, reader.ReadBytes())
 	survey := &Survey{record: record, windowSeconds: uint32(reader.ReadUvarint()), IsStopped: reader.ReadBool()}
-	survey.Unreadable, survey.DamagedRanges, survey.Readable = readLoss(&reader), readLoss(&reader), readLoss(&reader)
-	survey.Entries, survey.Expiring = raft.ReadEntries(&reader, nil), readLoss(&reader)
+	survey.Unreadable, survey.DamagedRanges, survey.Readable = recordloss.Read(&reader), recordloss.Read(&reader), recordloss.Read(&reader)
+	survey.Entries, survey.Expiring = raft.ReadEntries(&reader, nil), recordloss.Read(&reader)
 	for reader.GetRemaining() > 0 {
 		survey.SharingShards = append(survey.SharingShards, base.ShardID(reader.ReadUvarint()))
 	}
@@ -203,7 +205,7 @@ func appendLossRecords(buffer []byte, records []storedItem) []byte {
 func readLossRecords(reader *codec.Reader) (records []storedItem) {
 	for reader.GetRemaining() > 0 {
 		record := storedItem{Key: reader.ReadBytes(), Value: reader.ReadBytes()}
-		if len(record.Key) == 0 || !slices.Contains(lossKinds[:], keyKind(record.Key[0])) {
+		if len(record.Key) == 0 || !slices.Contains(recordloss.Kinds[:], schema.Kind(record.Key[0])) {
 			reader.Fail()
 		}
 		records = append(records, record)
@@ -212,13 +214,13 @@ func readLossRecords(reader *codec.Reader) (records []storedItem) {
 }
 
 // ReadExcerpt reads the records in ranges, even if the shard has a Fault. It returns ErrCorrupt if one is unreadable.
-func (s *Image) ReadExcerpt(ranges Loss) (*Excerpt, error) {
-	if len(ranges.intersectLoss(MergeLosses(s.record.discarded))) > 0 {
+func (s *Image) ReadExcerpt(ranges recordloss.Loss) (*Excerpt, error) {
+	if len(ranges.Intersect(recordloss.Merge(s.record.discarded))) > 0 {
 		return nil, s.record.checkFault()
 	}
 	excerpt, size := &Excerpt{Applied: s.record.Applied.EntryID}, 0
 	addRecord := func(key, value []byte) bool {
-		excerpt.records = append(excerpt.records, storedItem{Key: findLossKey(key), Value: bytes.Clone(value)})
+		excerpt.records = append(excerpt.records, storedItem{Key: recordloss.FindKey(key), Value: bytes.Clone(value)})
 		size += len(key) + len(value)
 		excerpt.hasMore = size >= maxExcerptSize
 		return !excerpt.hasMore
@@ -246,34 +248,34 @@ func visitRange(reader engine.Reader, keys engine.KeyRange, visit func(key, valu
 
 // ListChangedKeys returns the keys that may differ between s and another replica that has applied the entries through
 // earlier. Those are all keys unless the history of s is readable back to that entry, and shows that s descends from it.
-func (s *Image) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (Loss, error) {
+func (s *Image) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (recordloss.Loss, error) {
 	record := s.record
 	// DiscardRange may have removed a part of the history, and the writes of epoch zero have none.
 	if record.Fault == FaultDiscarded || earlierEpoch < max(record.HistoryStart, 1) || earlier.Index > record.Applied.Index {
-		return allUserKeys, nil
+		return recordloss.AllUserKeys, nil
 	}
 	// A forced recovery can drop applied entries. It has kept earlier if it has kept a command that is not older.
 	isDescendant := earlier.Term.GetRecoveryNumber() == record.Applied.Term.GetRecoveryNumber()
 	earlierVersion := base.ComputeVersion(earlier.Term, earlier.Index)
-	var changed Loss
+	var changed recordloss.Loss
 	var lastEpoch base.Epoch
 	addChange := func(c change) {
 		switch {
 		case c.epoch < earlierEpoch:
 		case len(c.key) > 0:
-			changed = append(changed, makeSingleKeyRange(makeLossKey(kindData, c.key)))
+			changed = append(changed, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, c.key)))
 		case c.epoch != lastEpoch && c.version >= earlierVersion:
 			isDescendant = isDescendant || c.version-earlierVersion < minRecoverySkip
 		}
 		lastEpoch = c.epoch
 	}
-	start := appendChangesPrefix(nil, record.Shard, record.keyspace, earlierEpoch)
-	err := engine.ScanValues(s.view, start, makePrefixEnd(start[:keyspacePrefixSize]), func(_, changes []byte) (bool, error) {
+	start := schema.AppendChangesPrefix(nil, record.Shard, record.keyspace, earlierEpoch)
+	err := engine.ScanValues(s.view, start, schema.MakePrefixEnd(start[:schema.KeyspacePrefixSize]), func(_, changes []byte) (bool, error) {
 		return true, visitAllChanges(changes, addChange)
 	})
 	err = errors.Join(err, visitAllChanges(record.recentChanges, addChange))
 	if errors.Is(err, ErrCorrupt) || !isDescendant || raft.HasDroppedEntry(record.listRecoveries(), earlier) {
-		return allUserKeys, nil
+		return recordloss.AllUserKeys, nil
 	}
-	return MergeLosses(changed), err
+	return recordloss.Merge(changed), err
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // ShardState describes the committed state of one shard.
@@ -25,22 +27,22 @@ type ShardState struct {
 type shardRecord struct {
 	ShardState
 	exists   bool
-	keyspace keyspaceID
+	keyspace schema.KeyspaceID
 	clock    deduplicationClock
 	extensions
 	// archiveEnd is the number of bytes archived since the archive was last empty.
 	archiveEnd int64
-	// All kindNoEffect records are from noEffectFirst to noEffectLast, which are both zero if there are none.
+	// All schema.KindNoEffect records are from noEffectFirst to noEffectLast, which are both zero if there are none.
 	// They are complete for the indexes above effectsKnownAfter.
 	noEffectFirst, noEffectLast, effectsKnownAfter base.LogIndex
-	// recentChanges follow those of the kindChanges records. Copies of the record share the array, so it is only appended to.
+	// recentChanges follow those of the schema.KindChanges records. Copies of the record share the array, so it is only appended to.
 	recentChanges []byte
 	// listed describes the end of the changes. It is not stored, and the zero value is always valid.
 	listed listedCommand
 	// undoEpoch is that of the last undo command, and can have changes from before and after it. Only includePreUndoHistory sets it.
 	undoEpoch base.Epoch
 	// discarded holds the records that DiscardRange has removed. It is empty without FaultDiscarded.
-	discarded Loss
+	discarded recordloss.Loss
 	// replacementCount counts the creations and installations of the shard in this process. It is not stored.
 	replacementCount uint32
 }
@@ -52,7 +54,7 @@ func (r *shardRecord) appendTo(buffer []byte) []byte {
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.ArchiveSize), r.archiveEnd)
 	buffer = appendHistoryBounds(r.appendExtensions(codec.AppendBool(buffer, r.Fault == FaultDiscarded)), &r.HistoryBounds)
-	return r.discarded.appendTo(codec.AppendBytes(buffer, r.recentChanges))
+	return r.discarded.AppendTo(codec.AppendBytes(buffer, r.recentChanges))
 }
 
 func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
@@ -72,7 +74,7 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 	if reader.GetRemaining() > 0 { // A record of format version 1 has no history.
 		r.HistoryBounds, r.recentChanges = readHistoryBounds(&reader), append([]byte(nil), reader.ReadBytes()...)
 	}
-	r.discarded = readLoss(&reader)
+	r.discarded = recordloss.Read(&reader)
 	return r, reader.Finish()
 }
 
@@ -113,9 +115,9 @@ func (h *shardHandle) PublishChange() {
 func (h *shardHandle) AppendChange(buffer []byte) (result []byte, keySize int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	buffer = appendShardPrefix(buffer, kindShard, h.committed.Shard)
+	buffer = schema.AppendShardPrefix(buffer, schema.KindShard, h.committed.Shard)
 	if h.committed.exists {
 		buffer = h.committed.appendTo(buffer)
 	}
-	return buffer, shardPrefixSize
+	return buffer, schema.ShardPrefixSize
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // FindUnchangedItems reports, for each item of a sorted page, whether the current value of its key was written before
@@ -17,14 +18,14 @@ func (s *Image) FindUnchangedItems(page []command.Item, epoch base.Epoch) ([]boo
 	if len(page) == 0 || epoch == 0 {
 		return isUnchanged, nil
 	}
-	prefix := appendKeyspacePrefix(nil, kindData, s.record.Shard, s.record.keyspace)
+	prefix := schema.AppendKeyspacePrefix(nil, schema.KindData, s.record.Shard, s.record.keyspace)
 	start, end := slices.Concat(prefix, page[0].Key), slices.Concat(prefix, page[len(page)-1].Key, []byte{0})
 	compareKey := func(item command.Item, key []byte) int { return bytes.Compare(item.Key, key) }
 	err := engine.ScanUntilError(s.view, start, end, func(cursor engine.Cursor) (bool, error) {
 		key := cursor.GetKey()
-		value, err := decodeHeader(key, cursor.GetRecord())
-		if index, found := slices.BinarySearchFunc(page, key[keyspacePrefixSize:], compareKey); found {
-			isUnchanged[index] = value.epoch < epoch
+		value, err := schema.DecodeHeader(key, cursor.GetRecord())
+		if index, found := slices.BinarySearchFunc(page, key[schema.KeyspacePrefixSize:], compareKey); found {
+			isUnchanged[index] = value.Epoch < epoch
 		}
 		return true, err
 	})

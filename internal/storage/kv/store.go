@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 const (
@@ -66,14 +67,14 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 	}
 	s := &Store{engine: database, windowSeconds: windowSeconds, damage: damageSet{shards: map[base.ShardID]bool{}}}
 	s.filterBudget.remainingSize.Store(cmp.Or(options.FilterMemorySize, defaultFilterMemorySize))
-	prefix := []byte{byte(kindShard)}
-	err = engine.ScanValues(database, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
-		if len(key) != shardPrefixSize {
-			return false, makeRecordError(key)
+	prefix := []byte{byte(schema.KindShard)}
+	err = engine.ScanValues(database, prefix, schema.MakePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+		if len(key) != schema.ShardPrefixSize {
+			return false, schema.MakeRecordError(key)
 		}
 		record, err := decodeShardRecord(base.ShardID(binary.BigEndian.Uint32(key[1:])), value)
 		if err != nil {
-			return false, makeRecordError(key)
+			return false, schema.MakeRecordError(key)
 		}
 		handle := s.getHandle(record.Shard)
 		handle.shardRecord, handle.committed = record, record
@@ -95,12 +96,12 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 }
 
 func (s *Store) writeMetadata(writes engine.Writer) {
-	writes.Set([]byte{byte(kindMetadata)}, codec.AppendUvarint([]byte{FormatVersion}, s.windowSeconds), nil)
+	writes.Set([]byte{byte(schema.KindMetadata)}, codec.AppendUvarint([]byte{FormatVersion}, s.windowSeconds), nil)
 }
 
-// loadWindow returns the deduplication window in seconds. It follows FormatVersion in the kindMetadata record.
+// loadWindow returns the deduplication window in seconds. It follows FormatVersion in the schema.KindMetadata record.
 func loadWindow(database engine.Engine, window time.Duration) (uint32, error) {
-	key := []byte{byte(kindMetadata)}
+	key := []byte{byte(schema.KindMetadata)}
 	data, found, err := database.Get(key, nil)
 	if err != nil {
 		return 0, err
@@ -116,7 +117,7 @@ func loadWindow(database engine.Engine, window time.Duration) (uint32, error) {
 	}
 	windowSeconds := uint32(reader.ReadUvarint())
 	if reader.Finish() != nil {
-		return 0, makeRecordError(key)
+		return 0, schema.MakeRecordError(key)
 	}
 	if window != 0 && uint32(window/time.Second) != windowSeconds {
 		return 0, fmt.Errorf("DeduplicationWindow=%s: the store was created with %ds", window, windowSeconds)

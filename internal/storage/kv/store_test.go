@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 func makePuts(count int) (log []raft.Entry) {
@@ -111,13 +112,13 @@ func TestOpenRefusesIncompatibleStore(t *testing.T) {
 	require.ErrorContains(t, err, "created with 60s")
 
 	writes := database.NewWriteBatch()
-	writes.Set([]byte{byte(kindMetadata)}, []byte{FormatVersion + 1}, nil)
+	writes.Set([]byte{byte(schema.KindMetadata)}, []byte{FormatVersion + 1}, nil)
 	require.NoError(t, writes.Commit())
 	_, err = Open(database, Options{})
 	require.ErrorContains(t, err, "format version 3")
 	require.NotErrorIs(t, err, engine.ErrCorrupt)
 
-	writes.Delete([]byte{byte(kindMetadata)})
+	writes.Delete([]byte{byte(schema.KindMetadata)})
 	require.NoError(t, writes.Commit())
 	_, err = Open(database, Options{})
 	require.ErrorIs(t, err, engine.ErrCorrupt)

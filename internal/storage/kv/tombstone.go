@@ -9,6 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // A Reapplication may run weeks after its promotion, and must know three events since then that leave no trace in the
@@ -16,7 +18,7 @@ import (
 // expire. So after a promotion, a shard records a tombstone for each such event (journal/reconcile-deletes.md and
 // journal/reconcile-whole-transactions.md).
 //
-// Tombstones are kindRequest records of reapplicationPeriod, and so part of the replicated state:
+// Tombstones are schema.KindRequest records of schema.ReapplicationPeriod, and so part of the replicated state:
 //
 //   - The header of a tombstoneSet exists if and only if each of its events has a tombstone. Its fingerprint counts
 //     those events.
@@ -51,7 +53,7 @@ func (h *shardHandle) getCurrentTombstones(kind tombstoneKind) tombstoneSet {
 
 // appendTombstonePrefix starts the ID with a zero byte, which no record of a reapplier does.
 func appendTombstonePrefix(buffer []byte, handle *shardHandle) []byte {
-	return append(appendPeriodPrefix(buffer, handle.Shard, handle.keyspace, reapplicationPeriod), 0)
+	return append(schema.AppendPeriodPrefix(buffer, handle.Shard, handle.keyspace, schema.ReapplicationPeriod), 0)
 }
 
 func (s tombstoneSet) appendHeaderKey(buffer []byte, handle *shardHandle) []byte {
@@ -62,9 +64,9 @@ func (s tombstoneSet) appendKey(buffer []byte, handle *shardHandle, subject []by
 	return binary.BigEndian.AppendUint64(s.appendHeaderKey(buffer, handle), xxhash.Sum64(subject))
 }
 
-// isTombstoneFrom reports whether a kindRequest key belongs to a tombstoneSet of generation or of a later one.
+// isTombstoneFrom reports whether a schema.KindRequest key belongs to a tombstoneSet of generation or of a later one.
 func isTombstoneFrom(key []byte, generation base.Generation) bool {
-	header, isTombstone := bytes.CutPrefix(key[keyspacePrefixSize:], allTombstones[0].Start[1:])
+	header, isTombstone := bytes.CutPrefix(key[schema.KeyspacePrefixSize:], recordloss.AllTombstones[0].Start[1:])
 	return isTombstone && len(header) >= 4 && binary.BigEndian.Uint32(header)&(1<<24-1) >= uint32(generation-1)
 }
 
@@ -100,7 +102,7 @@ func (b *Batch) startTombstones(handle *shardHandle, entry *raft.Entry) error {
 		return err
 	}
 	if promotionCount > 1 {
-		deletePrefix(b.writes, appendTombstonePrefix(nil, handle))
+		schema.DeletePrefix(b.writes, appendTombstonePrefix(nil, handle))
 	}
 	// An entry without an epoch may be from the first release, which another replica has applied without tombstones.
 	if entry.Epoch != 0 {
@@ -142,7 +144,7 @@ func (b *Batch) reserveTombstones(handle *shardHandle, set tombstoneSet, count u
 		return false, err
 	}
 	if eventCount+count > maxTombstoneCount {
-		deletePrefix(b.writes, set.appendHeaderKey(nil, handle))
+		schema.DeletePrefix(b.writes, set.appendHeaderKey(nil, handle))
 		return false, nil
 	}
 	b.storeTombstoneHeader(handle, set, eventCount+count)
@@ -184,7 +186,7 @@ func (b *Batch) recordCommandTombstones(handle *shardHandle, conditions []comman
 	}
 	// Without this set, the expiry of a key that a Reapplication required must be a conflict, like a delete.
 	if hasOverflowed := err == nil && len(keys) > 0 && !isReserved; hasOverflowed && handle.clock.expiry.isStarted() {
-		deletePrefix(b.writes, handle.getCurrentTombstones(deletedKey).appendHeaderKey(nil, handle))
+		schema.DeletePrefix(b.writes, handle.getCurrentTombstones(deletedKey).appendHeaderKey(nil, handle))
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // promotedShard applies commands to shard 0 after promotionCount promotions.
@@ -55,7 +56,7 @@ func (s *promotedShard) previewReapplication(key string) command.Status {
 }
 
 func (s *promotedShard) countRequestRecords() int {
-	return len(slices.DeleteFunc(listKeys(s.t, s.store.engine), func(key string) bool { return keyKind(key[0]) != kindRequest }))
+	return len(slices.DeleteFunc(listKeys(s.t, s.store.engine), func(key string) bool { return schema.Kind(key[0]) != schema.KindRequest }))
 }
 
 func TestDeletesBeyondTombstoneLimitAreUnknown(t *testing.T) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // GetUsage does no I/O, and is safe on any goroutine.
@@ -20,10 +21,10 @@ func (s *Store) EstimateShardSize(shard base.ShardID) int64 {
 	return s.estimateKeyspaceSize(shard, s.getCommitted(shard).keyspace)
 }
 
-func (s *Store) estimateKeyspaceSize(shard base.ShardID, keyspace keyspaceID) (size int64) {
-	for _, kind := range keyspaceKinds {
-		prefix := appendKeyspacePrefix(nil, kind, shard, keyspace)
-		size += s.engine.EstimateSize(prefix, makePrefixEnd(prefix))
+func (s *Store) estimateKeyspaceSize(shard base.ShardID, keyspace schema.KeyspaceID) (size int64) {
+	for _, kind := range schema.KeyspaceKinds {
+		prefix := schema.AppendKeyspacePrefix(nil, kind, shard, keyspace)
+		size += s.engine.EstimateSize(prefix, schema.MakePrefixEnd(prefix))
 	}
 	return size
 }

@@ -5,24 +5,25 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // valueLocation describes a value without reading its body. The zero value stands for an absent key.
 type valueLocation struct {
-	storedValue
+	schema.Value
 	size int
-	// replacedEpoch is that of the kindUndo record, or zero for a current value.
+	// replacedEpoch is that of the schema.KindUndo record, or zero for a current value.
 	replacedEpoch base.Epoch
 }
 
 func makeValueLocation(key []byte, record engine.Record) (valueLocation, error) {
-	header, err := decodeHeader(key, record)
+	header, err := schema.DecodeHeader(key, record)
 	if err != nil || !record.Exists() {
 		return valueLocation{}, err
 	}
-	location := valueLocation{storedValue: header, size: record.GetValueSize()}
-	if keyKind(key[0]) == kindUndo {
-		location.replacedEpoch = base.Epoch(binary.BigEndian.Uint64(key[len(key)-epochSize:]))
+	location := valueLocation{Value: header, size: record.GetValueSize()}
+	if schema.Kind(key[0]) == schema.KindUndo {
+		location.replacedEpoch = base.Epoch(binary.BigEndian.Uint64(key[len(key)-schema.EpochSize:]))
 	}
 	return location, nil
 }
@@ -35,7 +36,7 @@ func (p pastReader) locateValue(userKey []byte) (valueLocation, error) {
 		return valueLocation{}, err
 	}
 	current, err := makeValueLocation(key, record)
-	if err != nil || p.isCurrent() || record.Exists() && current.epoch < p.epoch {
+	if err != nil || p.isCurrent() || record.Exists() && current.Epoch < p.epoch {
 		return current, err
 	}
 	return p.locateReplacedValue(userKey)
@@ -44,11 +45,11 @@ func (p pastReader) locateValue(userKey []byte) (valueLocation, error) {
 // locateReplacedValue is locateValue for a key that has changed since p.epoch.
 func (p pastReader) locateReplacedValue(userKey []byte) (location valueLocation, _ error) {
 	// Only the first value that was replaced in p.epoch or later can be old enough.
-	start := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, p.epoch)
-	end := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, base.MaxEpoch)
+	start := schema.AppendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, p.epoch)
+	end := schema.AppendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, base.MaxEpoch)
 	err := engine.ScanUntilError(p.reader, start, end, func(cursor engine.Cursor) (bool, error) {
 		replaced, err := makeValueLocation(cursor.GetKey(), cursor.GetRecord())
-		if replaced.epoch < p.epoch {
+		if replaced.Epoch < p.epoch {
 			location = replaced
 		}
 		return false, err
