@@ -7,18 +7,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/core/tomltable"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/ops/ca"
 )
 
-func init() { registerCommand(newCertCommand) }
-
 // certAction changes the certificate directory of cluster. New certificates expire at expiresAt.
 type certAction func(cluster *config.Cluster, arguments []string, expiresAt time.Time) error
 
-func newCertCommand(globals *globalFlags) *cobra.Command {
+func newCertCommand(globals *cmdutil.Globals) *cobra.Command {
 	var lifetime time.Duration
 	var role string
 	command := &cobra.Command{
@@ -50,16 +49,16 @@ func newCertCommand(globals *globalFlags) *cobra.Command {
 }
 
 // runCertAction runs action, unless it is nil, and lists the certificates.
-func runCertAction(command *cobra.Command, globals *globalFlags, lifetime time.Duration, action certAction, arguments []string) error {
+func runCertAction(command *cobra.Command, globals *cmdutil.Globals, lifetime time.Duration, action certAction, arguments []string) error {
 	if lifetime <= 0 {
-		return newUsageError("--lifetime=%s: must be positive", lifetime)
+		return cmdutil.NewUsageError("--lifetime=%s: must be positive", lifetime)
 	}
-	cluster, path, err := globals.loadClusterFile()
+	cluster, path, err := globals.LoadClusterFile()
 	if err != nil {
 		return err
 	}
 	if cluster.Security.CertificateDirectory == "" {
-		return newUsageError("%s does not set security.certificate_directory", path)
+		return cmdutil.NewUsageError("%s does not set security.certificate_directory", path)
 	}
 	if action != nil {
 		if err := action(cluster, arguments, time.Now().Add(lifetime)); err != nil {
@@ -68,32 +67,32 @@ func runCertAction(command *cobra.Command, globals *globalFlags, lifetime time.D
 	}
 	summaries, err := ca.ListCertificates(cluster.Security.CertificateDirectory)
 	if err != nil && action != nil { // The files have changed, so only the result is missing.
-		globals.outputError = err
+		globals.OutputError = err
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	return globals.printResult(command, summaries, func(t *table) {
-		t.addRow("NAME", "ROLE", "EXPIRES", "ISSUER", "HOSTS")
+	return globals.PrintResult(command, summaries, func(t *cmdutil.Table) {
+		t.AddRow("NAME", "ROLE", "EXPIRES", "ISSUER", "HOSTS")
 		for _, summary := range summaries {
 			if summary.IsAuthority {
 				summary.Role = "authority"
 			}
-			t.addRow(summary.Name, summary.Role, summary.ExpiresAt.Format(time.RFC3339), summary.Issuer, strings.Join(summary.Hosts, ","))
+			t.AddRow(summary.Name, summary.Role, summary.ExpiresAt.Format(time.RFC3339), summary.Issuer, strings.Join(summary.Hosts, ","))
 		}
 	})
 }
 
 func issueClientCertificate(cluster *config.Cluster, name string, role security.Role, expiresAt time.Time) error {
 	if !slices.Contains([]security.Role{security.RoleRead, security.RoleWrite, security.RoleOperator}, role) {
-		return newUsageError("--role=%q: expected read, write or operator", role)
+		return cmdutil.NewUsageError("--role=%q: expected read, write or operator", role)
 	}
 	if err := tomltable.ValidateName(name); err != nil {
-		return newUsageError("NAME=%q: %v", name, err)
+		return cmdutil.NewUsageError("NAME=%q: %v", name, err)
 	}
 	if cluster.FindServer(name) != nil || ca.HasCertificate(cluster.Security.CertificateDirectory, name) {
-		return newUsageError("NAME=%q is in use; `twinkv cert rotate` replaces a certificate", name)
+		return cmdutil.NewUsageError("NAME=%q is in use; `twinkv cert rotate` replaces a certificate", name)
 	}
 	authority, err := ca.OpenClusterAuthority(cluster)
 	if err != nil {
@@ -116,7 +115,7 @@ func rotateCertificates(cluster *config.Cluster, names []string, expiresAt time.
 	})
 	for _, name := range names {
 		if !slices.ContainsFunc(summaries, func(summary ca.Summary) bool { return summary.Name == name }) {
-			return newUsageError("NAME=%q has no node or client certificate in %s", name, cluster.Security.CertificateDirectory)
+			return cmdutil.NewUsageError("NAME=%q has no node or client certificate in %s", name, cluster.Security.CertificateDirectory)
 		}
 	}
 	for _, summary := range summaries {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 )
 
 func TestCertActionSucceedsBesideUnreadableCertificate(t *testing.T) {
@@ -31,11 +33,11 @@ security.certificate_directory = "certs"
 		require.Equal(t, expected, code, "%s: %s", arguments, &stderr)
 		return stderr.String()
 	}
-	requireExitCode(exitSuccess, "cert create")
+	requireExitCode(cmdutil.ExitSuccess, "cert create")
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "certs", "empty.crt"), nil, 0o600))
 
-	require.Contains(t, requireExitCode(exitOutputFailed, "cert issue ledger --role read"), "empty.crt")
+	require.Contains(t, requireExitCode(cmdutil.ExitOutputFailed, "cert issue ledger --role read"), "empty.crt")
 	require.FileExists(t, filepath.Join(directory, "certs", "ledger.crt"))
-	require.Contains(t, requireExitCode(exitOutputFailed, "cert rotate-ca"), "the command succeeded")
-	require.Contains(t, requireExitCode(exitFailure, "cert list"), "empty.crt")
+	require.Contains(t, requireExitCode(cmdutil.ExitOutputFailed, "cert rotate-ca"), "the command succeeded")
+	require.Contains(t, requireExitCode(cmdutil.ExitFailure, "cert list"), "empty.crt")
 }

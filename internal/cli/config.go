@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -23,8 +24,6 @@ const (
 	expiryWarningPeriod   = 30 * 24 * time.Hour
 )
 
-func init() { registerCommand(newConfigCommand) }
-
 // configReport is the output of config check.
 type configReport struct {
 	Path        string              `json:"path"`
@@ -34,15 +33,15 @@ type configReport struct {
 	Warnings    []string            `json:"warnings"`
 }
 
-func newConfigCommand(globals *globalFlags) *cobra.Command {
+func newConfigCommand(globals *cmdutil.Globals) *cobra.Command {
 	var name string
 	check := &cobra.Command{
 		Use: "check [FILE]", Short: "Report every mistake in a cluster file or a client file", Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 {
-				globals.configPath = arguments[0]
+				globals.ConfigPath = arguments[0]
 			}
-			path, err := globals.getConfigPath()
+			path, err := globals.GetConfigPath()
 			if err != nil {
 				return err
 			}
@@ -51,13 +50,13 @@ func newConfigCommand(globals *globalFlags) *cobra.Command {
 			if invalid, isInvalid := errors.AsType[*config.Error](checkErr); isInvalid {
 				report.Diagnostics = invalid.Diagnostics
 			} else if checkErr != nil {
-				return attachExitCode(exitUsage, checkErr)
+				return cmdutil.AttachExitCode(cmdutil.ExitUsage, checkErr)
 			}
 			report.IsValid = checkErr == nil
-			if err := globals.printResult(command, report, report.fillTable); err != nil || report.IsValid {
+			if err := globals.PrintResult(command, report, report.fillTable); err != nil || report.IsValid {
 				return err
 			}
-			return attachExitCode(exitUsage, checkErr)
+			return cmdutil.AttachExitCode(cmdutil.ExitUsage, checkErr)
 		},
 	}
 	check.Flags().StringVar(&name, "name", "", "also check the TLS files of this storage node, controller or arbiter")
@@ -67,12 +66,12 @@ func newConfigCommand(globals *globalFlags) *cobra.Command {
 }
 
 // fillTable omits the diagnostics, which the command's error lists.
-func (r *configReport) fillTable(t *table) {
+func (r *configReport) fillTable(t *cmdutil.Table) {
 	if r.IsValid {
-		t.addRow("Valid: " + r.Summary)
+		t.AddRow("Valid: " + r.Summary)
 	}
 	for _, warning := range r.Warnings {
-		t.addRow("Warning: " + warning)
+		t.AddRow("Warning: " + warning)
 	}
 }
 
@@ -136,17 +135,4 @@ func describeSecurity(settings config.Security) string {
 		return "no TLS"
 	}
 	return "mutual TLS"
-}
-
-// loadClusterFile reads the file of --config, for a command that cannot use a client file.
-func (g *globalFlags) loadClusterFile() (cluster *config.Cluster, path string, err error) {
-	path, err = g.getConfigPath()
-	if err != nil {
-		return nil, "", err
-	}
-	cluster, err = config.Load(path)
-	if err != nil {
-		return nil, "", attachExitCode(exitUsage, err)
-	}
-	return cluster, path, nil
 }

@@ -9,12 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
-
-func init() { registerCommand(newInspectCommand) }
 
 type inspectFlags struct {
 	shards                 []uint
@@ -22,7 +21,7 @@ type inspectFlags struct {
 	verify, replicas, keys bool
 }
 
-func newInspectCommand(globals *globalFlags) *cobra.Command {
+func newInspectCommand(globals *cmdutil.Globals) *cobra.Command {
 	var flags inspectFlags
 	command := &cobra.Command{
 		Use:   "inspect DIRECTORY...",
@@ -32,17 +31,17 @@ func newInspectCommand(globals *globalFlags) *cobra.Command {
 			"Keys and checksums are those after the last log entry, which may not have committed.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
-			if flags.keys && globals.output == outputJSON {
-				return newUsageError("--keys prints text lines, and cannot be combined with --output=json")
+			if flags.keys && globals.Output == cmdutil.OutputJSON {
+				return cmdutil.NewUsageError("--keys prints text lines, and cannot be combined with --output=json")
 			}
-			if len(flags.quotedKeys) > 0 && (len(flags.shards) != 1 || globals.output != outputJSON) {
-				return newUsageError("--read-key needs --output=json and exactly one --shard")
+			if len(flags.quotedKeys) > 0 && (len(flags.shards) != 1 || globals.Output != cmdutil.OutputJSON) {
+				return cmdutil.NewUsageError("--read-key needs --output=json and exactly one --shard")
 			}
 			sources, err := offline.FindSources(directories)
 			if err != nil {
-				return attachExitCode(exitUsage, err)
+				return cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
 			} else if len(sources) == 0 {
-				return newUsageError("no storage node's store was found below %s", strings.Join(directories, ", "))
+				return cmdutil.NewUsageError("no storage node's store was found below %s", strings.Join(directories, ", "))
 			}
 			return runInspect(command, globals, sources, flags)
 		},
@@ -56,7 +55,7 @@ func newInspectCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
-func runInspect(command *cobra.Command, globals *globalFlags, sources []offline.Source, flags inspectFlags) error {
+func runInspect(command *cobra.Command, globals *cmdutil.Globals, sources []offline.Source, flags inspectFlags) error {
 	options := offline.InspectOptions{Verify: flags.verify}
 	for _, shard := range flags.shards {
 		options.Shards = append(options.Shards, base.ShardID(min(shard, 1<<32-1)))
@@ -64,7 +63,7 @@ func runInspect(command *cobra.Command, globals *globalFlags, sources []offline.
 	for _, quoted := range flags.quotedKeys {
 		key, err := strconv.Unquote(quoted)
 		if err != nil || key == "" {
-			return newUsageError("--read-key=%s: expected a key in double quotes, such as '\"account/7\"'", quoted)
+			return cmdutil.NewUsageError("--read-key=%s: expected a key in double quotes, such as '\"account/7\"'", quoted)
 		}
 		options.Keys = append(options.Keys, []byte(key))
 	}
@@ -96,13 +95,13 @@ func runInspect(command *cobra.Command, globals *globalFlags, sources []offline.
 		}
 	}
 	if !flags.keys {
-		failures = append(failures, globals.printResult(command, reports, func(t *table) { fillInspectTable(t, reports, flags) }))
+		failures = append(failures, globals.PrintResult(command, reports, func(t *cmdutil.Table) { fillInspectTable(t, reports, flags) }))
 	}
 	return errors.Join(failures...)
 }
 
-func fillInspectTable(t *table, reports []*offline.Report, flags inspectFlags) {
-	t.addRow("STORE", "CLUSTER", "GENERATION", "NODE", "EPOCH", "STATE", "FENCED", "SEQUENCE", "REPLICAS", "ARCHIVE BYTES", "VERIFIED KEYS")
+func fillInspectTable(t *cmdutil.Table, reports []*offline.Report, flags inspectFlags) {
+	t.AddRow("STORE", "CLUSTER", "GENERATION", "NODE", "EPOCH", "STATE", "FENCED", "SEQUENCE", "REPLICAS", "ARCHIVE BYTES", "VERIFIED KEYS")
 	for _, r := range reports {
 		var keyCount int64
 		for _, replica := range r.Replicas {
@@ -110,13 +109,13 @@ func fillInspectTable(t *table, reports []*offline.Report, flags inspectFlags) {
 				keyCount += replica.Contents.KeyCount
 			}
 		}
-		t.addRow(r.Path, r.ClusterID, r.Generation, r.NodeID, r.StoreSerial, r.StateID, r.Fenced, r.LastSequence, len(r.Replicas), r.ArchiveSize, keyCount)
+		t.AddRow(r.Path, r.ClusterID, r.Generation, r.NodeID, r.StoreSerial, r.StateID, r.Fenced, r.LastSequence, len(r.Replicas), r.ArchiveSize, keyCount)
 	}
 	if !flags.replicas && len(flags.shards) == 0 {
 		return
 	}
-	t.addRow()
-	t.addRow("SHARD", "REPLICA", "TERM", "FLUSHED", "COMMIT", "LAST", "ARCHIVE", "MEMBERS", "CHECKSUM")
+	t.AddRow()
+	t.AddRow("SHARD", "REPLICA", "TERM", "FLUSHED", "COMMIT", "LAST", "ARCHIVE", "MEMBERS", "CHECKSUM")
 	for _, report := range reports {
 		for _, r := range report.Replicas {
 			archive, checksum := "-", "-"
@@ -128,7 +127,7 @@ func fillInspectTable(t *table, reports []*offline.Report, flags inspectFlags) {
 			} else if r.Contents != nil {
 				checksum = r.Contents.Checksum
 			}
-			t.addRow(r.Shard, r.Replica, r.Term, r.FlushedIndex, r.CommitIndex, r.LastIndex, archive, strings.Join(r.Members, " "), checksum)
+			t.AddRow(r.Shard, r.Replica, r.Term, r.FlushedIndex, r.CommitIndex, r.LastIndex, archive, strings.Join(r.Members, " "), checksum)
 		}
 	}
 }

@@ -6,13 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/daemon"
 	"github.com/puvela/twinkv/internal/server"
 )
 
-func init() { registerCommand(newProxyCommand) }
-
-func newProxyCommand(globals *globalFlags) *cobra.Command {
+func newProxyCommand(globals *cmdutil.Globals) *cobra.Command {
 	var options server.ProxyOptions
 	command := &cobra.Command{
 		Use:   "proxy",
@@ -28,15 +27,15 @@ func newProxyCommand(globals *globalFlags) *cobra.Command {
 			server.ValidateProxyAddress("--grpc-address", options.Addresses.GRPC),
 			server.ValidateProxyAddress("--http-address", options.Addresses.HTTP))
 		if err != nil {
-			return attachExitCode(exitUsage, err)
+			return cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
 		}
 		if err := disableCoreDumps(); err != nil {
 			return err
 		}
-		if options.Endpoints, err = globals.resolveEndpoints(); err != nil {
+		if options.Endpoints, err = globals.ResolveEndpoints(); err != nil {
 			return err
 		}
-		if options.Client, err = globals.connectClient(command.Context()); err != nil {
+		if options.Client, err = globals.ConnectClient(command.Context()); err != nil {
 			return err
 		}
 		defer options.Client.Close()

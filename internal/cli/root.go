@@ -1,45 +1,31 @@
 // Package cli implements the twinkv command. Results go to stdout and diagnostics to stderr, and each
-// class of failure has its own exit code. Each file adds one command group with registerCommand.
+// class of failure has its own exit code. This package has the commands that run and administer servers. Its
+// subpackages have the other groups, and package cmdutil has what they share.
 package cli
 
 import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"time"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/cli/backup"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/cli/dev"
+	"github.com/puvela/twinkv/internal/cli/dr"
+	"github.com/puvela/twinkv/internal/cli/keys"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
-const configVariable = "TWINKV_CONFIG"
+// Environment is where a command line runs.
+type Environment cmdutil.Environment
 
-// globalFlags holds the flags that every command accepts. They are valid once a command runs.
-type globalFlags struct {
-	configPath  string
-	endpoints   []string
-	output      outputFormat
-	dialTimeout time.Duration
-	security    securityFlags
-	environment Environment
-	// commandPath names the running command, such as "twinkv dr recover".
-	commandPath string
-	// outputError is the first failure to print the result of work that is done.
-	outputError error
-	// hasCoordinator is set once a failover.Coordinator exists. It takes a canceled call for an absent node.
-	hasCoordinator bool
-}
-
-// commandConstructor builds one top-level command.
-type commandConstructor func(*globalFlags) *cobra.Command
-
-var commandConstructors []commandConstructor
-
-// registerCommand adds top-level commands. Call it from an init function.
-func registerCommand(constructors ...commandConstructor) {
-	commandConstructors = append(commandConstructors, constructors...)
-}
+// systemEnvironment uses sockets and files.
+var systemEnvironment = Environment{ConnectClient: client.Connect, FindSources: offline.FindSources}
 
 // RunCommand executes one command line and returns its exit code.
 func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
@@ -48,7 +34,7 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 
 // RunCommand executes one command line in e and returns its exit code.
 func (e Environment) RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	globals := &globalFlags{output: outputTable, environment: e}
+	globals := &cmdutil.Globals{Environment: cmdutil.Environment(e)}
 	root := newRootCommand(globals)
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
@@ -57,42 +43,54 @@ func (e Environment) RunCommand(ctx context.Context, arguments []string, stdin i
 	started := false
 	trackExecution(root, &started)
 	command, err := root.ExecuteContextC(ctx)
-	if err != nil && ctx.Err() != nil && globals.hasCoordinator {
+	if err != nil && ctx.Err() != nil && globals.HasCoordinator {
 		err = fmt.Errorf("%w\nThe command was interrupted: it may have taken effect, and nodes that did not answer may be healthy. Run it again unchanged", err)
 	}
-	if globals.outputError != nil && err == nil {
-		err = attachExitCode(exitOutputFailed, fmt.Errorf("the command succeeded, but its result was not printed: %w", globals.outputError))
-	} else if globals.outputError != nil {
-		err = fmt.Errorf("%w\nthe result was not printed: %w", err, globals.outputError)
+	if globals.OutputError != nil && err == nil {
+		err = cmdutil.AttachExitCode(cmdutil.ExitOutputFailed, fmt.Errorf("the command succeeded, but its result was not printed: %w", globals.OutputError))
+	} else if globals.OutputError != nil {
+		err = fmt.Errorf("%w\nthe result was not printed: %w", err, globals.OutputError)
 	}
 	if err == nil {
-		return exitSuccess
+		return cmdutil.ExitSuccess
 	}
-	_, _ = fmt.Fprintln(stderr, "twinkv:", escapeControls(err.Error()))
+	_, _ = fmt.Fprintln(stderr, "twinkv:", cmdutil.EscapeControls(err.Error()))
 	if !started {
 		_, _ = fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
-		return exitUsage
+		return cmdutil.ExitUsage
 	}
-	return getExitCode(err)
+	return cmdutil.GetExitCode(err)
 }
 
-func newRootCommand(globals *globalFlags) *cobra.Command {
+func newRootCommand(globals *cmdutil.Globals) *cobra.Command {
 	root := &cobra.Command{
-		Use:              "twinkv",
-		Short:            "A sharded key-value store for exactly two data centers",
-		SilenceErrors:    true,
-		SilenceUsage:     true,
-		PersistentPreRun: func(command *cobra.Command, _ []string) { globals.commandPath = command.CommandPath() },
+		Use:           "twinkv",
+		Short:         "A sharded key-value store for exactly two data centers",
+		SilenceErrors: true,
+		SilenceUsage:  true,
 	}
-	flags := root.PersistentFlags()
-	flags.StringVar(&globals.configPath, "config", os.Getenv(configVariable), "cluster file or client.toml (environment: "+configVariable+")")
-	flags.StringSliceVar(&globals.endpoints, "endpoints", nil, "gRPC host:port of storage nodes, separated by commas; overrides --config")
-	flags.VarP(&globals.output, "output", "o", "output format: table or json")
-	flags.DurationVar(&globals.dialTimeout, "dial-timeout", 5*time.Second, "timeout for reaching any endpoint")
-	globals.security.addFlags(flags)
-	for _, construct := range commandConstructors {
-		root.AddCommand(construct(globals))
-	}
+	globals.BindRoot(root)
+	root.AddCommand(
+		newArbiterCommand(globals),
+		newCertCommand(globals),
+		newConfigCommand(globals),
+		newControllerCommand(globals),
+		newHistoryCommand(globals),
+		newInspectCommand(globals),
+		newMaintenanceCommand(globals),
+		newNodeCommand(globals),
+		newProxyCommand(globals),
+		newSalvageCommand(globals),
+		newSettingsCommand(globals),
+		newShardCommand(globals),
+		newStatusCommand(globals),
+		newTopCommand(globals),
+		newUpgradeCommand(globals),
+		newVerifyCommand(globals),
+		newVersionCommand(globals),
+		dr.NewCommand(globals),
+	)
+	root.AddCommand(slices.Concat(backup.NewCommands(globals), dev.NewCommands(globals), keys.NewCommands(globals))...)
 	return root
 }
 
@@ -131,12 +129,4 @@ func validateFlags(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
-}
-
-// getConfigPath returns --config or TWINKV_CONFIG.
-func (g *globalFlags) getConfigPath() (string, error) {
-	if g.configPath == "" {
-		return "", newUsageError("--config or %s is required", configVariable)
-	}
-	return g.configPath, nil
 }

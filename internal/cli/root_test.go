@@ -5,6 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 )
 
 // A word that a user means as a subcommand must not run the command before it.
@@ -21,10 +24,13 @@ func TestCommandsRefuseGuessedSubcommands(t *testing.T) {
 			checkCommand(child)
 		}
 	}
-	for _, construct := range commandConstructors {
-		checkCommand(construct(&globalFlags{}))
+	root := newRootCommand(&cmdutil.Globals{})
+	for _, command := range root.Commands() {
+		checkCommand(command)
 	}
+	backupCommand, _, err := root.Find([]string{"backup"})
+	require.NoError(t, err)
 	for _, path := range []string{"full", "incremental", "latest", "./list"} {
-		assert.NoError(t, newBackupCommand(&globalFlags{}).ValidateArgs([]string{path}))
+		assert.NoError(t, backupCommand.ValidateArgs([]string{path}))
 	}
 }

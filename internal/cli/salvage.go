@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,15 +11,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/adminclient"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
+	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
-
-func init() { registerCommand(newSalvageCommand) }
 
 // salvageReport is the output of salvage.
 type salvageReport struct {
@@ -39,7 +43,7 @@ type salvageShard struct {
 	RevokesRetries bool `json:"revokes_retries"`
 }
 
-func newSalvageCommand(globals *globalFlags) *cobra.Command {
+func newSalvageCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "salvage",
 		Short: "List the unreadable keys of shards without an intact replica, or confirm their loss",
@@ -52,9 +56,9 @@ func newSalvageCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
-func runSalvage(command *cobra.Command, globals *globalFlags, token string) error {
+func runSalvage(command *cobra.Command, globals *cmdutil.Globals, token string) error {
 	ctx := command.Context()
-	status, endpoints, err := globals.fetchStatus(ctx)
+	status, endpoints, err := globals.FetchStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -62,8 +66,8 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 		time.Sleep(duration)
 		return ctx.Err()
 	}}
-	coordinator.RecordSkippedRemoval = failoverclient.NewCoordinator(ctx, endpoints, describeLocalUser()).RecordSkippedRemoval
-	coordinator.MayHaveReapplied = func() bool { return globals.mayHaveReapplied(command) }
+	coordinator.RecordSkippedRemoval = failoverclient.NewCoordinator(ctx, endpoints, cmdutil.DescribeLocalUser()).RecordSkippedRemoval
+	coordinator.MayHaveReapplied = func() bool { return mayHaveReapplied(globals, command) }
 	namesByID := map[base.NodeID]string{}
 	for _, node := range status.Nodes {
 		if node.Role != "storage" || node.State == "removed" || node.Health != "up" {
@@ -97,7 +101,7 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 		}
 		report.IsConfirmed = true
 	}
-	return globals.printResult(command, report, report.fillTable)
+	return globals.PrintResult(command, report, report.fillTable)
 }
 
 func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]string) *salvageReport {
@@ -117,34 +121,55 @@ func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]str
 	return report
 }
 
-func (r *salvageReport) fillTable(t *table) {
+func (r *salvageReport) fillTable(t *cmdutil.Table) {
 	if len(r.Shards) == 0 {
-		t.addRow("No shard has a damaged leader.")
+		t.AddRow("No shard has a damaged leader.")
 		return
 	}
-	t.addRow("SHARD", "NODE", "LOST")
+	t.AddRow("SHARD", "NODE", "LOST")
 	for _, shard := range r.Shards {
 		if shard.Refusal != "" {
-			t.addRow(shard.Shard, shard.Node, "not salvaged: "+shard.Refusal)
+			t.AddRow(shard.Shard, shard.Node, "not salvaged: "+shard.Refusal)
 			continue
 		}
 		for _, record := range slices.Concat(shard.Lost, []string{"the history"}) {
-			t.addRow(shard.Shard, shard.Node, record)
+			t.AddRow(shard.Shard, shard.Node, record)
 		}
 		if shard.RevokesRetries {
-			t.addRow(shard.Shard, shard.Node, "the results of earlier writes to these keys: their retries fail")
+			t.AddRow(shard.Shard, shard.Node, "the results of earlier writes to these keys: their retries fail")
 		}
 	}
 	switch {
 	case r.IsConfirmed:
-		t.addRow("The shards are salvaged. If the alarm replica-damaged stays, run 'twinkv salvage' again.")
+		t.AddRow("The shards are salvaged. If the alarm replica-damaged stays, run 'twinkv salvage' again.")
 	case r.Token != "":
-		t.addRow("Nothing has changed. To delete these records: twinkv salvage --confirm-loss " + r.Token)
+		t.AddRow("Nothing has changed. To delete these records: twinkv salvage --confirm-loss " + r.Token)
 	}
 }
 
 // mayHaveReapplied returns false if the current audit log shows no apply, restore or revert since the last promotion.
-func (g *globalFlags) mayHaveReapplied(command *cobra.Command) bool {
-	event, err := g.fetchLastEvent(command, adminTimeout, controlpb.IsRequestImportEvent)
+func mayHaveReapplied(globals *cmdutil.Globals, command *cobra.Command) bool {
+	event, err := fetchLastEvent(globals, command, adminclient.CallTimeout, controlpb.IsRequestImportEvent)
 	return err != nil || event.GetKind() != controlpb.EventPromotion
+}
+
+// fetchLastEvent returns the last event with isMatch, or nil. With an error, it is that of a stale audit log.
+func fetchLastEvent(
+	globals *cmdutil.Globals, command *cobra.Command, retryTimeout time.Duration, isMatch func(*twinkvv1.AuditEvent) bool,
+) (lastEvent *twinkvv1.AuditEvent, err error) {
+	err = retry.RunAttempts(command.Context(), retryTimeout, func() (isRetryable bool, err error) {
+		history, err := cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
+			return admin.GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
+		})
+		for _, event := range history.GetEvents() {
+			if isMatch(event) {
+				lastEvent = event
+			}
+		}
+		if history.GetStale() {
+			err = errors.New("no controller leader answered")
+		}
+		return retryTimeout > 0, err
+	})
+	return lastEvent, err
 }

@@ -11,9 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/ops/adminclient"
 )
 
 const dryRunDetail = "changed nothing; the settings are valid"
@@ -21,14 +23,12 @@ const dryRunDetail = "changed nothing; the settings are valid"
 // noArbiter is the value of --arbiter-address that removes the arbiter.
 const noArbiter = "none"
 
-func init() { registerCommand(newSettingsCommand, newMaintenanceCommand) }
-
-func newSettingsCommand(globals *globalFlags) *cobra.Command {
+func newSettingsCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{Use: "settings", Short: "Show or change the cluster-wide timeouts, async policy and link budget"}
 	command.AddCommand(newSettingsSetCommand(globals), &cobra.Command{
 		Use: "show", Short: "Show the settings in force", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			current, _, err := globals.fetchStatus(command.Context())
+			current, _, err := globals.FetchStatus(command.Context())
 			if err != nil {
 				return err
 			}
@@ -37,24 +37,24 @@ func newSettingsCommand(globals *globalFlags) *cobra.Command {
 			if longest := time.Duration(current.LongestLeaseMs) * time.Millisecond; longest > settings.AsyncAfter {
 				command.PrintErrf("Warning: leases of %s are still in force; `twinkv status` names their holders.\n", longest)
 			}
-			return globals.printResult(command, current.Settings, func(t *table) {
-				t.addRow("max_write_stall", settings.MaxWriteStall)
-				t.addRow("async_after", settings.AsyncAfter)
-				t.addRow("async_policy", settings.AsyncPolicy)
-				t.addRow("arbiter_address", cmp.Or(settings.ArbiterAddress, noArbiter))
-				t.addRow("recover_after", settings.RecoverAfter)
-				t.addRow("clock_margin", settings.ClockMargin)
-				t.addRow("repair_after", settings.RepairAfter)
-				t.addRow("history_retention", settings.HistoryRetention)
-				t.addRow("link_mbit", settings.LinkBitsPerSecond/config.BitsPerMegabit)
-				t.addRow("link_budget_percent", settings.LinkBudgetPercent)
+			return globals.PrintResult(command, current.Settings, func(t *cmdutil.Table) {
+				t.AddRow("max_write_stall", settings.MaxWriteStall)
+				t.AddRow("async_after", settings.AsyncAfter)
+				t.AddRow("async_policy", settings.AsyncPolicy)
+				t.AddRow("arbiter_address", cmp.Or(settings.ArbiterAddress, noArbiter))
+				t.AddRow("recover_after", settings.RecoverAfter)
+				t.AddRow("clock_margin", settings.ClockMargin)
+				t.AddRow("repair_after", settings.RepairAfter)
+				t.AddRow("history_retention", settings.HistoryRetention)
+				t.AddRow("link_mbit", settings.LinkBitsPerSecond/config.BitsPerMegabit)
+				t.AddRow("link_budget_percent", settings.LinkBudgetPercent)
 			})
 		},
 	})
 	return command
 }
 
-func newSettingsSetCommand(globals *globalFlags) *cobra.Command {
+func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 	var settings topology.Settings
 	values := pflag.NewFlagSet("settings", pflag.ContinueOnError)
 	values.DurationVar(&settings.MaxWriteStall, "max-write-stall", 0, "longest duration of a request")
@@ -80,22 +80,22 @@ func newSettingsSetCommand(globals *globalFlags) *cobra.Command {
 		if settings.ArbiterAddress == noArbiter {
 			update.ArbiterAddress = new("")
 		}
-		current, _, err := globals.fetchStatus(command.Context())
+		current, _, err := globals.FetchStatus(command.Context())
 		if err != nil {
 			return err
 		}
 		next := proto.CloneOf(current.Settings)
 		proto.Merge(next, update)
 		if err := controlpb.ValidateSettings(next); err != nil {
-			return attachExitCode(exitUsage, err)
+			return cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
 		}
 		for _, change := range controlpb.DescribeSettingsChange(current.Settings, next) {
 			fmt.Fprintln(command.ErrOrStderr(), "change:", change)
 		}
 		if *dryRun {
-			return globals.printResult(command, &twinkvv1.OperationResponse{Detail: dryRunDetail}, func(t *table) { t.addRow(dryRunDetail) })
+			return globals.PrintResult(command, &twinkvv1.OperationResponse{Detail: dryRunDetail}, func(t *cmdutil.Table) { t.AddRow(dryRunDetail) })
 		}
-		return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+		return cmdutil.RunOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return admin.UpdateSettings(ctx, &twinkvv1.UpdateSettingsRequest{Settings: update})
 		})
 	}
@@ -111,31 +111,31 @@ func validateSettingsFlags(values *pflag.FlagSet) (err error) {
 		}
 		count++
 		if flag.Value.String() == "" {
-			err = newUsageError("--%s: must not be empty", flag.Name)
+			err = cmdutil.NewUsageError("--%s: must not be empty", flag.Name)
 		}
 		if duration, parseErr := time.ParseDuration(flag.Value.String()); parseErr == nil && duration < time.Millisecond {
-			err = newUsageError("--%s=%s: must be positive, and a duration at least 1ms", flag.Name, flag.Value)
+			err = cmdutil.NewUsageError("--%s=%s: must be positive, and a duration at least 1ms", flag.Name, flag.Value)
 		}
 	})
 	if count == 0 {
-		return newUsageError("at least one setting is required; see --help")
+		return cmdutil.NewUsageError("at least one setting is required; see --help")
 	}
 	return err
 }
 
-func newMaintenanceCommand(globals *globalFlags) *cobra.Command {
+func newMaintenanceCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{Use: "maintenance", Short: "Hold the cluster in async mode during work on the link"}
 	command.AddCommand(
-		newMaintenanceSwitch(globals, "start", "Switch to async without a write stall, and stay there", true, asyncCondition),
-		newMaintenanceSwitch(globals, "end", "Let the cluster return to sync", false, syncCondition))
+		newMaintenanceSwitch(globals, "start", "Switch to async without a write stall, and stay there", true, adminclient.AsyncCondition),
+		newMaintenanceSwitch(globals, "end", "Let the cluster return to sync", false, adminclient.SyncCondition))
 	return command
 }
 
-func newMaintenanceSwitch(globals *globalFlags, name, summary string, enabled bool, condition waitCondition) *cobra.Command {
+func newMaintenanceSwitch(globals *cmdutil.Globals, name, summary string, enabled bool, condition adminclient.Condition) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
-	unlessNoWait := addWaitFlag(command)
+	unlessNoWait := cmdutil.AddWaitFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runAndWait(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+		return cmdutil.RunAndWait(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return admin.SetMaintenance(ctx, &twinkvv1.SetMaintenanceRequest{Enabled: enabled})
 		}, unlessNoWait(condition))
 	}

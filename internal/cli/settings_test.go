@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -26,7 +27,7 @@ func (statusOnlyAdmin) GetStatus(context.Context, *twinkvv1.GetStatusRequest) (*
 
 // serveAdmin returns the address of a node that has only service.
 func serveAdmin(t *testing.T, service twinkvv1.AdminServer) string {
-	t.Setenv(configVariable, "")
+	t.Setenv(cmdutil.ConfigVariable, "")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
@@ -39,10 +40,10 @@ func serveAdmin(t *testing.T, service twinkvv1.AdminServer) string {
 func TestSettingsDryRunChecksConstraints(t *testing.T) {
 	var stdout, stderr strings.Builder
 	arguments := strings.Fields("settings set --async-after 3s --dry-run -o json --endpoints " + serveAdmin(t, statusOnlyAdmin{}))
-	require.Equal(t, exitSuccess, RunCommand(t.Context(), arguments, nil, &stdout, &stderr), stderr.String())
+	require.Equal(t, cmdutil.ExitSuccess, RunCommand(t.Context(), arguments, nil, &stdout, &stderr), stderr.String())
 	require.True(t, json.Valid([]byte(stdout.String())), "stdout=%q", stdout.String())
 	require.Contains(t, stdout.String(), `"changed": false`)
 
-	require.Equal(t, exitUsage, RunCommand(t.Context(), append(arguments, "--max-write-stall=2s"), nil, &stdout, &stderr))
+	require.Equal(t, cmdutil.ExitUsage, RunCommand(t.Context(), append(arguments, "--max-write-stall=2s"), nil, &stdout, &stderr))
 	require.Contains(t, stderr.String(), "async_after_ms=3000")
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/failover"
@@ -19,35 +19,33 @@ import (
 	"github.com/puvela/twinkv/internal/server/pbjson"
 )
 
-func init() { registerCommand(newStatusCommand, newHistoryCommand, newShardCommand) }
-
-func newStatusCommand(globals *globalFlags) *cobra.Command {
+func newStatusCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the replication mode and the health of both sites", Args: cobra.NoArgs}
 	watch := command.Flags().Bool("watch", false, "print one line, or one JSON document, per interval until interrupted")
 	interval := command.Flags().Duration("interval", time.Second, "period of --watch")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *interval <= 0 {
-			return newUsageError("--interval=%s: must be positive", *interval)
+			return cmdutil.NewUsageError("--interval=%s: must be positive", *interval)
 		}
-		current, _, err := globals.fetchStatus(command.Context())
+		current, _, err := globals.FetchStatus(command.Context())
 		if err != nil {
 			return err
 		}
 		if *watch {
 			return watchStatus(globals, command, *interval)
 		}
-		return globals.printResult(command, current, func(t *table) { fillStatusTable(t, current) })
+		return globals.PrintResult(command, current, func(t *cmdutil.Table) { fillStatusTable(t, current) })
 	}
 	return command
 }
 
 // watchStatus prints a status once per interval. An interrupt is its normal end.
-func watchStatus(globals *globalFlags, command *cobra.Command, interval time.Duration) error {
+func watchStatus(globals *cmdutil.Globals, command *cobra.Command, interval time.Duration) error {
 	ctx := command.Context()
 	err := retry.PollUntil(ctx, interval, func() (bool, error) {
-		current, _, err := globals.fetchStatus(ctx)
+		current, _, err := globals.FetchStatus(ctx)
 		if err == nil {
-			return false, globals.writeResult(command.OutOrStdout(), current, func(t *table) { t.addRow(describeStatus(current)) })
+			return false, globals.WriteResult(command.OutOrStdout(), current, func(t *cmdutil.Table) { t.AddRow(describeStatus(current)) })
 		}
 		if ctx.Err() == nil {
 			command.PrintErrln("twinkv:", err)
@@ -77,102 +75,95 @@ func describeStatus(current *twinkvv1.Status) string {
 	return line
 }
 
-func formatTimestamp(timestamp *timestamppb.Timestamp) string {
-	if timestamp == nil {
-		return "unknown"
-	}
-	return timestamp.AsTime().Format("2006-01-02T15:04:05.000Z07:00")
-}
-
-func fillStatusTable(t *table, current *twinkvv1.Status) {
+func fillStatusTable(t *cmdutil.Table, current *twinkvv1.Status) {
 	addOptionalRow := func(name, text string) {
 		if text != "" {
-			t.addRow(name, text)
+			t.AddRow(name, text)
 		}
 	}
-	t.addRow(strings.ToUpper(current.Severity), current.Headline)
+	t.AddRow(strings.ToUpper(current.Severity), current.Headline)
 	addOptionalRow("Advice", current.Advice)
-	t.addRow("Cluster", fmt.Sprintf("%s, generation %d", current.ClusterName, current.Generation))
+	t.AddRow("Cluster", fmt.Sprintf("%s, generation %d", current.ClusterName, current.Generation))
 	if current.Stale {
-		t.addRow("Mode", "unknown, state unknown")
-		t.addRow("STALE", fmt.Sprintf("answered by %s; last status of a controller leader: %s", current.Source, formatTimestamp(current.ObservedAt)))
+		t.AddRow("Mode", "unknown, state unknown")
+		t.AddRow("STALE", fmt.Sprintf("answered by %s; last status of a controller leader: %s", current.Source, cmdutil.FormatTimestamp(current.ObservedAt)))
 	} else {
-		t.addRow("Mode", fmt.Sprintf("%s, state %d", current.Mode, current.StateId))
+		t.AddRow("Mode", fmt.Sprintf("%s, state %d", current.Mode, current.StateId))
 	}
 	if count := len(current.History); count > 0 && current.History[count-1].StateId == current.StateId {
 		cause, _, _ := strings.Cut(current.History[count-1].Cause, ". ") // The history has a promotion's whole summary.
-		t.addRow("Since", formatTimestamp(current.History[count-1].Time)+": "+cause)
+		t.AddRow("Since", cmdutil.FormatTimestamp(current.History[count-1].Time)+": "+cause)
 	}
 	addOptionalRow("Waiting for", current.WaitingFor)
 	addOptionalRow("Operation", current.Operation)
 	if current.Stale {
 		// The other figures are from before the contact was lost, or cover only the peers of one node.
-		t.addRow("Sites", fmt.Sprintf("%s (primary) and %s; their nodes, shards and traffic are unknown", current.PrimarySite, current.SecondarySite))
-		t.addRow("Secondary snapshot", describeSecondarySnapshot(current))
+		t.AddRow("Sites", fmt.Sprintf("%s (primary) and %s; their nodes, shards and traffic are unknown", current.PrimarySite, current.SecondarySite))
+		t.AddRow("Secondary snapshot", describeSecondarySnapshot(current))
 	} else {
 		addMeasuredRows(t, current)
 	}
 	for _, reason := range current.DegradedReasons {
-		t.addRow("Degraded", reason)
+		t.AddRow("Degraded", reason)
 	}
 	for _, notice := range current.Notices {
-		t.addRow("Notice", notice)
+		t.AddRow("Notice", notice)
 	}
 	if current.Promotion != nil {
 		addPromotionRows(t, current.Promotion)
 	}
-	addMissingWritesRows(t, "Missing writes", losses.ListOpen(current))
+	cmdutil.AddMissingWritesRows(t, "Missing writes", losses.ListOpen(current))
 }
 
 // addPromotionRows omits the summary of a no-data-loss verdict, which would read as a claim about the present.
-func addPromotionRows(t *table, promotion *twinkvv1.PromotionStatus) {
+func addPromotionRows(t *cmdutil.Table, promotion *twinkvv1.PromotionStatus) {
 	verdict := promotion.Verdict
 	if promotion.Amended {
 		verdict = "AMENDED to " + verdict
 	}
-	t.addRow("Last promotion", fmt.Sprintf("%s: %s, basis: %s", formatTimestamp(promotion.PromotedAt), verdict, promotion.Basis))
+	t.AddRow("Last promotion", fmt.Sprintf("%s: %s, basis: %s", cmdutil.FormatTimestamp(promotion.PromotedAt), verdict, promotion.Basis))
 	if promotion.Verdict == failover.VerdictPossibleDataLoss {
-		t.addRow("", promotion.Summary)
+		t.AddRow("", promotion.Summary)
 	}
 }
 
-func addMeasuredRows(t *table, current *twinkvv1.Status) {
-	t.addRow("Primary", describeSite(current, current.PrimarySite))
-	t.addRow("Secondary", describeSite(current, current.SecondarySite))
+func addMeasuredRows(t *cmdutil.Table, current *twinkvv1.Status) {
+	t.AddRow("Primary", describeSite(current, current.PrimarySite))
+	t.AddRow("Secondary", describeSite(current, current.SecondarySite))
 	if current.Link.GetUp() {
 		roundTrip := "unknown"
 		if current.Link.RoundTripMs > 0 {
 			roundTrip = fmt.Sprintf("%.1f ms", current.Link.RoundTripMs)
 		}
-		t.addRow("Link", fmt.Sprintf("%s, round trip %s, %s/s of writes",
+		t.AddRow("Link", fmt.Sprintf("%s, round trip %s, %s/s of writes",
 			current.Link.State, roundTrip, humanize.Bytes(uint64(current.Link.ForegroundBytesPerSecond))))
 	} else {
-		t.addRow("Link", current.Link.GetState())
+		t.AddRow("Link", current.Link.GetState())
 	}
-	t.addRow("Shards", fmt.Sprintf("%d of %d serving, %d unavailable, %d unprotected, %d lagging, %d blocked",
+	t.AddRow("Shards", fmt.Sprintf("%d of %d serving, %d unavailable, %d unprotected, %d lagging, %d blocked",
 		current.ServingShardCount, current.ShardCount, current.UnavailableShardCount, current.UnprotectedShardCount,
 		current.LaggingShardCount, current.BlockedShardCount))
 	if current.ThirdVoterShardCount > 0 {
-		t.addRow("Third voters", fmt.Sprintf("%d shards have a temporary one in site %s", current.ThirdVoterShardCount, current.PrimarySite))
+		t.AddRow("Third voters", fmt.Sprintf("%d shards have a temporary one in site %s", current.ThirdVoterShardCount, current.PrimarySite))
 	}
-	t.addRow("Traffic", fmt.Sprintf("%.0f writes/s (%.0f%% in sync, p50 %.1f ms, p99 %.1f ms), %.0f reads/s",
+	t.AddRow("Traffic", fmt.Sprintf("%.0f writes/s (%.0f%% in sync, p50 %.1f ms, p99 %.1f ms), %.0f reads/s",
 		current.WritesPerSecond, 100*current.SyncFraction, current.WriteP50Ms, current.WriteP99Ms, current.ReadsPerSecond))
-	t.addRow("In one site only", describeSingleSiteWrites(current))
-	t.addRow("Secondary snapshot", describeSecondarySnapshot(current))
+	t.AddRow("In one site only", describeSingleSiteWrites(current))
+	t.AddRow("Secondary snapshot", describeSecondarySnapshot(current))
 	if current.PromotionReady {
-		t.addRow("Promotion check", "passed: site "+current.SecondarySite+" could take over alone")
+		t.AddRow("Promotion check", "passed: site "+current.SecondarySite+" could take over alone")
 	} else {
-		t.addRow("Promotion check", "NOT PASSED")
+		t.AddRow("Promotion check", "NOT PASSED")
 	}
 	if current.ArbiterHealth != "" {
-		t.addRow("Arbiter", current.ArbiterHealth+" at "+current.Settings.GetArbiterAddress())
+		t.AddRow("Arbiter", current.ArbiterHealth+" at "+current.Settings.GetArbiterAddress())
 	}
 	if current.SyncProvable {
-		t.addRow("Proof of sync", "site "+current.SecondarySite+" needs no evidence from an operator")
+		t.AddRow("Proof of sync", "site "+current.SecondarySite+" needs no evidence from an operator")
 	}
-	t.addRow("Cluster version", current.ClusterVersion)
+	t.AddRow("Cluster version", current.ClusterVersion)
 	if text := describeCatchUp(current.CatchUp); text != "" {
-		t.addRow("Catch-up", text)
+		t.AddRow("Catch-up", text)
 	}
 }
 
@@ -232,32 +223,32 @@ func warnIfStale(command *cobra.Command, isStale bool) {
 	}
 }
 
-func newHistoryCommand(globals *globalFlags) *cobra.Command {
+func newHistoryCommand(globals *cmdutil.Globals) *cobra.Command {
 	return &cobra.Command{
 		Use: "history", Short: "List the audit log: mode changes, operator actions and replaced disks", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			response, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
+			response, err := cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
 				return admin.GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
 			})
 			if err != nil {
 				return err
 			}
 			warnIfStale(command, response.Stale)
-			return globals.printResult(command, pbjson.WrapList(response.Events), func(t *table) {
-				t.addRow("TIME", "KIND", "STATE", "MODE", "ACTOR", "DETAIL")
+			return globals.PrintResult(command, pbjson.WrapList(response.Events), func(t *cmdutil.Table) {
+				t.AddRow("TIME", "KIND", "STATE", "MODE", "ACTOR", "DETAIL")
 				for _, event := range response.Events {
-					t.addRow(formatTimestamp(event.Time), event.Kind, event.StateId, event.Mode, event.Actor, event.Detail)
+					t.AddRow(cmdutil.FormatTimestamp(event.Time), event.Kind, event.StateId, event.Mode, event.Actor, event.Detail)
 				}
 			})
 		},
 	}
 }
 
-func newShardCommand(globals *globalFlags) *cobra.Command {
+func newShardCommand(globals *cmdutil.Globals) *cobra.Command {
 	list := &cobra.Command{Use: "list", Short: "List the intended placement of each shard", Args: cobra.NoArgs}
 	lagging := list.Flags().Bool("lagging", false, "list only shards that are not current in both sites, with the reason")
 	list.RunE = func(command *cobra.Command, _ []string) error {
-		response, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.ListShardsResponse, error) {
+		response, err := cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.ListShardsResponse, error) {
 			return admin.ListShards(ctx, &twinkvv1.ListShardsRequest{Lagging: *lagging})
 		})
 		if err != nil {
@@ -267,14 +258,22 @@ func newShardCommand(globals *globalFlags) *cobra.Command {
 		if *lagging && int(response.LaggingShardCount) > len(response.Shards) {
 			fmt.Fprintf(command.ErrOrStderr(), "twinkv: listing %d of %d lagging shards\n", len(response.Shards), response.LaggingShardCount)
 		}
-		return globals.printResult(command, pbjson.WrapList(response.Shards), func(t *table) {
-			t.addRow("SHARD", "LEADER", "PRIMARY VOTER", "SECONDARY VOTER", "LEARNER", "LAG", "REASON")
+		return globals.PrintResult(command, pbjson.WrapList(response.Shards), func(t *cmdutil.Table) {
+			t.AddRow("SHARD", "LEADER", "PRIMARY VOTER", "SECONDARY VOTER", "LEARNER", "LAG", "REASON")
 			for _, shard := range response.Shards {
-				t.addRow(shard.Shard, shard.Leader, shard.PrimaryVoter, shard.SecondaryVoter, shard.Learner, shard.LagEntryCount, shard.Reason)
+				t.AddRow(shard.Shard, shard.Leader, shard.PrimaryVoter, shard.SecondaryVoter, shard.Learner, shard.LagEntryCount, shard.Reason)
 			}
 		})
 	}
 	command := &cobra.Command{Use: "shard", Short: "Inspect shards"}
 	command.AddCommand(list)
 	return command
+}
+
+func describeSecondarySnapshot(current *twinkvv1.Status) string {
+	if current.SecondarySnapshotAgeMs == nil {
+		return "unknown"
+	}
+	age := time.Duration(*current.SecondarySnapshotAgeMs) * time.Millisecond
+	return fmt.Sprintf("%s old, %s", age.Round(100*time.Millisecond), current.SecondarySnapshot)
 }

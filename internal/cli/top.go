@@ -9,19 +9,18 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 )
-
-func init() { registerCommand(newTopCommand) }
 
 // usageTables are the tables of `twinkv top`, in the order of its output.
 var usageTables = []struct {
 	name string
-	fill func(*table, *twinkvv1.Usage)
+	fill func(*cmdutil.Table, *twinkvv1.Usage)
 }{
 	{"shards", fillHotShardTable}, {"keys", fillHotKeyTable}, {"sizes", fillShardSizeTable}, {"nodes", fillNodeUsageTable},
 }
 
-func newTopCommand(globals *globalFlags) *cobra.Command {
+func newTopCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "top [shards] [keys] [sizes] [nodes]",
 		Short: "Show the hottest shards and keys, the largest shards, and each node's disk use and compaction debt",
@@ -33,23 +32,23 @@ func newTopCommand(globals *globalFlags) *cobra.Command {
 	limit := command.Flags().Uint32("limit", 10, "maximum number of shards or keys in each table")
 	command.RunE = func(command *cobra.Command, tableNames []string) error {
 		if *limit == 0 {
-			return newUsageError("--limit=0: must be at least 1")
+			return cmdutil.NewUsageError("--limit=0: must be at least 1")
 		}
-		usage, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.Usage, error) {
+		usage, err := cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.Usage, error) {
 			return admin.GetUsage(ctx, &twinkvv1.GetUsageRequest{Limit: *limit})
 		})
 		if err != nil {
 			return err
 		}
 		warnIfPartial(command, usage)
-		return globals.printResult(command, usage, func(t *table) {
+		return globals.PrintResult(command, usage, func(t *cmdutil.Table) {
 			isFirst := true
 			for _, usageTable := range usageTables {
 				if len(tableNames) > 0 && !slices.Contains(tableNames, usageTable.name) {
 					continue
 				}
 				if !isFirst {
-					t.addRow()
+					t.AddRow()
 				}
 				isFirst = false
 				usageTable.fill(t, usage)
@@ -63,7 +62,7 @@ func warnIfPartial(command *cobra.Command, usage *twinkvv1.Usage) {
 	for _, node := range usage.Nodes {
 		if node.Error != "" {
 			fmt.Fprintf(command.ErrOrStderr(), "twinkv: the result is partial: node=%s did not answer: %s\n",
-				quoteUnprintable(node.Name), quoteUnprintable(node.Error))
+				cmdutil.QuoteUnprintable(node.Name), cmdutil.QuoteUnprintable(node.Error))
 		}
 	}
 	if usage.MeasuredShardCount < usage.ShardCount {
@@ -82,37 +81,37 @@ func formatRateCells(rate *twinkvv1.RequestRate) []any {
 
 func formatByteCount(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }
 
-func fillHotShardTable(t *table, usage *twinkvv1.Usage) {
+func fillHotShardTable(t *cmdutil.Table, usage *twinkvv1.Usage) {
 	if len(usage.HotShards) == 0 {
-		t.addRow("No hot shard was found.")
+		t.AddRow("No hot shard was found.")
 		return
 	}
-	t.addRow(append([]any{"HOT SHARD", "NODE"}, rateHeadings...)...)
+	t.AddRow(append([]any{"HOT SHARD", "NODE"}, rateHeadings...)...)
 	for _, shard := range usage.HotShards {
-		t.addRow(append([]any{shard.Shard, shard.Node}, formatRateCells(shard.Rate)...)...)
+		t.AddRow(append([]any{shard.Shard, shard.Node}, formatRateCells(shard.Rate)...)...)
 	}
 }
 
-func fillHotKeyTable(t *table, usage *twinkvv1.Usage) {
+func fillHotKeyTable(t *cmdutil.Table, usage *twinkvv1.Usage) {
 	if len(usage.HotKeys) == 0 {
-		t.addRow("No hot key was found.")
+		t.AddRow("No hot key was found.")
 		return
 	}
-	t.addRow(slices.Concat([]any{"SHARD", "NODE"}, rateHeadings, []any{"HOT KEY"})...)
+	t.AddRow(slices.Concat([]any{"SHARD", "NODE"}, rateHeadings, []any{"HOT KEY"})...)
 	for _, key := range usage.HotKeys {
-		t.addRow(slices.Concat([]any{key.Shard, key.Node}, formatRateCells(key.Rate), []any{key.QuotedKey})...)
+		t.AddRow(slices.Concat([]any{key.Shard, key.Node}, formatRateCells(key.Rate), []any{key.QuotedKey})...)
 	}
 }
 
-func fillShardSizeTable(t *table, usage *twinkvv1.Usage) {
-	t.addRow("SHARD", "LEADER", "SIZE")
+func fillShardSizeTable(t *cmdutil.Table, usage *twinkvv1.Usage) {
+	t.AddRow("SHARD", "LEADER", "SIZE")
 	for _, shard := range usage.LargestShards {
-		t.addRow(shard.Shard, shard.Node, formatByteCount(shard.SizeBytes))
+		t.AddRow(shard.Shard, shard.Node, formatByteCount(shard.SizeBytes))
 	}
 }
 
-func fillNodeUsageTable(t *table, usage *twinkvv1.Usage) {
-	t.addRow("NODE", "SITE", "WRITES/S", "READS/S", "DISK", "FREE", "WRITABLE", "STATE", "COMPACTION DEBT", "SUBLEVELS")
+func fillNodeUsageTable(t *cmdutil.Table, usage *twinkvv1.Usage) {
+	t.AddRow("NODE", "SITE", "WRITES/S", "READS/S", "DISK", "FREE", "WRITABLE", "STATE", "COMPACTION DEBT", "SUBLEVELS")
 	for _, node := range usage.Nodes {
 		disk := node.GetDisk()
 		cells := append(formatRateCells(node.Rate)[:2],
@@ -121,6 +120,6 @@ func fillNodeUsageTable(t *table, usage *twinkvv1.Usage) {
 		if node.Error != "" {
 			cells = slices.Repeat([]any{"?"}, len(cells))
 		}
-		t.addRow(append([]any{node.Name, node.Site}, cells...)...)
+		t.AddRow(append([]any{node.Name, node.Site}, cells...)...)
 	}
 }

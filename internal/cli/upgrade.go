@@ -7,12 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 )
 
-func init() { registerCommand(newUpgradeCommand) }
-
-func newUpgradeCommand(globals *globalFlags) *cobra.Command {
+func newUpgradeCommand(globals *cmdutil.Globals) *cobra.Command {
 	finalize := &cobra.Command{
 		Use: "finalize", Short: "Raise the cluster version once every process runs the new binary", Args: cobra.NoArgs,
 		Long: "Enables the features of the new release, and the recovery and bulk commands.\n" +
@@ -22,7 +21,7 @@ func newUpgradeCommand(globals *globalFlags) *cobra.Command {
 	finalize.Flags().BoolVar(&request.AllowMissingNodes, "allow-missing-nodes", false,
 		"proceed without the processes that do not answer, such as a whole site; they can return only with the new binary")
 	finalize.RunE = func(command *cobra.Command, _ []string) error {
-		return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+		return cmdutil.RunOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return finalizeUpgrade(ctx, admin, request)
 		})
 	}

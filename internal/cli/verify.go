@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/ops/verify"
 )
 
@@ -17,9 +18,7 @@ const (
 	verifyProgressInterval = 5 * time.Second
 )
 
-func init() { registerCommand(newVerifyCommand) }
-
-func newVerifyCommand(globals *globalFlags) *cobra.Command {
+func newVerifyCommand(globals *cmdutil.Globals) *cobra.Command {
 	var shards []uint
 	var options verify.Options
 	command := &cobra.Command{
@@ -30,9 +29,9 @@ func newVerifyCommand(globals *globalFlags) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.ApplyTimeout < time.Millisecond || options.ApplyTimeout > verify.MaxApplyTimeout {
-				return newUsageError("--apply-timeout=%s: must be from 1ms to %s", options.ApplyTimeout, verify.MaxApplyTimeout)
+				return cmdutil.NewUsageError("--apply-timeout=%s: must be from 1ms to %s", options.ApplyTimeout, verify.MaxApplyTimeout)
 			}
-			status, endpoints, err := globals.fetchStatus(command.Context())
+			status, endpoints, err := globals.FetchStatus(command.Context())
 			if err != nil {
 				return err
 			}
@@ -42,7 +41,7 @@ func newVerifyCommand(globals *globalFlags) *cobra.Command {
 			options.Dial = endpoints.Dial
 			for _, shard := range shards {
 				if shard >= uint(status.ShardCount) {
-					return newUsageError("--shard=%d: must be below the shard count, %d", shard, status.ShardCount)
+					return cmdutil.NewUsageError("--shard=%d: must be below the shard count, %d", shard, status.ShardCount)
 				}
 				options.Shards = append(options.Shards, uint32(shard))
 			}
@@ -55,7 +54,7 @@ func newVerifyCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
-func runVerify(command *cobra.Command, globals *globalFlags, status *twinkvv1.Status, options verify.Options) error {
+func runVerify(command *cobra.Command, globals *cmdutil.Globals, status *twinkvv1.Status, options verify.Options) error {
 	reportedAt := time.Now()
 	options.ReportProgress = func(decidedCount, shardCount int) {
 		if time.Since(reportedAt) >= verifyProgressInterval {
@@ -67,7 +66,7 @@ func runVerify(command *cobra.Command, globals *globalFlags, status *twinkvv1.St
 	if err != nil {
 		return err
 	}
-	if err := globals.printResult(command, report, func(t *table) { fillVerifyTable(t, report) }); err != nil {
+	if err := globals.PrintResult(command, report, func(t *cmdutil.Table) { fillVerifyTable(t, report) }); err != nil {
 		return err
 	}
 	if report.MatchingCount != report.ShardCount {
@@ -76,12 +75,12 @@ func runVerify(command *cobra.Command, globals *globalFlags, status *twinkvv1.St
 	return nil
 }
 
-func fillVerifyTable(t *table, report *verify.Report) {
-	t.addRow("SHARDS", "MATCHING", "MISMATCHED", "INCOMPLETE", "REPLICAS", "KEYS", "BYTES")
-	t.addRow(report.ShardCount, report.MatchingCount, report.MismatchedCount, report.IncompleteCount, report.ReplicaCount, report.KeyCount, report.DataBytes)
+func fillVerifyTable(t *cmdutil.Table, report *verify.Report) {
+	t.AddRow("SHARDS", "MATCHING", "MISMATCHED", "INCOMPLETE", "REPLICAS", "KEYS", "BYTES")
+	t.AddRow(report.ShardCount, report.MatchingCount, report.MismatchedCount, report.IncompleteCount, report.ReplicaCount, report.KeyCount, report.DataBytes)
 	if len(report.Shards) > 0 {
-		t.addRow()
-		t.addRow("SHARD", "OUTCOME", "CHECKSUMS", "MISSING")
+		t.AddRow()
+		t.AddRow("SHARD", "OUTCOME", "CHECKSUMS", "MISSING")
 	}
 	listedCount := 0
 	for _, outcome := range []verify.Outcome{verify.OutcomeMismatch, verify.OutcomeIncomplete} {
@@ -98,13 +97,13 @@ func fillVerifyTable(t *table, report *verify.Report) {
 			if missing == "" && shard.MissingSite != "" {
 				missing = "site " + shard.MissingSite
 			}
-			t.addRow(shard.Shard, shard.Outcome, strings.Join(checksums, " "), missing)
+			t.AddRow(shard.Shard, shard.Outcome, strings.Join(checksums, " "), missing)
 		}
 	}
 	if listedCount < len(report.Shards) {
-		t.addRow(fmt.Sprintf("and %d more; --output=json lists all", len(report.Shards)-listedCount))
+		t.AddRow(fmt.Sprintf("and %d more; --output=json lists all", len(report.Shards)-listedCount))
 	}
 	for _, failure := range report.NodeErrors {
-		t.addRow(failure)
+		t.AddRow(failure)
 	}
 }

@@ -6,10 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/core/version"
 )
-
-func init() { registerCommand(newVersionCommand) }
 
 // versionReport is the output of version. The Go toolchain records its fields when it links the binary.
 type versionReport struct {
@@ -41,18 +40,18 @@ func readVersion() versionReport {
 	return report
 }
 
-func newVersionCommand(globals *globalFlags) *cobra.Command {
+func newVersionCommand(globals *cmdutil.Globals) *cobra.Command {
 	return &cobra.Command{
 		Use: "version", Short: "Print the version of this binary", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			report := readVersion()
-			return globals.printResult(command, report, func(t *table) {
-				t.addRow("Version", report.Version)
+			return globals.PrintResult(command, report, func(t *cmdutil.Table) {
+				t.AddRow("Version", report.Version)
 				if report.Commit != "" {
-					t.addRow("Commit", report.Commit)
+					t.AddRow("Commit", report.Commit)
 				}
-				t.addRow("Built with", report.GoVersion+" for "+report.Platform)
-				t.addRow("Cluster versions", version.GetSupported().String())
+				t.AddRow("Built with", report.GoVersion+" for "+report.Platform)
+				t.AddRow("Cluster versions", version.GetSupported().String())
 			})
 		},
 	}

@@ -1,0 +1,230 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/backup"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+// NewCommands returns the top-level commands of this package.
+func NewCommands(globals *cmdutil.Globals) []*cobra.Command {
+	return []*cobra.Command{
+		newBackupCommand(globals),
+		newRestoreCommand(globals),
+		newRevertCommand(globals),
+	}
+}
+
+const (
+	maxBackupConcurrency   = 256
+	backupProgressInterval = 2 * time.Second
+	// backupGCPercent suits a small live heap through which all data passes.
+	backupGCPercent = 300
+)
+
+// backupFlags holds the flags that backup and restore share.
+type backupFlags struct {
+	options   backup.Options
+	rateLimit string
+}
+
+// backupAction runs backup, backup verify or restore.
+type backupAction func(ctx context.Context, paths []string, options backup.Options) error
+
+func addBackupFlags(command *cobra.Command) *backupFlags {
+	f := &backupFlags{}
+	command.Flags().IntVar(&f.options.Concurrency, "concurrency", 32, "number of shards in progress")
+	command.Flags().StringVar(&f.rateLimit, "rate-limit", "0", "bytes of keys and values per second, such as 200MiB; 0 means no limit")
+	command.Flags().DurationVar(&f.options.RetryTimeout, "retry-timeout", time.Minute, "how long a shard may stay unavailable")
+	return f
+}
+
+func (f *backupFlags) buildOptions(command *cobra.Command) (backup.Options, error) {
+	options := f.options
+	rateLimit, err := humanize.ParseBytes(f.rateLimit)
+	options.BytesPerSecond = int64(rateLimit)
+	switch {
+	case err != nil || options.BytesPerSecond < 0 || rateLimit > 0 && rateLimit < 1<<10:
+		return options, cmdutil.NewUsageError("--rate-limit=%s: must be 0, or a size of at least 1KiB", f.rateLimit)
+	case strings.Contains(f.rateLimit, ","): // ParseBytes ignores commas, which would turn 1,5MiB into 15 MiB.
+		return options, cmdutil.NewUsageError("--rate-limit=%s: must not contain a comma; write a fraction as 1.5MiB", f.rateLimit)
+	case options.Concurrency < 1 || options.Concurrency > maxBackupConcurrency:
+		return options, cmdutil.NewUsageError("--concurrency=%d: must be from 1 to %d", options.Concurrency, maxBackupConcurrency)
+	case options.RetryTimeout < 0:
+		return options, cmdutil.NewUsageError("--retry-timeout=%s: must not be negative", options.RetryTimeout)
+	}
+	reportedAt := time.Now()
+	options.ReportProgress = func(progress backup.Progress) {
+		if time.Since(reportedAt) >= backupProgressInterval || progress.FinishedCount == progress.ShardCount {
+			reportedAt = time.Now()
+			fmt.Fprintf(command.ErrOrStderr(), "%s %d of %d shards: %d keys, %s\n",
+				progress.Phase, progress.FinishedCount, progress.ShardCount, progress.KeyCount, humanize.IBytes(uint64(progress.DataSize)))
+		}
+	}
+	options.ReportWarning = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "Warning:", cmdutil.EscapeControls(err.Error())) }
+	return options, nil
+}
+
+// makeRunner returns the RunE of a command whose arguments are backup directories.
+func (f *backupFlags) makeRunner(action backupAction) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		options, err := f.buildOptions(command)
+		if err != nil {
+			return err
+		}
+		debug.SetGCPercent(backupGCPercent)
+		return action(command.Context(), arguments, options)
+	}
+}
+
+func addSummaryRows(t *cmdutil.Table, summary *backup.Summary) {
+	t.AddRow("CLUSTER", "GENERATION", "AS OF", "SHARDS", "KEYS", "REQUEST IDS", "DATA", "FILES")
+	t.AddRow(summary.ClusterID, summary.Generation, formatBackupTime(summary), summary.ShardCount, summary.KeyCount,
+		summary.RequestCount, humanize.IBytes(uint64(summary.DataSize)), humanize.IBytes(uint64(summary.FileSize)))
+}
+
+func formatBackupTime(summary *backup.Summary) string {
+	return cmp.Or(summary.SnapshotTime, summary.StartedAt).Format(time.RFC3339Nano)
+}
+
+// openBackup reads the manifest at path. The caller closes the result.
+func openBackup(path string) (*backup.Backup, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
+	}
+	return backup.OpenPath(path)
+}
+
+// openBackups skips the paths in which no backup has finished, so that a running or killed backup does not break
+// DIRECTORY/*. The caller closes the results, even after an error.
+func openBackups(command *cobra.Command, paths []string) (backups []*backup.Backup, err error) {
+	for index, path := range paths {
+		opened, err := openBackup(path)
+		if hasOthers := len(backups) > 0 || index < len(paths)-1; errors.Is(err, backup.ErrUnfinished) && hasOthers {
+			fmt.Fprintf(command.ErrOrStderr(), "Skipped %q: %v.\n", path, backup.ErrUnfinished)
+			continue
+		} else if err != nil {
+			return backups, err
+		}
+		backups = append(backups, opened)
+	}
+	return backups, nil
+}
+
+// backupVerbs are words that a user may try as subcommands of backup. None names the directory of a new backup.
+var backupVerbs = strings.Fields(`cancel check clean create delete describe get help history info inspect
+	list ls prune remove restore resume rm run schedule show start status stop take validate verify`)
+
+func checkBackupArguments(command *cobra.Command, arguments []string) error {
+	if len(arguments) > 0 && slices.Contains(backupVerbs, strings.ToLower(arguments[0])) {
+		return fmt.Errorf("unknown command %q for %q, which has list and verify; for a directory of that name, write ./%s",
+			arguments[0], command.CommandPath(), arguments[0])
+	}
+	return cobra.ExactArgs(1)(command, arguments)
+}
+
+func newBackupCommand(globals *cmdutil.Globals) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Copy one snapshot of all keys and request IDs into a new or empty directory",
+		Args:  checkBackupArguments,
+	}
+	var create backup.CreateOptions
+	flags := command.Flags()
+	basePath := flags.String("incremental-from", "", "copy only the changes since the backup in this `directory`")
+	token := flags.String("snapshot", "", "copy the snapshot with this `TOKEN` instead of a new one; needs no primary site")
+	flags.BoolVar(&create.Unthrottled, "unthrottled", false, "read at full speed even while clients write, which delays them")
+	command.RunE = addBackupFlags(command).makeRunner(func(_ context.Context, paths []string, options backup.Options) (err error) {
+		create.Options = options
+		if flags.Changed("snapshot") {
+			if create.Snapshot, err = base.ParseSnapshot(*token); err != nil {
+				return cmdutil.NewUsageError("--snapshot: %w", err)
+			}
+		}
+		var previous *backup.Backup
+		if flags.Changed("incremental-from") {
+			if previous, err = openBackup(*basePath); err != nil {
+				return err
+			}
+			defer previous.Close()
+		}
+		summary, err := createBackup(globals, command, paths[0], previous, create)
+		if err != nil {
+			return err
+		}
+		if summary.ScannedShardCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "%d shards had no history back to the previous backup, and were read in full. "+
+				"The times between the two backups cannot be restored.\n", summary.ScannedShardCount)
+		}
+		return globals.PrintResult(command, summary, func(t *cmdutil.Table) { addSummaryRows(t, summary) })
+	})
+	command.AddCommand(newBackupVerifyCommand(globals), newBackupListCommand(globals))
+	return command
+}
+
+// createBackup leaves no new directory behind if the backup fails.
+func createBackup(
+	globals *cmdutil.Globals, command *cobra.Command, path string, previous *backup.Backup, options backup.CreateOptions,
+) (*backup.Summary, error) {
+	_, statError := os.Stat(path)
+	directory, err := disk.OpenDirectory(path)
+	if err != nil {
+		return nil, cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
+	}
+	defer directory.Close()
+	if errors.Is(statError, fs.ErrNotExist) {
+		defer func() { _ = os.Remove(path) }() // It fails unless the directory is empty.
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		// Create sees only files. A list does not search below a backup, and the root of a new volume has lost+found.
+		if entry.IsDir() && entry.Name() != "lost+found" {
+			return nil, fmt.Errorf("%s: the directory is not empty: it holds %q", path, entry.Name())
+		}
+	}
+	source, err := connectBackupCluster(globals, command)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Client.Close()
+	summary, err := backup.Create(command.Context(), source, directory, previous, options)
+	if errors.Is(err, backup.ErrNoSnapshot) {
+		err = fmt.Errorf("%w; %s", err, cmdutil.SecondarySnapshotHint)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return summary, nil
+}
+
+// connectBackupCluster returns a Cluster whose Client the caller closes.
+func connectBackupCluster(globals *cmdutil.Globals, command *cobra.Command) (backup.Cluster, error) {
+	cluster, err := globals.ResolveBackupCluster(command)
+	if err == nil {
+		cluster.Client, err = globals.ConnectClient(command.Context())
+	}
+	return cluster, err
+}
+
+// addAsOfFlag adds --as-of as an RFC 3339 time.
+func addAsOfFlag(command *cobra.Command, usage string) *time.Time {
+	return command.Flags().Time("as-of", time.Time{}, []string{time.RFC3339}, usage+" (RFC 3339)")
+}

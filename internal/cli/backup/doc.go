@@ -1,0 +1,2 @@
+// Package backup implements the commands backup, restore and revert.
+package backup

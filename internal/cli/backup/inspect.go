@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/ops/backup"
+)
+
+// maxBackupListDepth reaches backups in directories such as YEAR/MONTH/DAY/TIME.
+const maxBackupListDepth = 4
+
+func newBackupVerifyCommand(globals *cmdutil.Globals) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify DIRECTORY...",
+		Short: "Check that a full backup and its incremental backups can be restored; needs no cluster",
+		Long: "Check that a full backup and its incremental backups can be restored. It needs no cluster.\n" +
+			"For a single incremental backup, it finds the earlier ones in the directories beside it.",
+		Args: cobra.MinimumNArgs(1),
+	}
+	command.RunE = addBackupFlags(command).makeRunner(func(ctx context.Context, paths []string, options backup.Options) error {
+		backups, err := openBackups(command, paths)
+		defer backup.CloseAll(backups)
+		if err != nil {
+			return err
+		}
+		var basePaths []string
+		if len(backups) == 1 {
+			if basePaths, err = backups[0].FindBasePaths(); err != nil {
+				return fmt.Errorf("%w; pass the earlier backups too", err)
+			}
+		}
+		bases, err := openBackups(command, basePaths)
+		defer backup.CloseAll(bases)
+		if err != nil {
+			return err
+		}
+		summary, err := backup.Verify(ctx, append(bases, backups...), options)
+		if errors.Is(err, backup.ErrPartialTransactions) {
+			return fmt.Errorf("%w; the files are intact, but a restore needs an earlier time or --allow-partial-transactions; "+
+				"if that command was interrupted, later backups can fail this check until you run it again to its end, or revert to a time before it", err)
+		} else if err != nil {
+			return err
+		}
+		return globals.PrintResult(command, summary, func(t *cmdutil.Table) { addSummaryRows(t, summary) })
+	})
+	return command
+}
+
+func newBackupListCommand(globals *cmdutil.Globals) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "list [DIRECTORY...]",
+		Short: "List the backups in directories, by default the current one; needs no cluster",
+		Args:  cobra.ArbitraryArgs,
+	}
+	command.RunE = func(_ *cobra.Command, roots []string) error {
+		if len(roots) == 0 {
+			roots = []string{"."}
+		}
+		listings, err := backup.List(roots, maxBackupListDepth)
+		if err != nil {
+			return cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
+		}
+		if len(listings) == 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "No backup is in %q. `twinkv history` names the directories of recent backups.\n", roots)
+		}
+		return globals.PrintResult(command, listings, func(t *cmdutil.Table) {
+			t.AddRow("DIRECTORY", "STATE", "KIND", "CLUSTER", "GENERATION", "AS OF", "KEYS", "FILES", "CONTINUES")
+			for _, listing := range listings {
+				addListingRow(t, listing)
+			}
+		})
+	}
+	return command
+}
+
+func addListingRow(t *cmdutil.Table, listing backup.Listing) {
+	if listing.Summary == nil {
+		t.AddRow(listing.Path, listing.State, "", "", "", "", "", "", listing.Error)
+		return
+	}
+	kind := "full"
+	if listing.BaseSnapshot != "" {
+		kind = "incremental"
+	}
+	t.AddRow(listing.Path, listing.State, kind, listing.ClusterID, listing.Generation, formatBackupTime(listing.Summary),
+		listing.KeyCount, humanize.IBytes(uint64(listing.FileSize)), listing.BasePath)
+}

@@ -1,0 +1,2 @@
+// Package dev implements the commands for local clusters and load: dev, demo, chaos and bench.
+package dev

@@ -1,0 +1,115 @@
+package dr
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/ops/failoverclient"
+)
+
+// NewCommand returns `twinkv dr` with its subcommands.
+func NewCommand(globals *cmdutil.Globals) *cobra.Command {
+	command := &cobra.Command{Use: "dr", Short: "Recover from the loss of a site, or exchange the sites' roles"}
+	command.AddCommand(
+		newAcceptLossCommand(globals),
+		newConfirmNoPromotionCommand(globals),
+		newCoverageCommand(globals),
+		newFenceCommand(globals),
+		newForceAsyncCommand(globals),
+		newImportCommand(globals),
+		newPromoteCommand(globals),
+		newReadmitCommand(globals),
+		newReconcileCommand(globals),
+		newRecoverCommand(globals),
+		newRejoinCommand(globals),
+		newReportCommand(globals),
+		newResumeWritesCommand(globals),
+		newSwitchoverCommand(globals),
+	)
+	return command
+}
+
+// coordinatorFlags are the flags of the commands that address storage nodes directly.
+type coordinatorFlags struct {
+	*cmdutil.Globals
+	operator     string
+	probeTimeout time.Duration
+}
+
+func addCoordinatorFlags(command *cobra.Command, globals *cmdutil.Globals) *coordinatorFlags {
+	flags := &coordinatorFlags{Globals: globals}
+	command.Flags().DurationVar(&flags.probeTimeout, "probe-timeout", failover.DefaultProbeTimeout, "silence after which a node counts as absent")
+	return flags
+}
+
+// addOperatorFlag is for the commands that leave an audit record.
+func (f *coordinatorFlags) addOperatorFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.operator, "operator", "", "unverified name for the report and the audit log; with TLS, both add the certificate's name (default: user@host)")
+}
+
+func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*failover.Coordinator, error) {
+	if f.probeTimeout <= 0 {
+		return nil, cmdutil.NewUsageError("--probe-timeout=%s: must be positive", f.probeTimeout)
+	}
+	if cmdutil.QuoteUnprintable(f.operator) != f.operator {
+		return nil, cmdutil.NewUsageError("--operator=%q: must be printable text", f.operator)
+	}
+	endpoints, err := f.ResolveEndpoints()
+	if err != nil {
+		return nil, err
+	}
+	coordinator := failoverclient.NewCoordinator(command.Context(), endpoints, cmp.Or(f.operator, cmdutil.DescribeLocalUser()))
+	coordinator.ProbeTimeout, f.HasCoordinator = f.probeTimeout, true
+	coordinator.CheckClusterVersion = f.CheckClusterVersion
+	return coordinator, nil
+}
+
+// readPlan returns the stored plan of the last promotion, and the coordinator that read it.
+func (f *coordinatorFlags) readPlan(command *cobra.Command) (*failover.Coordinator, *failoverpb.Plan, error) {
+	coordinator, err := f.newCoordinator(command)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := coordinator.ReadPlan()
+	if err != nil {
+		return nil, nil, explainRecoveryError(err)
+	}
+	return coordinator, plan, nil
+}
+
+// explainRecoveryError adds the exit code and the operator's next step.
+func explainRecoveryError(err error) error {
+	if unconfirmed, found := errors.AsType[*failover.UnconfirmedLossError](err); found {
+		err = fmt.Errorf("%w\nAdd the data directories of their other replicas. To import them without the listed records, "+
+			"pass --confirm-loss %s", err, unconfirmed.Token)
+	}
+	switch {
+	case errors.Is(err, failover.ErrUnreachable):
+		return cmdutil.AttachExitCode(cmdutil.ExitUnreachable, err)
+	case errors.Is(err, failover.ErrNotFenced):
+		return fmt.Errorf("%w\nRun 'twinkv dr fence' first", err)
+	case errors.Is(err, failover.ErrNodesMissing):
+		return fmt.Errorf("%w\nStart those nodes and run the command again, or pass --allow-missing-nodes if they are lost", err)
+	case errors.Is(err, failover.ErrEvidenceRefused):
+		return fmt.Errorf("%w\nDo not adjust the value until it is accepted. Run 'twinkv dr fence' with what the primary site's"+
+			" power log or all clients show, or with --no-evidence", err)
+	case errors.Is(err, failover.ErrShardsUncovered):
+		return fmt.Errorf("%w\nStart the missing nodes, or bring the primary site back. If neither is possible, pass "+
+			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr import' can later restore the unavailable shards from any surviving disk", err)
+	case errors.Is(err, failover.ErrRemovalIncomplete):
+		return fmt.Errorf("%w\nThe shards keep their removed writes. Once the cause is fixed, export them with 'twinkv dr reconcile removed'", err)
+	case errors.Is(err, failover.ErrLogDisconnected):
+		return fmt.Errorf("%w\nStart a dead node or run 'twinkv dr import' on its disk, if either is possible. Otherwise pass --confirm-data-loss CLUSTER_NAME", err)
+	case errors.Is(err, failover.ErrCopiesIncomplete):
+		return fmt.Errorf("%w\nAdd the current data directories of the other voters, or start the stopped nodes. If they are lost, pass --confirm-data-loss CLUSTER_NAME", err)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,195 @@
+package dr
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/controller/nextstep"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/ops/adminclient"
+)
+
+// Each function of this file returns the steps that may follow one command, as command lines. The first of them preserves the
+// most data. Package nextstep chooses all that depend on the state of the cluster.
+
+// printResultAndSteps is PrintResult followed by printNextSteps.
+func printResultAndSteps(globals *cmdutil.Globals, command *cobra.Command, value any, steps []nextStep, fillTable func(*cmdutil.Table)) error {
+	if err := globals.PrintResult(command, value, fillTable); err != nil {
+		return err
+	}
+	printNextSteps(command, steps...)
+	return nil
+}
+
+// listStepsAfterCoverage offers a fence only if the primary site's controller does not answer, and the other site has a replica.
+func listStepsAfterCoverage(command *cobra.Command, current *twinkvv1.Status, coverages []failover.SiteCoverage) []nextStep {
+	isPromotable := func(site failover.SiteCoverage) bool { return site.IsPromotionTarget && site.CoveredCount > 0 }
+	if !current.GetStale() || !slices.ContainsFunc(coverages, isPromotable) {
+		return []nextStep{makeStatusStep(command)}
+	}
+	return []nextStep{{
+		"only if the primary site is lost and no client can reach it, fence it; " +
+			"if you have evidence, pass --primary-stopped-at or --highest-acked-state-id instead of --no-evidence",
+		formatCommandLine(command, "dr", "fence", "--confirm-primary-fenced", current.ClusterName, "--no-evidence"),
+	}}
+}
+
+func listStepsAfterFence(command *cobra.Command) []nextStep {
+	sharedFlags := listChangedFlags(command, func(name string) bool {
+		return slices.Contains([]string{"confirm-data-loss", "operator", "probe-timeout"}, name)
+	})
+	step := nextstep.ListSteps(&twinkvv1.Status{Fenced: true})[0]
+	return []nextStep{{step.Description, formatAction(command, step.Action, sharedFlags...)}}
+}
+
+func listPromotionChoices(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
+	isChosen := command.Flags().Changed("consistent") || command.Flags().Changed("hold-writes")
+	if isChosen || report.Verdict != failover.VerdictPossibleDataLoss {
+		return []nextStep{{"promote site " + report.PromotedSite, formatWithoutDryRun(command)}}
+	}
+	plain := nextStep{"keep every surviving write, and let clients write at once", formatWithoutDryRun(command)}
+	if !report.Consistent {
+		plain.description += "; a write may survive without an earlier one that it depends on"
+	}
+	if report.Removal.GetRefusal() != "" {
+		return []nextStep{{
+			"keep every surviving write, and hold client writes until the dropped ones are applied", formatWithoutDryRun(command, "--hold-writes"),
+		}, plain}
+	}
+	return []nextStep{{
+		"return to a consistent state, and hold client writes until the later ones are applied; this cannot be chosen afterwards",
+		formatWithoutDryRun(command, "--consistent", "--hold-writes"),
+	}, plain}
+}
+
+func listStepsAfterPromotion(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
+	if report.DryRun {
+		return listPromotionChoices(command, report)
+	}
+	if report.UnavailableShardCount > 0 {
+		return []nextStep{{"see which nodes or disks the unavailable shards need", formatCommandLine(command, "status")}}
+	}
+	// The controllers of the new generation may not have a leader yet, so this is the status that they will start with.
+	verdict := failover.DescribeLoss(&controlpb.PromotionRecord{Report: report})
+	return listRecoverySteps(command, &twinkvv1.Status{
+		ClusterName: report.ClusterName, Generation: report.Generation, SecondarySite: report.Fence.FencedSite, AwaitingRejoin: true,
+		Settings:      &twinkvv1.Settings{WritesHeld: &report.HoldWrites},
+		MissingWrites: losses.Ledger{}.SetVerdict(report.Generation, verdict).ListMissingWrites(),
+	})
+}
+
+// listRecoverySteps returns the advice of current, which may be nil. Without any, it returns makeStatusStep.
+func listRecoverySteps(command *cobra.Command, current *twinkvv1.Status) []nextStep {
+	return listStepsWithExport(command, current, "")
+}
+
+// listStepsWithExport is listRecoverySteps for a caller that may know the file with the dropped writes.
+func listStepsWithExport(command *cobra.Command, current *twinkvv1.Status, exportPath string) (steps []nextStep) {
+	for _, step := range nextstep.ListSteps(current) {
+		steps = append(steps, formatStep(command, step, current.ClusterName, exportPath))
+	}
+	if len(steps) == 0 {
+		return []nextStep{makeStatusStep(command)}
+	}
+	return steps
+}
+
+func formatAction(command *cobra.Command, action nextstep.Action, arguments ...string) string {
+	return formatCommandLine(command, append(strings.Fields(string(action)), arguments...)...)
+}
+
+// formatStep uses a shell variable for each operand that only the operator knows.
+func formatStep(command *cobra.Command, step nextstep.Step, clusterName, exportPath string) nextStep {
+	switch step.Action {
+	case nextstep.Export:
+		return nextStep{step.Description + "; first set the Bash array OLD_DATA_DIRECTORIES to their data directories",
+			fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > dropped-%d.jsonl`, formatAction(command, step.Action), step.Missing.Generation-1)}
+	case nextstep.Apply:
+		return formatApplyStep(command, step, exportPath)
+	case nextstep.AcceptLoss:
+		return nextStep{step.Description + "; first set REASON to the text for the audit log",
+			formatAction(command, step.Action, "--recovery", step.Missing.Id, "--confirm-data-loss", clusterName) + ` --reason "${REASON:?}"`}
+	default:
+		return nextStep{step.Description, formatAction(command, step.Action)}
+	}
+}
+
+func formatApplyStep(command *cobra.Command, step nextstep.Step, exportPath string) nextStep {
+	var paths []string
+	if path := step.Missing.UnappliedRemovalPath; path != "" {
+		paths = append(paths, path)
+	}
+	switch {
+	case !step.Missing.HasUnappliedExport:
+	case exportPath != "":
+		paths = append(paths, exportPath)
+	default:
+		return nextStep{fmt.Sprintf("%s; first set DROPPED_FILE to the output of 'dr reconcile' for %s", step.Description, step.Missing.Id),
+			formatAction(command, step.Action, paths...) + ` "${DROPPED_FILE:?}"`}
+	}
+	return nextStep{step.Description, formatAction(command, step.Action, paths...)}
+}
+
+// findOutputPath returns the regular file to which stdout is redirected, or "".
+func findOutputPath(command *cobra.Command) string {
+	if output, isFile := command.OutOrStdout().(*os.File); isFile {
+		path, _ := filepath.EvalSymlinks(output.Name()) // A pipe has no path, and Stat then fails too.
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+			return path
+		}
+	}
+	return ""
+}
+
+// listStepsAfterRejoin offers the failback once the cluster is in sync.
+func listStepsAfterRejoin(command *cobra.Command, current *twinkvv1.Status) (steps []nextStep) {
+	if current.GetStale() || current.GetMode() != base.ModeSync.String() {
+		return []nextStep{{"once the site is running, wait for sync", formatAction(command, nextstep.Rejoin)}}
+	}
+	if len(losses.ListOpen(current)) > 0 {
+		steps = listRecoverySteps(command, current)
+	}
+	description := "compare the replicas, and make site " + current.SecondarySite + " the primary"
+	if names := adminclient.ListUnhealthyNames(current, controlpb.RoleStorage, controlpb.RoleController); len(names) > 0 {
+		description = "start or remove " + cmdutil.FormatList(names) + "; then " + description
+	}
+	return append(steps, nextStep{description,
+		formatCommandLine(command, "verify") + " && " + formatCommandLine(command, "dr", "switchover", "--to", current.SecondarySite)})
+}
+
+func makeStepAfterDryRun(command *cobra.Command) nextStep {
+	return nextStep{"make these changes", formatWithoutDryRun(command)}
+}
+
+func makeStatusStep(command *cobra.Command) nextStep {
+	return nextStep{"check the cluster", formatCommandLine(command, "status")}
+}
+
+// printStatusStep is the PostRun of a command after which the runbooks have no further step.
+func printStatusStep(command *cobra.Command, _ []string) {
+	printNextSteps(command, makeStatusStep(command))
+}
+
+// makeStepPrinter returns the PostRun of a command whose next steps depend on the resulting status. listSteps gets nil if
+// no node answers, because that must not fail a command that has succeeded.
+func makeStepPrinter(globals *cmdutil.Globals, listSteps func(*cobra.Command, *twinkvv1.Status) []nextStep) func(*cobra.Command, []string) {
+	return func(command *cobra.Command, _ []string) {
+		current, _, _ := globals.FetchStatus(command.Context())
+		printNextSteps(command, listSteps(command, current)...)
+	}
+}
+
+// makeCurrentStepsPrinter returns the PostRun that prints the advice of the resulting status.
+func makeCurrentStepsPrinter(globals *cmdutil.Globals) func(*cobra.Command, []string) {
+	return makeStepPrinter(globals, listRecoverySteps)
+}

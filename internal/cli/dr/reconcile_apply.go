@@ -1,0 +1,181 @@
+package dr
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/backup"
+	"github.com/puvela/twinkv/internal/ops/exportfile"
+	"github.com/puvela/twinkv/internal/ops/retry"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
+)
+
+// `dr reconcile apply` fails after maxApplyRetryCount consecutive rounds without progress.
+const (
+	applyRetryInterval = 250 * time.Millisecond
+	maxApplyRetryCount = 120
+)
+
+// makeLeaderWait returns the waitForRetry of failover.Coordinator.NewReapplier.
+func makeLeaderWait(ctx context.Context) func(failureCount int) bool {
+	return retry.MakeWaitFunc(ctx, applyRetryInterval, maxApplyRetryCount*applyRetryInterval)
+}
+
+// applyResult is the output of `dr reconcile apply`.
+type applyResult struct {
+	DryRun       bool            `json:"dry_run"`
+	AppliedCount int             `json:"applied_count"`
+	SkippedCount int             `json:"skipped_count"`
+	Conflicts    []applyConflict `json:"conflicts"`
+	// HighestStateID counts as that of a client's acknowledgment in the evidence for a later fence.
+	HighestStateID base.StateID `json:"highest_state_id"`
+}
+
+type applyConflict struct {
+	Shard       base.ShardID     `json:"shard"`
+	Transaction base.Version     `json:"transaction"`
+	WriteCount  int              `json:"write_count"`
+	Reason      reconcile.Reason `json:"reason"`
+	jsonapi.Key
+}
+
+func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
+	command := &cobra.Command{
+		Use: "apply FILE...", Short: "Put exported writes back, and list the conflicts",
+		Long: "Apply puts back the exports of 'dr promote --consistent' and 'dr reconcile', also while writes are held.\n" +
+			"A transaction is applied whole, in its shard's order, once, and only if its keys are unchanged since the\n" +
+			"promotion. It is safe to run again. The exit code is 5 if there are conflicts.",
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags := addCoordinatorFlags(command, globals)
+	options := reconcile.ApplyOptions{PartSize: globals.Environment.JobPartSize}
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the conflicts and change no key")
+	command.Flags().BoolVar(&options.IgnoreMissingConditions, "ignore-missing-conditions", false,
+		"check only the written keys of transactions that cluster version 3 recorded without their conditions")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		coordinator, plan, err := flags.readPlanOrOutline(command)
+		if err != nil {
+			return err
+		}
+		index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
+		for _, path := range paths {
+			file, err := os.Open(path)
+			if err == nil {
+				defer file.Close()
+				err = index.AddFile(path, file)
+			}
+			if err != nil {
+				return cmdutil.AttachExitCode(cmdutil.ExitUsage, fmt.Errorf("%w; nothing is applied", err))
+			}
+		}
+		recordEvent := func(detail string) error {
+			if options.DryRun {
+				return nil
+			}
+			detail += fmt.Sprintf(" (generation=%d, files %.500q)", plan.Report.Generation-1, strings.Join(paths, ", "))
+			request := &twinkvv1.RecordBackupEventRequest{Detail: detail, Reconcile: true}
+			return globals.RecordAuditEvent(context.WithoutCancel(command.Context()), request)
+		}
+		if err := recordEvent("started to apply exports"); err != nil {
+			return fmt.Errorf("record the start in the audit log: %w; nothing is applied", err)
+		}
+		coverage := reconcile.NewApplyCoverage(plan.Report)
+		transactions := func(yield func(*reconcile.Transaction, error) bool) {
+			coverage.ObserveTransactions(index.IterateTransactions)(func(next *reconcile.Transaction, err error) bool {
+				return yield(next, cmp.Or(err, command.Context().Err()))
+			})
+		}
+		options.WaitForRetry = makeLeaderWait(command.Context())
+		summary := &reconcile.ApplySummary{}
+		applyTransactions := func() (err error) {
+			summary, err = reconcile.ApplyTransactions(coordinator, plan, transactions, options)
+			return err
+		}
+		if options.DryRun {
+			err = applyTransactions()
+		} else {
+			err = globals.WatchRecoveries(command, cmdutil.BulkRetryTimeout, func(watcher *backup.LossWatcher) error {
+				if err := watcher.AddShards(command.Context(), index.ListShards()); err != nil {
+					return err
+				}
+				return applyTransactions()
+			})
+		}
+		if errors.Is(err, reconcile.ErrConditionsMissing) {
+			err = fmt.Errorf("%w\nIf an earlier release wrote the file, export the disks again. Otherwise pass --ignore-missing-conditions, "+
+				"which can restore a transaction whose condition no longer holds", err)
+		}
+		if errors.Is(err, backup.ErrRecovered) {
+			err = fmt.Errorf("%w: run it again", err)
+		}
+		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
+			command.PrintErrln("Warning: the audit log may lack the end of this run:", cmdutil.EscapeControls(auditError.Error()))
+		}
+		if err == nil && options.DryRun {
+			defer printNextSteps(command, makeStepAfterDryRun(command))
+		} else if err == nil {
+			recordApply(globals, command, paths, coverage, summary.Conflicts)
+			defer makeCurrentStepsPrinter(globals)(command, paths)
+		}
+		if err == nil && len(summary.Conflicts) > 0 {
+			err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed, fmt.Errorf("%d transactions have a conflict", len(summary.Conflicts)))
+		}
+		return errors.Join(explainRecoveryError(err), printApplySummary(globals, command, summary, options.DryRun))
+	}
+	return command
+}
+
+func (f *coordinatorFlags) readPlanOrOutline(command *cobra.Command) (*failover.Coordinator, *failoverpb.Plan, error) {
+	coordinator, err := f.newCoordinator(command)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := coordinator.ReadPlanOrOutline()
+	return coordinator, plan, explainRecoveryError(err)
+}
+
+func describeApplyOutcome(summary *reconcile.ApplySummary, err error) string {
+	outcome := "finished"
+	if err != nil {
+		outcome = "did not finish"
+	}
+	return fmt.Sprintf("%s applying exports: %d transactions applied, %d skipped, %d conflicts",
+		outcome, summary.AppliedCount, summary.SkippedCount, len(summary.Conflicts))
+}
+
+func printApplySummary(globals *cmdutil.Globals, command *cobra.Command, summary *reconcile.ApplySummary, isDryRun bool) error {
+	result := applyResult{isDryRun, summary.AppliedCount, summary.SkippedCount, []applyConflict{}, summary.HighestStateID}
+	for _, conflict := range summary.Conflicts {
+		listed := applyConflict{Shard: conflict.Shard, Transaction: conflict.Version, WriteCount: conflict.WriteCount, Reason: conflict.Reason}
+		if conflict.Key != nil {
+			listed.Text, listed.Binary = jsonapi.EncodeBytes(conflict.Key)
+		}
+		result.Conflicts = append(result.Conflicts, listed)
+	}
+	return globals.PrintResult(command, result, func(t *cmdutil.Table) {
+		t.AddRow(map[bool]string{false: "Transactions applied:", true: "Would apply:"}[isDryRun], result.AppliedCount)
+		t.AddRow("Passed by an earlier attempt:", result.SkippedCount)
+		t.AddRow("Highest state ID:", uint64(result.HighestStateID))
+		t.AddRow("Conflicts:", len(result.Conflicts))
+		if len(summary.Conflicts) > 0 {
+			t.AddRow()
+			t.AddRow("SHARD", "TRANSACTION", "WRITES", "REASON", "KEY")
+		}
+		for _, conflict := range summary.Conflicts {
+			t.AddRow(conflict.Shard, conflict.Version, conflict.WriteCount, conflict.Reason, cmdutil.QuoteUnprintable(string(conflict.Key)))
+		}
+	})
+}

@@ -1,0 +1,160 @@
+package dr
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/salvage"
+)
+
+// addRecoverFlags adds the flags of the commands that force shards, and connects options to the controller.
+func addRecoverFlags(command *cobra.Command, globals *cmdutil.Globals, options *failover.RecoverOptions) *coordinatorFlags {
+	flags := addCoordinatorFlags(command, globals)
+	flags.addOperatorFlag(command)
+	command.Flags().StringSliceVar(&options.DeadNodes, "dead-nodes", nil, "storage nodes or sites that never return, separated by commas")
+	command.Flags().StringVar(&options.ClusterName, "confirm-nodes-dead", "", "the cluster's name, to confirm that no client can reach those nodes")
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
+	_ = command.MarkFlagRequired("confirm-nodes-dead") // It fails only for an unknown flag.
+	options.RetireNodes = func(request *twinkvv1.RetireNodesRequest) error {
+		_, err := cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+			return admin.RetireNodes(ctx, request)
+		})
+		return err
+	}
+	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+		return globals.MakeAdminClient().PlaceShards(command.Context(), request)
+	}
+	return flags
+}
+
+func printRecoveryReport(globals *cmdutil.Globals, command *cobra.Command, report *twinkvv1.ShardRecoveryReport) error {
+	step := makeStatusStep(command)
+	if report.DryRun {
+		step = makeStepAfterDryRun(command)
+	}
+	return printResultAndSteps(globals, command, report, []nextStep{step}, func(t *cmdutil.Table) {
+		addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
+		t.AddRow("Dead nodes:", cmdutil.FormatList(report.DeadNodes))
+		for _, affected := range report.Shards {
+			for _, record := range affected.LostRecords {
+				t.AddRow(fmt.Sprintf("Lost in shard %d:", affected.Shard), record)
+			}
+		}
+		addShardRows(t, report.Shards)
+	})
+}
+
+func newRecoverCommand(globals *cmdutil.Globals) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover --dead-nodes NAMES --confirm-nodes-dead CLUSTER_NAME",
+		Short: "Force the shards that have permanently lost their majority",
+		Long: "Recover keeps each such shard's best surviving log. Writes that only the dead nodes held are lost,\n" +
+			"and the dead nodes' disks are never admitted again. If one of those disks is readable, run 'dr import' first.",
+		Args: cobra.NoArgs,
+	}
+	var options failover.RecoverOptions
+	flags := addRecoverFlags(command, globals, &options)
+	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "delete a running third voter's entries that connect to no surviving replica")
+	_ = command.MarkFlagRequired("dead-nodes") // It fails only for an unknown flag.
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		coordinator, err := flags.newCoordinator(command)
+		if err != nil {
+			return err
+		}
+		report, err := coordinator.RecoverShards(options)
+		if report == nil {
+			return explainRecoveryError(err)
+		}
+		return errors.Join(printRecoveryReport(globals, command, report), explainRecoveryError(err))
+	}
+	return command
+}
+
+func newImportCommand(globals *cmdutil.Globals) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import DIRECTORY... --confirm-nodes-dead CLUSTER_NAME",
+		Short: "Continue the shards that have no majority from stopped or quarantined stores",
+		Long: "Import searches each DIRECTORY recursively and changes nothing in it. It copies a shard to a running node\n" +
+			"if the shard has no majority and one of these stores has its best log. It never replaces a shard that can serve.\n" +
+			"If that replica is damaged, the others supply its unreadable records. Those that none can supply need --confirm-loss.",
+		Args: cobra.MinimumNArgs(1),
+	}
+	var options failover.ImportOptions
+	flags := addRecoverFlags(command, globals, &options.RecoverOptions)
+	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "import shards of which only a minority of the voters was found")
+	command.Flags().StringVar(&options.ConfirmLoss, "confirm-loss", "", "the token of an earlier run whose listed records may be deleted")
+	command.RunE = func(command *cobra.Command, directories []string) (err error) {
+		if options.Stores, err = readStoppedStores(globals, command, directories); err != nil {
+			return err
+		}
+		coordinator, err := flags.newCoordinator(command)
+		if err != nil {
+			return err
+		}
+		endpoints, err := globals.ResolveEndpoints()
+		if err != nil {
+			return err
+		}
+		surveyor := salvage.NewSurveyor(command.Context(), endpoints)
+		defer surveyor.Close()
+		options.SurveyReplica = surveyor.SurveyReplica
+		report, err := coordinator.ImportShards(options)
+		if report == nil {
+			return explainRecoveryError(err)
+		}
+		return errors.Join(printRecoveryReport(globals, command, report), explainRecoveryError(err))
+	}
+	return command
+}
+
+// readStoppedStores warns about what it cannot read. A missing log cannot make an import look complete.
+func readStoppedStores(globals *cmdutil.Globals, command *cobra.Command, directories []string) ([]failover.StoppedStore, error) {
+	sources, err := globals.Environment.FindSources(directories)
+	if err != nil {
+		return nil, cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
+	}
+	var stores []failover.StoppedStore
+	for _, source := range sources {
+		store, err := reconcile.ReadStoppedStore(source)
+		if err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning:", cmdutil.QuoteUnprintable(err.Error()))
+		}
+		if len(store.Logs) > 0 {
+			stores = append(stores, store)
+		}
+	}
+	return stores, nil
+}
+
+func newReadmitCommand(globals *cmdutil.Globals) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "readmit NODE...",
+		Short: "Continue the shards that a promotion left unavailable, without waiting for their other replica",
+		Long: "Such a shard resumes by itself once all nodes that missed the promotion are running again.\n" +
+			"Readmit continues it from the named nodes alone. Writes that only an absent node holds are dropped.",
+		Args: cobra.MinimumNArgs(1), PostRun: printStatusStep,
+	}
+	command.Flags().Bool("confirm-exported", false, "has no effect, because a readmitted node keeps its earlier store")
+	command.RunE = func(command *cobra.Command, names []string) error {
+		response, err := globals.MakeAdminClient().ReadmitNodes(command.Context(), names, func() ([]uint32, error) {
+			coordinator, err := (&coordinatorFlags{Globals: globals, probeTimeout: failover.DefaultProbeTimeout}).newCoordinator(command)
+			if err != nil {
+				return nil, err
+			}
+			runningNodes, err := coordinator.CheckLateNodes()
+			return runningNodes, explainRecoveryError(err)
+		})
+		if err != nil {
+			return err
+		}
+		return globals.PrintResult(command, response, func(t *cmdutil.Table) { t.AddRow(response.Detail) })
+	}
+	return command
+}

@@ -1,0 +1,2 @@
+// Package keys implements the commands that read and write keys, including snapshot, export and import.
+package keys
