@@ -11,7 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/logcomparison"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
@@ -20,7 +20,7 @@ import (
 // each replica acts only once one of these holds:
 //
 //  1. The watermark of an earlier process in this boot shows that the disk is current (this file).
-//  2. Every voter that can have committed with it has answered (partition/log_comparison.go), or the controllers
+//  2. Every voter that can have committed with it has answered (package logcomparison), or the controllers
 //     know that the two had stopped exchanging Raft messages (attachment.go).
 //  3. An operator has waived the wait.
 //
@@ -34,7 +34,7 @@ const (
 type diskVerification struct {
 	// IsVerified is set by the watermark at the start, or else once no replica compares its log any more and
 	// absentShards is empty. publishVerification must follow each change.
-	partition.DiskVerification
+	logcomparison.DiskVerification
 	// rollback is the evidence of a lost batch that was found before the admission, or nil. The node is rebuilt
 	// when a controller admits it. Until then a promotion may still need the disk, as the best that is left.
 	rollback error

@@ -130,7 +130,7 @@ func (h *recoveryHost) SurveyEpochs(request *failoverpb.Survey, done func(*failo
 }
 
 func (h *recoveryHost) ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error)) {
-	h.partition.ReadChanges(request, done)
+	h.partition.GetRemovalReader().ReadChanges(request, done)
 }
 
 func (h *recoveryHost) ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, done func(*failoverpb.RemovedWrites, error)) {

@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/traffic"
 )
 
 // Measurements is what a node exports as metrics.
@@ -12,7 +12,7 @@ type Measurements struct {
 	Identity     agent.Identity
 	IsServing    bool
 	Report       agent.ShardReport
-	WriteLatency partition.LatencyHistogram
+	WriteLatency traffic.LatencyHistogram
 }
 
 // CollectMeasurements returns a copy that any goroutine may read.

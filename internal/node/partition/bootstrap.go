@@ -49,7 +49,7 @@ func (p *Partition) BootstrapReplicas(layouts []topology.Layout, done func()) {
 			p.log.SaveFlushedIndex(r.shard, replica.meta.Index)
 			// An earlier process may have created the same replica, in batches that the disk has lost.
 			if len(p.identity.History) > 1 {
-				r.startComparison()
+				r.startComparison(false)
 			}
 		}
 		done()

@@ -169,7 +169,7 @@ func (p *Partition) finishFloorWaiters() {
 		case p.isInBothSites(&w.exposedLog):
 			w.response.StateID = p.identity.StateID // Any ID that is read after the commit is valid (I3).
 			if w.isWrite {
-				p.statistics.recordWrite(&w.response, p.now.Sub(w.acceptedAt))
+				p.traffic.RecordWrite(&w.response, p.now.Sub(w.acceptedAt))
 			}
 			p.respondWithState(&w.waiter, &w.response, w.epoch)
 		case w.deadline <= p.now:

@@ -9,27 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// DiskVerification is the node's knowledge about disks that may have lost synced writes. See logComparison.
-type DiskVerification struct {
-	// IsVerified is set once this node's disk is known to hold all that earlier processes promised.
-	IsVerified bool
-	// IsWaived is set if an operator has ended the wait for unreachable voters.
-	IsWaived bool
-	// HasSeenSync is set if the mode has been sync since the admission. Every entry that committed with an
-	// earlier process is then on a voter in each site.
-	HasSeenSync bool
-	// ReservedEpoch is above every epoch that the disk can have forgotten, or zero if the controllers have reserved none.
-	ReservedEpoch base.Epoch
-	// SurveyedNodes wait for the controllers to admit their new disks or to remove them. The slice is never modified.
-	SurveyedNodes []base.NodeID
-	// ReplacementNodes are the surveyed nodes with new disks. The slice is never modified.
-	ReplacementNodes []base.NodeID
-	// RebuildingNodes are the surveyed nodes that have quarantined their earlier stores. The slice is never modified.
-	RebuildingNodes []base.NodeID
-	// RetiredStores is the argument of raft.Group.SetRetiredStores. The slice is never modified.
-	RetiredStores []base.StoreID
-}
-
 // GetEpoch returns the node's epoch.
 func (p *Partition) GetEpoch() base.Epoch { return p.snapshots.machine.GetEpoch() }
 
@@ -40,18 +19,6 @@ func (p *Partition) HasComparisons() bool { return len(p.restarted) > 0 }
 // the addition of any node.
 func (p *Partition) HasComparisonWith(id base.NodeID) bool {
 	return slices.ContainsFunc(p.restarted, func(r *replica) bool { return !p.disk.IsVerified || r.group.GetConfig().FindNode(id) != nil })
-}
-
-// visitCandidateMembers calls visitNode for the members that candidates have named to a comparing replica.
-func (r *replica) visitCandidateMembers(visitNode func(base.NodeID)) {
-	if r.comparison == nil {
-		return
-	}
-	for _, known := range r.comparison.candidates {
-		for _, member := range known.config.Members {
-			visitNode(member.ID.GetNode())
-		}
-	}
 }
 
 // FinishComparisons ends the comparison of each restarted replica that has seen a leader commit, or is removed.
@@ -85,7 +52,10 @@ func (p *Partition) IsRefilled(shard base.ShardID) bool {
 // replicas. It must directly follow FinishComparisons.
 func (p *Partition) ListAwaitedNodes() (nodes []base.NodeID, shardCount int) {
 	for _, r := range p.restarted {
-		awaited := r.listUnreachableAwaited()
+		if r.hasReachableLeader() || r.detached != nil {
+			continue
+		}
+		awaited := r.comparison.ListUnreachableAwaited()
 		shardCount += min(len(awaited), 1)
 		for _, id := range awaited {
 			if !slices.Contains(nodes, id) {

@@ -15,7 +15,7 @@
 // The node calls SetInstant before an input, and FlushReplicas, SendFrames and SubmitApplyTasks after each group
 // of inputs.
 //
-// Packages catchup, checkpoint and repair reach the replicas only through the adapters in the *_host.go files.
+// The other packages below internal/node reach the replicas only through the adapters in the *_host.go files.
 //
 // A large group of inputs is handled on several threads (parallel_step.go). Code that parallel_rules.go admits to such
 // a step may change only its replica and that replica's stripe, and uses runSerially for anything else.

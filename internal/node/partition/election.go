@@ -38,7 +38,9 @@ func (r *replica) visitFollower() bool {
 		r.timerAt = p.now.Add(interval + time.Duration(p.environment.GetRandom().Int64N(int64(interval))))
 		r.attemptCount = min(r.attemptCount+1, 2*maxCampaignBackoff+2)
 		r.group.Campaign()
-		r.queryLearners()
+		if r.comparison != nil {
+			r.comparison.QueryLearners()
+		}
 		r.markDirty()
 	}
 	return true

@@ -14,12 +14,6 @@ import (
 // newMembersKey names the record with the shard and the serial number of each proven new member that is still empty.
 const newMembersKey = "new-members"
 
-// isProvenNew reports whether a leader has named its members to an empty replica, unless that made it a voter of which a
-// witness is missing.
-func (c *logComparison) isProvenNew() bool {
-	return c != nil && c.isCreated && c.checkedTerm != 0 && !c.hasSkippedTerms
-}
-
 // loadNewMembers returns serial numbers by shard. A malformed record proves nothing.
 func (p *Partition) loadNewMembers() map[uint32]uint32 {
 	serials, reader := map[uint32]uint32{}, codec.MakeReader(p.log.LoadRecord(newMembersKey))
@@ -35,7 +29,7 @@ func (p *Partition) loadNewMembers() map[uint32]uint32 {
 
 func (p *Partition) saveNewMembers() {
 	isUnsaved := func(r *replica) bool {
-		return r.comparison.isProvenNew() && !r.comparison.isProofSaved && r.group.GetLastID().Index == 0
+		return r.comparison.IsProvenNew() && !r.comparison.IsProofSaved && r.group.GetLastID().Index == 0
 	}
 	if !p.isInSecondarySite() || !slices.ContainsFunc(p.restarted, isUnsaved) {
 		return
@@ -44,8 +38,8 @@ func (p *Partition) saveNewMembers() {
 	stored := p.loadNewMembers()
 	for _, r := range p.restarted {
 		serial := r.group.GetID().GetSerial()
-		if r.group.GetLastID().Index == 0 && (r.comparison.isProvenNew() || stored[uint32(r.shard)] == serial) {
-			record, r.comparison.isProofSaved = codec.AppendUvarint(codec.AppendUvarint(record, r.shard), serial), true
+		if r.group.GetLastID().Index == 0 && (r.comparison.IsProvenNew() || stored[uint32(r.shard)] == serial) {
+			record, r.comparison.IsProofSaved = codec.AppendUvarint(codec.AppendUvarint(record, r.shard), serial), true
 		}
 	}
 	p.log.SaveRecord(newMembersKey, record, nil)
@@ -60,7 +54,7 @@ func (p *Partition) DescribeUnerasedReplicas() *failoverpb.UnerasedReplicas {
 	}
 	for r := range p.iterateReplicas {
 		// A rollback can return to the stored proof. But the disk then stays unverified until a leader has refilled the replica.
-		if serial := r.group.GetID().GetSerial(); r.comparison.isProvenNew() || stored[uint32(r.shard)] == serial {
+		if serial := r.group.GetID().GetSerial(); r.comparison.IsProvenNew() || stored[uint32(r.shard)] == serial {
 			serials[uint32(r.shard)] = serial
 		}
 	}

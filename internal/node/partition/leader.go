@@ -6,7 +6,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/jobdriver"
+	"github.com/puvela/twinkv/internal/node/keyexpiry"
 	"github.com/puvela/twinkv/internal/node/removaldriver"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -19,6 +21,7 @@ type leadership struct {
 	thirdVoterState
 	commitSampler commitSampler
 	backlogSample backlogSample
+	expiry        keyexpiry.Leadership
 	jobs          jobdriver.Shard
 	removal       *removaldriver.Shard
 	// lastStepIndex is that of the last commit or step of a job that has entered the apply queue.
@@ -49,14 +52,9 @@ type leadership struct {
 	waitingSince env.Instant
 	// recoveredStateID is the last sync-recover state whose marker is in both sites.
 	recoveredStateID base.StateID
-	status           statusSet
-	// lag equals the shard's entry of replicaTable.lags, so that an unchanged one costs no cache miss.
-	lag shardLag
-	// An expiry step lasts while isListingDueKeys is set, and then until expirationIndex is applied.
-	isListingDueKeys bool
-	expirationIndex  base.LogIndex
-	// isExpiryClockStarted is set by startExpiryClock.
-	isExpiryClockStarted bool
+	status           shardstatus.Set
+	// lag equals the shard's entry of the shardstatus.Table, so that an unchanged one costs no cache miss.
+	lag shardstatus.Lag
 }
 
 // visitLeader runs a leader's timers, and reports whether it still has any.

@@ -62,18 +62,17 @@ func (r *replica) measureLinkBacklog() (size int, isOverdue bool) {
 	return size, p.now.Sub(sample.sampledAt) > maxBacklogDelay+roundTrip
 }
 
-// linkBacklog is the sum of measureLinkBacklog over a partition's leaders.
+// linkBacklog follows the sum of measureLinkBacklog over a partition's leaders.
 type linkBacklog struct {
-	size int
-	// resetAt is the last tick at which size was at most maxSmallBacklogSize, or a member was overdue.
+	// resetAt is the last tick at which the sum was at most maxSmallBacklogSize, or a member was overdue.
 	resetAt       env.Instant
 	defersMarkers bool
 }
 
 // observeTick accepts a large backlog once no member has been overdue for long enough: it is then in flight on a wide link.
-func (b *linkBacklog) observeTick(now env.Instant, overdueCount int) {
-	if b.size <= maxSmallBacklogSize || overdueCount > 0 {
+func (b *linkBacklog) observeTick(now env.Instant, size, overdueCount int) {
+	if size <= maxSmallBacklogSize || overdueCount > 0 {
 		b.resetAt = now
 	}
-	b.defersMarkers = b.size > maxSmallBacklogSize && now.Sub(b.resetAt) < 2*maxBacklogDelay
+	b.defersMarkers = size > maxSmallBacklogSize && now.Sub(b.resetAt) < 2*maxBacklogDelay
 }

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -34,8 +35,8 @@ func (r *replica) advanceMarker() bool {
 
 // advanceMarkerGate follows the visits of a tick, which update the count that it reads.
 func (p *Partition) advanceMarkerGate() {
-	p.linkBacklog.observeTick(p.now, p.statusCounts[statusBacklogged])
-	if p.markerGate.observeCount(p.now, p.identity.StateID, p.statusCounts[statusPulled]) {
+	p.linkBacklog.observeTick(p.now, p.statuses.GetBacklogSize(), p.statuses.GetCount(shardstatus.Backlogged))
+	if p.markerGate.observeCount(p.now, p.identity.StateID, p.statuses.GetCount(shardstatus.Pulled)) {
 		p.isWatchAllDue = true
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -76,11 +77,11 @@ func (r *replica) reconcileMembership() bool {
 	}
 	// Until its removal commits, a former voter can still be elected.
 	isSettled := membership.IsSettled(view) && !r.group.HasPendingConfig()
-	r.setStatus(statusUnsettled, !isSettled)
-	r.setStatus(statusThirdVoter, membership.HasThirdVoter(view))
+	r.setStatus(shardstatus.Unsettled, !isSettled)
+	r.setStatus(shardstatus.ThirdVoter, membership.HasThirdVoter(view))
 	if step.IsEmpty() {
 		// The choice of a host for a third voter has inputs that planVersion does not cover.
-		mayNeedHost := l.needsHost || view.HasBareMajority && !l.status.has(statusThirdVoter)
+		mayNeedHost := l.needsHost || view.HasBareMajority && !l.status.Has(shardstatus.ThirdVoter)
 		if (isSettled || !mayNeedHost) && !r.group.HasPendingConfig() && areReachableMembersCurrent(view) {
 			l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
 		}

@@ -91,7 +91,9 @@ func (r *replica) buildNeighborRecord(record *neighborRecord) {
 			record.voters = append(record.voters, member.ID.GetNode())
 		}
 	}
-	r.visitCandidateMembers(func(id base.NodeID) { record.nodes = append(record.nodes, id) })
+	if r.comparison != nil {
+		r.comparison.VisitCandidateMembers(func(id base.NodeID) { record.nodes = append(record.nodes, id) })
+	}
 	if r.leadership != nil && r.leadership.needsHost {
 		record.nodes = append(record.nodes, r.listHosts()...)
 	}

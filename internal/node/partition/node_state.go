@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/logcomparison"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -30,7 +31,7 @@ type nodeState struct {
 	isSlow bool
 	// timeoutExtension is added to timing.DiskTimeout while the node is starved of CPU or its site's disks are slow.
 	timeoutExtension time.Duration
-	disk             DiskVerification
+	disk             logcomparison.DiskVerification
 }
 
 // SetIdentity replaces the identity with one that has become durable.
@@ -129,7 +130,7 @@ func (p *Partition) SetSlow(isSlow bool) {
 func (p *Partition) SetTimeoutExtension(extension time.Duration) { p.timeoutExtension = extension }
 
 // SetDiskVerification replaces the knowledge about whether the disk is current.
-func (p *Partition) SetDiskVerification(verification DiskVerification) {
+func (p *Partition) SetDiskVerification(verification logcomparison.DiskVerification) {
 	invariants.Assert(verification.IsVerified || !p.disk.IsVerified, "a verified disk became unverified")
 	if !slices.Equal(verification.SurveyedNodes, p.disk.SurveyedNodes) || !slices.Equal(verification.RebuildingNodes, p.disk.RebuildingNodes) {
 		p.invalidatePlans() // They are inputs of mayBeRetired.

@@ -12,9 +12,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/node/keyexpiry"
+	"github.com/puvela/twinkv/internal/node/leaseproof"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/node/removaldriver"
+	"github.com/puvela/twinkv/internal/node/removalexport"
 	"github.com/puvela/twinkv/internal/node/repair"
+	"github.com/puvela/twinkv/internal/node/snapshotread"
+	"github.com/puvela/twinkv/internal/node/traffic"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -59,15 +64,17 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		environment: dependencies.Environment, log: dependencies.Log, store: dependencies.Store,
 		alarms: dependencies.Alarms, logger: dependencies.Logger, stop: dependencies.Stop, flushStore: dependencies.FlushStore,
 		scheduler: dependencies.Scheduler, options: options, now: dependencies.Environment.GetInstant(),
-		statistics: makeStatistics(), heldAppends: heldAppends{},
+		traffic: traffic.MakeCounters(), heldAppends: heldAppends{},
 	}
-	p.archive.partition, p.history.partition, p.keyExpiry.partition = p, p, p
+	p.archive.partition, p.history.partition = p, p
+	p.removalReader = removalexport.NewReader(exportHost{p}, p.environment, p.store)
+	p.keyExpiry = keyexpiry.NewDriver(expiryHost{p}, p.store)
 	p.repair = repair.New(repair.Dependencies{
 		Self: options.Self.ID, Host: repairHost{p}, Environment: p.environment, Store: p.store, Alarms: p.alarms,
 		Logger: p.logger, Stop: p.stop,
 	})
 	p.removals = removaldriver.NewDriver(removalHost{p, dependencies.IsRemovalReleased}, p.store, options.RemovalStepSize)
-	p.snapshots.scans.pacer = p.scheduler.NewPacer(scanRates)
+	p.snapshots.reads = snapshotread.NewQueue(p, p.environment, p.scheduler)
 	p.serial.records = &p.log.Buffer
 	for i := range options.ApplyQueueCount {
 		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i)))
@@ -76,9 +83,11 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	if err := p.openSnapshots(); err != nil {
 		return nil, err
 	}
-	if err := p.loadLeaseProofs(); err != nil {
-		return nil, err
+	lease, err := leaseproof.Open(p.log)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}
+	p.lease = lease
 	if err := p.recoverReplicas(logged); err != nil {
 		return nil, err
 	}
@@ -151,7 +160,7 @@ func (p *Partition) recoverReplicas(logged map[base.ShardID]*raftlog.Replica) er
 		if isAheadOfLog {
 			r.recordArrival(0)
 		}
-		r.startComparison()
+		r.startComparison(false)
 	}
 	return cleanup.Commit()
 }

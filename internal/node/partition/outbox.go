@@ -128,7 +128,7 @@ func (p *Partition) sendOutbox(remote *peer) {
 		if !remote.hasWrites && p.identity.StateID.GetMode() != base.ModeSync {
 			remote.outbox = compressShardFrame(remote.outbox)
 		}
-		p.statistics.crossSiteSize += uint64(len(remote.outbox))
+		p.traffic.CrossSiteSize += uint64(len(remote.outbox))
 		remote.observeFrameSize(p.now, len(remote.outbox))
 	}
 	if remote.ExchangesMessages {

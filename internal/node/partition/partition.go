@@ -11,9 +11,13 @@ import (
 	"github.com/puvela/twinkv/internal/node/checkpoint"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/node/jobdriver"
+	"github.com/puvela/twinkv/internal/node/keyexpiry"
+	"github.com/puvela/twinkv/internal/node/leaseproof"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/node/removaldriver"
+	"github.com/puvela/twinkv/internal/node/removalexport"
 	"github.com/puvela/twinkv/internal/node/repair"
+	"github.com/puvela/twinkv/internal/node/traffic"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -50,7 +54,7 @@ type Partition struct {
 	peers     []*peer
 	peersByID []*peer
 	neighbors neighborTable
-	// restarted lists the replicas that have had a logComparison since the last FinishComparisons.
+	// restarted lists the replicas that have had a comparison since the last FinishComparisons.
 	restarted []*replica
 	// heldAppends has the messages that wait for the sync of a configuration entry.
 	heldAppends heldAppends
@@ -68,17 +72,16 @@ type Partition struct {
 	history       historyExpirer
 	repair        *repair.Manager
 	space         diskhealth.SpaceGuard
-	statistics    statistics
+	traffic       traffic.Counters
 	snapshots     snapshotState
 	barrier       barrierState
-	lease         leaseState
-	keyExpiry     keyExpirer
+	lease         *leaseproof.Tracker
+	keyExpiry     *keyexpiry.Driver
 	jobs          jobdriver.Driver
 	verifications []*Verification
 	missedCommits missedCommitState
 	commits       commitRecorder
-	// removalSessions wait for the request for their next page.
-	removalSessions []*removalSession
+	removalReader *removalexport.Reader
 	// checkpoint is nil unless one is running.
 	checkpoint *checkpoint.Pass
 
@@ -102,17 +105,17 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.saveCommitIndexes()
 	p.heldUndos.resumeRemovals(p.alarms)
 	p.removals.RunTick()
-	p.expireRemovalSessions()
+	p.removalReader.ExpireSessions(p.now)
 	p.archive.trimIdleArchives()
 	p.escalateOverdueReads()
 	p.visitWatchedReplicas()
 	p.expireQueuedReads()
 	p.runSnapshotTick()
-	p.keyExpiry.advanceExpiry()
+	p.keyExpiry.RunTick()
 	p.jobs.RunTick(p.now)
 	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
 	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
-	p.statistics.rotate(p.now)
+	p.traffic.RunTick(p.now)
 }
 
 func (p *Partition) updateLoadLimit(load *overload.Limiter, requestKind string, isFailingOver, isStarved bool) {

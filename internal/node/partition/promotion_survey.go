@@ -63,7 +63,7 @@ func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs
 	epochs := &failoverpb.ReplicaEpochs{
 		Shard: uint32(r.shard), Complete: uint64(r.epochs.GetCompleteEpoch()), LastCommand: uint64(state.GetLastCommandEpoch()),
 		Pinned: uint64(state.PinnedEpoch), HistoryStart: uint64(state.HistoryStart),
-		HasLeaseProof: r.partition.lease.hasLeaseProof(r.shard, asyncID), Damaged: r.damage != nil || state.Fault != kv.FaultNone,
+		HasLeaseProof: r.partition.lease.HasProof(r.shard, asyncID), Damaged: r.damage != nil || state.Fault != kv.FaultNone,
 	}
 	unapplied := r.listUnappliedEntries(&state)
 	epochs.Recovered = uint64(findRecoveredEpoch(&state, unapplied))

@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -38,4 +39,14 @@ func (c *proposalClock) getTimestamp(now env.Instant, wallTime time.Time) uint32
 		c.origin, c.nextForwardStepAt = c.origin.Add(step), now.Add(forwardStepInterval)
 	}
 	return uint32(c.origin.Add(time.Duration(now)).Unix())
+}
+
+// getMonotonicReading returns a command.Stamp.Monotonic.
+func (p *Partition) getMonotonicReading() int64 { return time.Duration(p.now).Milliseconds() + 1 }
+
+// readProposalClocks must precede a group of proposals.
+func (p *Partition) readProposalClocks() {
+	wallTime := p.environment.GetWallTime()
+	p.proposalTime = p.proposalClock.getTimestamp(p.now, wallTime)
+	p.proposalStamp = command.Stamp{Monotonic: p.getMonotonicReading(), WallTime: wallTime.UnixMilli()}
 }

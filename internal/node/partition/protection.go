@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -85,31 +86,12 @@ func (r *replica) reachesCopyInEachSite() bool {
 	return r.hasIntactMember(0, r.IsReachable) && r.hasIntactMember(1, r.IsReachable)
 }
 
-func (s statusSet) getCondition() twinkvv1.ShardCondition {
-	switch {
-	case !s.has(statusServing):
-		return twinkvv1.ShardCondition_SHARD_CONDITION_UNAVAILABLE
-	case s.has(statusBlocked):
-		return twinkvv1.ShardCondition_SHARD_CONDITION_BLOCKED
-	case s.has(statusUnconfirmed):
-		return twinkvv1.ShardCondition_SHARD_CONDITION_UNCONFIRMED
-	case s.has(statusLagging):
-		return twinkvv1.ShardCondition_SHARD_CONDITION_LAGGING
-	case s.has(statusUnprotected):
-		return twinkvv1.ShardCondition_SHARD_CONDITION_UNPROTECTED
-	case s.has(statusUnderReplicated):
-		return twinkvv1.ShardCondition_SHARD_CONDITION_UNDER_REPLICATED
-	default:
-		return twinkvv1.ShardCondition_SHARD_CONDITION_HEALTHY
-	}
-}
-
 // ListShardConditions groups the shards that the partition leads and serves by their condition.
 func (p *Partition) ListShardConditions() (groups []*controlpb.ConditionGroup) {
 	shardsByCondition := make([][]base.ShardID, len(twinkvv1.ShardCondition_name))
 	for r := range p.iterateReplicas {
-		if r.leadership != nil && r.leadership.status.has(statusServing) {
-			condition := r.leadership.status.getCondition()
+		if r.leadership != nil && r.leadership.status.Has(shardstatus.Serving) {
+			condition := r.leadership.status.GetCondition()
 			shardsByCondition[condition] = append(shardsByCondition[condition], r.shard)
 		}
 	}

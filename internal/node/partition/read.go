@@ -187,7 +187,7 @@ func (r *replica) finishRead(read *pendingRead) {
 	p := r.partition
 	response := p.makeResponse(command.CodeOK)
 	response.Page, response.BothSites = read.page, read.requireBothSites
-	p.statistics.readCount++
+	p.traffic.ReadCount++
 	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.acceptedAt))
 	read.limiter = nil
 	read.page = command.Page{} // Partition.recentReads keeps read until the next tick.

@@ -140,7 +140,7 @@ func (p *Partition) submitReadTasks() env.Instant {
 	}
 	minShardCount := 1
 	for i := range q.costlyTasks {
-		canTakeReads := len(q.costlyShards) >= minShardCount && (i < loadedScanWorkerCount || !p.statistics.hasRecentWrites())
+		canTakeReads := len(q.costlyShards) >= minShardCount && (i < loadedScanWorkerCount || !p.traffic.HasRecentWrites())
 		if t := &q.costlyTasks[i]; t.submittedAt == 0 && (len(t.reads) > 0 || canTakeReads) {
 			if q.costlyStartAt > p.now {
 				return q.costlyStartAt
@@ -291,7 +291,7 @@ func (t *readTask) Finish() {
 	case !t.isCostly:
 		q.gets = slices.Insert(q.gets, 0, t.reads...) // takeGets classifies them again.
 		t.reads = slices.Delete(t.reads, 0, len(t.reads))
-	case t.size >= largePageSize && p.statistics.hasRecentWrites():
+	case t.size >= largePageSize && p.traffic.HasRecentWrites():
 		// The pauses of concurrent tasks add up.
 		q.costlyStartAt = max(q.costlyStartAt, p.now).Add(min(costlyRestFactor*p.now.Sub(t.submittedAt), lazyDelay))
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
+	"github.com/puvela/twinkv/internal/node/logcomparison"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -16,7 +17,7 @@ type replica struct {
 	// leadership is nil unless the replica leads.
 	leadership *leadership
 	// comparison is set from a restart or the creation until the replica has seen a leader commit.
-	comparison *logComparison
+	comparison *logcomparison.Comparison
 	// damage is nil unless the applied state has unreadable records.
 	damage *repair.Damage
 	// logOnly is nil unless the replica has been log-only.

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/detachment"
 	"github.com/puvela/twinkv/internal/protocol/placement"
@@ -46,13 +47,11 @@ type replicaTable struct {
 	// controlPacer and stepBudget hold the link bytes and the steps that are left for paced work in this tick.
 	controlPacer budget.ControlPacer
 	stepBudget   float64
-	// statusCounts has the number of leaders with each shardStatus.
-	statusCounts [statusCount]int
+	statuses     shardstatus.Table
 	// recoveredShards have the marker of the active state ID in both sites.
 	recoveredShards []base.ShardID
 	markerGate      markerGate
 	linkBacklog     linkBacklog
-	lags            []shardLag // Indexed by shard.
 }
 
 // findReplicaIncludingRemoved returns the replica of shard, even one that is being deleted, or nil.
@@ -125,7 +124,7 @@ func (p *Partition) routeMessage(shard base.ShardID, message *raft.Message) {
 	case p.findReplicaIncludingRemoved(shard) == nil:
 		r = p.addReplica(shard, message.To, raft.InitialState{HardState: raft.HardState{Term: message.Term}})
 		r.SaveHardState(r.group.GetHardState())
-		r.startComparison()
+		r.startComparison(false)
 		r.step(message)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
+	"github.com/puvela/twinkv/internal/node/traffic"
 )
 
 // CollectReport summarizes the partition's shards and traffic.
@@ -12,26 +14,26 @@ func (p *Partition) CollectReport() agent.ShardReport {
 	report := agent.ShardReport{
 		ReplicaCount:             p.replicaCount,
 		LeaderCount:              p.leaderCount,
-		ServingCount:             p.statusCounts[statusServing],
-		BlockedCount:             p.statusCounts[statusBlocked],
+		ServingCount:             p.statuses.GetCount(shardstatus.Serving),
+		BlockedCount:             p.statuses.GetCount(shardstatus.Blocked),
 		BlockedWait:              p.measureBlockedWait(),
-		LaggingCount:             p.statusCounts[statusLagging],
-		UnsettledCount:           p.statusCounts[statusUnsettled],
+		LaggingCount:             p.statuses.GetCount(shardstatus.Lagging),
+		UnsettledCount:           p.statuses.GetCount(shardstatus.Unsettled),
 		RecoveredStateID:         p.identity.StateID,
 		RecoveredShards:          slices.Clip(p.recoveredShards),
 		DiskStalled:              p.IsDiskStalled(),
-		WriteCount:               p.statistics.writeCount,
-		SyncWriteCount:           p.statistics.syncWriteCount,
-		SingleSiteWriteCount:     p.statistics.singleSiteWriteCount,
-		ReadCount:                p.statistics.readCount,
-		CrossSiteForegroundBytes: p.statistics.crossSiteSize,
-		LaggingWriteBytes:        p.statistics.laggingWriteSize,
-		WriteLatencies:           p.statistics.lastLatencies,
-		UnprotectedCount:         p.statusCounts[statusUnprotected],
-		ThirdVoterCount:          p.statusCounts[statusThirdVoter],
+		WriteCount:               p.traffic.WriteCount,
+		SyncWriteCount:           p.traffic.SyncWriteCount,
+		SingleSiteWriteCount:     p.traffic.SingleSiteWriteCount,
+		ReadCount:                p.traffic.ReadCount,
+		CrossSiteForegroundBytes: p.traffic.CrossSiteSize,
+		LaggingWriteBytes:        p.traffic.LaggingWriteSize,
+		WriteLatencies:           p.traffic.GetRecentLatencies(),
+		UnprotectedCount:         p.statuses.GetCount(shardstatus.Unprotected),
+		ThirdVoterCount:          p.statuses.GetCount(shardstatus.ThirdVoter),
 		TemporaryCount:           p.neighbors.temporaryCount,
-		UnconfirmedCount:         p.statusCounts[statusUnconfirmed],
-		ConditionsVersion:        p.statistics.statusVersion,
+		UnconfirmedCount:         p.statuses.GetCount(shardstatus.Unconfirmed),
+		ConditionsVersion:        p.statuses.GetVersion(),
 		ArchiveSize:              p.archive.size,
 		Snapshots:                p.GetSnapshotProgress(),
 		StoredFloor:              p.snapshots.machine.GetStoredFloor(),
@@ -39,16 +41,16 @@ func (p *Partition) CollectReport() agent.ShardReport {
 			ShardCount: catchUp.ShardCount, RemainingBytes: catchUp.RemainingBytes, ReceivedBytes: catchUp.ReceivedBytes,
 		},
 	}
-	report.Lagging, report.LagEntryCount = p.measureLag()
+	report.Lagging, report.LagEntryCount = p.listLaggingShards(), p.statuses.GetLagEntryCount()
 	return report
 }
 
 // GetWriteLatencies returns the histogram of all acknowledged writes.
-func (p *Partition) GetWriteLatencies() LatencyHistogram { return p.statistics.allLatencies }
+func (p *Partition) GetWriteLatencies() traffic.LatencyHistogram { return p.traffic.AllLatencies }
 
 // HasAvailableShard reports whether a hosted shard has a leader and a reachable majority.
 func (p *Partition) HasAvailableShard() bool {
-	if p.statusCounts[statusServing] > 0 {
+	if p.statuses.GetCount(shardstatus.Serving) > 0 {
 		return true
 	}
 	for r := range p.iterateReplicas {

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -174,7 +175,7 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 // proposeCommand must follow readProposalClocks.
 func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 	if command.NeedsStamp(data) {
-		r.startExpiryClock()
+		r.partition.keyExpiry.StartClock(expiryReplica{r}, r.partition.proposalStamp)
 		data = command.AddStamp(data, r.partition.proposalStamp)
 	}
 	index, err := r.group.ProposeWithExactTime(data, r.partition.proposalTime)
@@ -200,7 +201,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	}
 	r.leadership.writes = append(r.leadership.writes, write)
 	laggingSize := uint64(0)
-	if r.leadership.status.has(statusLagging) {
+	if r.leadership.status.Has(shardstatus.Lagging) {
 		laggingSize = uint64(len(request.Command))
 	}
 	if output := r.getStripe().output; output != nil {
@@ -208,7 +209,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 		output.exemptSize += write.exemptSize
 		output.laggingWriteSize += laggingSize
 	} else {
-		r.partition.statistics.laggingWriteSize += laggingSize
+		r.partition.traffic.LaggingWriteSize += laggingSize
 		r.partition.load.AcceptRequest(len(request.Command))
 		r.partition.load.AddExemptSize(write.exemptSize)
 	}
@@ -276,10 +277,10 @@ func (r *replica) endLeadership(readCode command.Code) {
 	for _, read := range slices.Concat(l.unconfirmedReads, l.unstartedReads) {
 		read.endWithFailure(readCode)
 	}
-	for status := range statusCount {
+	for status := range shardstatus.Count {
 		r.setStatus(status, false)
 	}
-	r.setLag(shardLag{})
+	r.setLag(shardstatus.Lag{})
 	r.leadership = nil
 	r.invalidateNeighbors()
 	p.leaderCount--

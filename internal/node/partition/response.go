@@ -107,7 +107,7 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 		p.waitForFloor(&write.waiter, response, a.exposed, 0, true)
 		return
 	}
-	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
+	p.traffic.RecordWrite(response, p.now.Sub(write.acceptedAt))
 	p.scheduler.ObserveWrite(p.now.Sub(write.acceptedAt))
 	p.respondWithState(&write.waiter, response, a.exposed.epoch)
 }

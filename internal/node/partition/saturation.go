@@ -1,6 +1,9 @@
 package partition
 
-import "github.com/puvela/twinkv/internal/protocol/overload"
+import (
+	"github.com/puvela/twinkv/internal/node/shardstatus"
+	"github.com/puvela/twinkv/internal/protocol/overload"
+)
 
 // saturatedWriteCount is the number of unfinished writes from which they, and no fault, explain a node's latency.
 const saturatedWriteCount = 4096
@@ -30,11 +33,11 @@ func (p *Partition) ObserveSuspicion(isPeerSuspected bool) { p.load.ObserveSuspi
 // countBlockedWrites returns the number of writes in blocked shards that send no entries to the other site. The writes
 // of any other blocked shard may be the cause of its delay.
 func (p *Partition) countBlockedWrites() (count int) {
-	if p.statusCounts[statusBlocked] == 0 {
+	if p.statuses.GetCount(shardstatus.Blocked) == 0 {
 		return 0
 	}
 	for _, r := range p.serial.watched {
-		if r.leadership != nil && r.leadership.status.has(statusBlocked) && !r.sendsToRemoteVoter() {
+		if r.leadership != nil && r.leadership.status.Has(shardstatus.Blocked) && !r.sendsToRemoteVoter() {
 			count += len(r.leadership.writes)
 		}
 	}

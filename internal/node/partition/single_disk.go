@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 )
 
 const alarmSingleDisk alarm.Kind = "single-disk"
@@ -17,7 +18,7 @@ func (r *replica) commitsAlone() bool {
 
 // updateSingleDiskAlarm tells such shards from the other unprotected ones, which lose no write with one more node.
 func (p *Partition) updateSingleDiskAlarm() {
-	shardCount := p.statusCounts[statusSingleDisk]
+	shardCount := p.statuses.GetCount(shardstatus.SingleDisk)
 	if shardCount == 0 {
 		p.alarms.Clear(alarmSingleDisk)
 		return

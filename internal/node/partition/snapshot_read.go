@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -9,40 +8,17 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/snapshotread"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 const (
-	// maxSnapshotRequestCount bounds the unfinished reads of snapshots, and separately the requests for a new one.
-	maxSnapshotRequestCount = 4096
-	// maxRunningGetCount bounds the gets of snapshots whose values can be in memory before their response.
-	maxRunningGetCount = 64
+	// maxCreationCount bounds the requests that wait for a new snapshot.
+	maxCreationCount = 4096
 	// maxFutureTime is how far a requested time may be ahead of both the node's clock and its newest snapshot.
 	// The client waits for a nearer one.
 	maxFutureTime = 5 * time.Second
 )
-
-// snapshotRead is a query of a snapshot. It runs on env.QueueHistory, so a report delays no write.
-type snapshotRead struct {
-	waiter
-	// page is set by the worker.
-	page command.Page
-}
-
-// getQueue starts the gets of snapshots.
-type getQueue struct {
-	// waiting has the function that starts each get. The get decrements runningCount when it finishes.
-	waiting      []func()
-	runningCount int
-}
-
-func (q *getQueue) startGets() {
-	for len(q.waiting) > 0 && q.runningCount < maxRunningGetCount {
-		start := q.waiting[0]
-		q.waiting, q.runningCount = dropFront(q.waiting, 1), q.runningCount+1
-		start()
-	}
-}
 
 func isSnapshotRequest(request *command.Request) bool {
 	return request.Query.Snapshot != nil || request.Query.Kind == command.QueryCreateSnapshot
@@ -59,7 +35,7 @@ func (p *Partition) startSnapshotRequest(w waiter, request *command.Request) com
 	switch {
 	case !p.servesSnapshots():
 		return command.CodeNotServing
-	case len(s.reads) >= maxSnapshotRequestCount || len(s.creations) >= maxSnapshotRequestCount:
+	case s.reads.IsFull() || len(s.creations) >= maxCreationCount:
 		return command.CodeSnapshotUnavailable // CodeOverloaded would make the client throttle its writes too.
 	case request.Query.Kind == command.QueryFindSnapshot:
 		return p.findSnapshot(w, request.Query.Snapshot.GetTime())
@@ -125,51 +101,19 @@ func (p *Partition) startSnapshotRead(w waiter, request *command.Request) comman
 	if requireBothSites && (!p.isSnapshotInBothSites(r, query.Snapshot.Epoch) || r.mayLackPrimaryCopy()) {
 		return command.CodeSnapshotUnavailable // Another replica may serve it.
 	}
-	read := &snapshotRead{waiter: w}
-	p.snapshots.reads = append(p.snapshots.reads, read)
 	shard := request.Shard
-	start := func() { p.runSnapshotRead(read, shard, &query, requireBothSites) }
-	if query.Kind == command.QueryGet {
-		p.snapshots.gets.waiting = append(p.snapshots.gets.waiting, start)
-		p.snapshots.gets.startGets()
-	} else {
-		p.snapshots.scans.waiting = append(p.snapshots.scans.waiting, start)
-	}
-	return command.CodeOK
-}
-
-func (p *Partition) runSnapshotRead(read *snapshotRead, shard base.ShardID, query *command.Query, requireBothSites bool) {
-	use := func(view *kv.Image) (err error) {
-		read.page, err = view.QueryAt(query.Snapshot.Epoch, query)
-		return errors.Join(err, view.Close())
-	}
-	finish := func(code command.Code) {
-		if query.Kind == command.QueryGet {
-			p.snapshots.gets.runningCount--
-		} else {
-			pageSize := 0
-			for _, item := range read.page.Items {
-				pageSize += len(item.Key) + len(item.Value)
-			}
-			p.snapshots.scans.finishScan(p.environment.GetInstant(), pageSize)
-		}
-		index := slices.Index(p.snapshots.reads, read)
-		p.snapshots.reads = slices.Delete(p.snapshots.reads, index, index+1)
+	p.snapshots.reads.AddRead(shard, &query, w.deadline, func(code command.Code, page command.Page) {
 		response := p.makeSnapshotResponse(code, shard, *query.Snapshot)
 		if code == command.CodeOK {
-			p.statistics.readCount++
-			response.Page, response.BothSites = read.page, requireBothSites
+			p.traffic.ReadCount++
+			response.Page, response.BothSites = page, requireBothSites
 		}
 		if code == command.CodeOK && p.isBarrierHeld() && !p.isInSecondarySite() {
-			p.respondWithState(&read.waiter, response, 0) // An entry of the snapshot may have committed in one site.
+			p.respondWithState(&w, response, 0) // An entry of the snapshot may have committed in one site.
 		}
-		p.respond(&read.waiter, response)
-	}
-	if read.responder == nil || read.deadline <= p.now {
-		finish(command.CodeTimeout)
-		return
-	}
-	p.ReadAtSnapshot(shard, *query.Snapshot, use, finish)
+		p.respond(&w, response)
+	})
+	return command.CodeOK
 }
 
 // ReadAtSnapshot calls use on a worker with a view of shard that has every entry of snapshot, and the history back to it.
@@ -183,7 +127,7 @@ func (p *Partition) ReadAtSnapshot(shard base.ShardID, snapshot base.Snapshot, u
 	}
 	requiredIndex, code := r.group.GetAppliedMeta().Index, command.CodeOK
 	work := func() (err error) {
-		code, err = classifySnapshotError(useView(p.store, shard, snapshot.Epoch, requiredIndex, use))
+		code, err = snapshotread.UseView(p.store, shard, snapshot.Epoch, requiredIndex, use)
 		return err
 	}
 	submit := func() {
@@ -254,45 +198,9 @@ func (r *replica) applyThroughSnapshot(epoch base.Epoch) bool {
 	return machine.HasApplied(&r.epochs, epoch)
 }
 
-// useView repeats the checks on the view itself, because the shard may have been replaced since they were made.
-func useView(store *kv.Store, shard base.ShardID, epoch base.Epoch, requiredIndex base.LogIndex, use func(*kv.Image) error) error {
-	view, err := store.OpenView(shard)
-	if err != nil {
-		return err
-	}
-	switch state := view.GetState(); {
-	case state.Applied.Index < requiredIndex || state.Applied.IsLogOnly:
-		return errors.Join(kv.ErrShardNotFound, view.Close())
-	case epoch <= state.RecoveredEpoch || epoch < state.HistoryStart:
-		return errors.Join(kv.ErrHistoryExpired, view.Close())
-	case view.IsLockedAt(epoch):
-		return errors.Join(kv.ErrShardLocked, view.Close())
-	default:
-		return use(view)
-	}
-}
-
-// classifySnapshotError returns err only if it is not confined to one replica.
-func classifySnapshotError(err error) (command.Code, error) {
-	switch {
-	case errors.Is(err, kv.ErrHistoryExpired):
-		return command.CodeSnapshotExpired, nil
-	case errors.Is(err, kv.ErrShardNotFound) || errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrShardLocked):
-		return command.CodeSnapshotUnavailable, nil
-	default:
-		return command.CodeOK, err
-	}
-}
-
 func (p *Partition) expireSnapshotRequests() {
-	s, isDiskStalled := &p.snapshots, p.IsDiskStalled()
-	for _, read := range s.reads {
-		if read.deadline <= p.now {
-			p.respond(&read.waiter, p.makeResponse(command.CodeTimeout))
-		} else if isDiskStalled { // The client tries another replica.
-			p.respond(&read.waiter, p.makeResponse(command.CodeSnapshotUnavailable))
-		}
-	}
+	s := &p.snapshots
+	s.reads.ExpireReads(p.now, p.IsDiskStalled())
 	s.creations = slices.DeleteFunc(s.creations, func(creation snapshotCreation) bool {
 		// The client retries. It then finds a new coordinator, or knows the cause when its own deadline passes.
 		if p.now >= min(creation.deadline, creation.acceptedAt.Add(timing.SnapshotInterval)) {

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/snapshotread"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 )
@@ -24,11 +25,8 @@ type snapshotState struct {
 	heldResponses []heldResponse
 	// creations are the requests that wait for a round.
 	creations []snapshotCreation
-	// reads are the queries of snapshots that have not finished.
-	reads []*snapshotRead
-	gets  getQueue
-	scans scanPacer
-	floor floorState
+	reads     *snapshotread.Queue
+	floor     floorState
 	// isSnapshotOnly is the last argument of SetSnapshotOnly.
 	isSnapshotOnly bool
 }
@@ -95,8 +93,7 @@ func (p *Partition) AdvanceSnapshots() env.Instant {
 	if p.isSnapshotCoordinator() && !p.isBarrierHeld() {
 		shardCount = len(p.topology.Layouts)
 	}
-	p.snapshots.gets.startGets()
-	scanDeadline := p.snapshots.scans.startScans(p.now, p.scheduler.IsLoaded())
+	scanDeadline := p.snapshots.reads.StartReads(p.now)
 	return min(barrierDeadline, scanDeadline, p.snapshots.machine.Advance(p.now, shardCount))
 }
 
@@ -268,7 +265,7 @@ func (h epochHost) IterateLeaders(yield func(*epoch.Replica) bool) {
 // FindReplica implements epoch.Host.
 func (h epochHost) FindReplica(shard base.ShardID) *epoch.Replica {
 	r := h.findReplica(shard)
-	if r == nil || r.hasConflict || r.detached != nil || r.comparison != nil && !r.isExemptFromComparison(r.group.GetTerm()) {
+	if r == nil || r.hasConflict || r.detached != nil || r.comparison != nil && !r.comparison.IsExempt(r.group.GetTerm()) {
 		return nil
 	}
 	return &r.epochs

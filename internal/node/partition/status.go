@@ -7,48 +7,19 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// shardStatus is a property of a led shard that the partition counts.
-type shardStatus uint8
-
-const (
-	statusServing shardStatus = iota
-	statusBlocked
-	statusLagging
-	statusUnsettled
-	statusUnderReplicated
-	statusUnprotected
-	statusUnconfirmed
-	statusThirdVoter
-	// statusPulled is set outside sync mode while a member in the other site is catching up.
-	statusPulled
-	// statusSingleDisk is set while the leader acknowledges writes that only its own disk holds.
-	statusSingleDisk
-	// statusBacklogged is the result isOverdue of measureLinkBacklog.
-	statusBacklogged
-	statusCount
-)
-
-type statusSet uint16
-
-func (s statusSet) has(status shardStatus) bool { return s&(1<<status) != 0 }
-
 // setStatus keeps the node's counters equal to the sum over its leaders, so a report reads no shard.
-func (r *replica) setStatus(status shardStatus, value bool) {
-	if r.leadership.status.has(status) == value {
+func (r *replica) setStatus(status shardstatus.Status, value bool) {
+	if r.leadership.status.Has(status) == value {
 		return
 	}
 	r.leadership.status ^= 1 << status
 	r.partition.runSerially(r.shard, func() {
-		r.partition.statistics.statusVersion++
-		if value {
-			r.partition.statusCounts[status]++
-		} else {
-			r.partition.statusCounts[status]--
-		}
-		if status == statusSingleDisk {
+		r.partition.statuses.CountChange(status, value)
+		if status == shardstatus.SingleDisk {
 			r.partition.updateSingleDiskAlarm()
 		}
 	})
@@ -69,19 +40,19 @@ func (r *replica) updateStatus() (isWaiting bool) {
 		l.waitingIndex, l.waitingSince = majority, now
 	}
 	isServing := hasQuorum && r.group.HasCommittedInTerm() && !r.group.IsLogOnly() && !r.leadership.removal.IsLocked()
-	r.setStatus(statusServing, isServing)
-	r.setStatus(statusUnderReplicated, isServing && r.isUnderReplicated())
-	r.setStatus(statusUnprotected, isServing && !r.isProtected())
-	r.setStatus(statusSingleDisk, l.status.has(statusUnprotected) && r.commitsAlone())
-	r.setStatus(statusUnconfirmed, isServing && !r.reachesCopyInEachSite())
-	r.setStatus(statusBlocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))
-	r.setStatus(statusLagging, r.explainLag() != "")
-	r.setStatus(statusPulled, r.GetStateID().GetMode() != base.ModeSync && r.hasPullingRemoteMember())
+	r.setStatus(shardstatus.Serving, isServing)
+	r.setStatus(shardstatus.UnderReplicated, isServing && r.isUnderReplicated())
+	r.setStatus(shardstatus.Unprotected, isServing && !r.isProtected())
+	r.setStatus(shardstatus.SingleDisk, l.status.Has(shardstatus.Unprotected) && r.commitsAlone())
+	r.setStatus(shardstatus.Unconfirmed, isServing && !r.reachesCopyInEachSite())
+	r.setStatus(shardstatus.Blocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))
+	r.setStatus(shardstatus.Lagging, r.explainLag() != "")
+	r.setStatus(shardstatus.Pulled, r.GetStateID().GetMode() != base.ModeSync && r.hasPullingRemoteMember())
 	backlogSize, isOverdue := r.measureLinkBacklog()
-	r.setStatus(statusBacklogged, isOverdue)
-	lag := shardLag{backlogSize: backlogSize, isLagging: l.status.has(statusLagging)}
+	r.setStatus(shardstatus.Backlogged, isOverdue)
+	lag := shardstatus.Lag{BacklogSize: backlogSize, IsLagging: l.status.Has(shardstatus.Lagging)}
 	if isServing { // Otherwise a successor reports the lag, or the shard is unavailable and its lag unknown.
-		lag.entryCount = r.getLagEntryCount()
+		lag.EntryCount = r.getLagEntryCount()
 	}
 	r.setLag(lag)
 	return isWaiting
@@ -129,11 +100,11 @@ func (r *replica) isBlocked(wait time.Duration) bool {
 
 // measureBlockedWait returns the longest time that a blocked shard has waited for the other site, or zero.
 func (p *Partition) measureBlockedWait() (wait time.Duration) {
-	if p.statusCounts[statusBlocked] == 0 {
+	if p.statuses.GetCount(shardstatus.Blocked) == 0 {
 		return 0
 	}
 	for _, r := range p.serial.watched {
-		if r.leadership != nil && r.leadership.status.has(statusBlocked) {
+		if r.leadership != nil && r.leadership.status.Has(shardstatus.Blocked) {
 			wait = max(wait, p.now.Sub(r.leadership.waitingSince))
 		}
 	}

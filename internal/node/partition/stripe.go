@@ -51,7 +51,7 @@ type stripeOutput struct {
 	acceptedSizes []int
 	// exemptSize is the sum of their pendingWrite.exemptSize.
 	exemptSize int
-	// laggingWriteSize is the increment of statistics.laggingWriteSize.
+	// laggingWriteSize is the increment of traffic.LaggingWriteSize.
 	laggingWriteSize uint64
 	// unflushed lists the dirty replicas that only the serial stripe may flush.
 	unflushed []*replica
@@ -127,7 +127,7 @@ func (p *Partition) mergeStripes(stripes []*stripe) {
 		drainItems(&s.output.committed, p.queueCommittedEntries)
 		drainItems(&s.output.acceptedSizes, func(size *int) { p.load.AcceptRequest(*size) })
 		p.load.AddExemptSize(s.output.exemptSize)
-		p.statistics.laggingWriteSize += s.output.laggingWriteSize
+		p.traffic.LaggingWriteSize += s.output.laggingWriteSize
 		s.output.exemptSize, s.output.laggingWriteSize = 0, 0
 		moveItems(&p.serial.dirty, &s.output.unflushed)
 		moveItems(&p.serial.watched, &s.watched)

@@ -66,8 +66,7 @@ func (s *successor) makeView(predecessor base.ReplicaID) catchup.ReplicaView {
 func (s *successor) createReplica(predecessor *replica, sourceTerm base.Term, image *raft.ImageMeta) {
 	state := raft.InitialState{HardState: raft.HardState{Term: max(s.term, sourceTerm)}, Applied: *image}
 	r := predecessor.partition.installReplica(predecessor.shard, s.id, state, func(*raft.Group) {})
-	r.startComparison()
-	r.comparison.isCreated = true
+	r.startComparison(true)
 	// The leader would repeat this message only after several retries.
 	r.step(&raft.Message{Type: raft.MessageCatchUp, From: s.leader, To: s.id, Term: s.term, Commit: s.leaderCommit})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -38,7 +39,7 @@ func (r *replica) trackBareMajority() bool {
 	l, now := r.leadership, r.partition.now
 	// A leader that is elected as the link fails serves only from the mode switch on, and that time counts too.
 	// A third voter does not remedy a missing connection between two followers.
-	isUnprotected := (l.status.has(statusUnprotected) || !l.status.has(statusServing)) && !r.hasRedundantVoters()
+	isUnprotected := (l.status.Has(shardstatus.Unprotected) || !l.status.Has(shardstatus.Serving)) && !r.hasRedundantVoters()
 	if !isUnprotected {
 		l.unprotectedAt = 0
 	} else if l.unprotectedAt == 0 {

@@ -42,7 +42,7 @@ func (p *Partition) ProposeVerification(verification *Verification) {
 	for _, shard := range verification.pendingShards {
 		// A refusal leaves the shard to its leader, or to the caller's next round.
 		r := p.findReplica(shard)
-		if r != nil && p.isServing && r.group.ProposeVerification(verification.Token, p.topology.ClusterVersion) == nil {
+		if r != nil && p.isServing && r.group.ProposeVerification(verification.Token) == nil {
 			r.markDirty()
 		}
 	}

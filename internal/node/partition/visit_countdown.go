@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 )
 
 // A routine leader is one whose last visit found nothing outstanding, and protected, in sync mode or in async
@@ -23,14 +24,14 @@ func (r *replica) updateRoutine(hasTimers bool) {
 }
 
 // absentMemberStatuses result from an unreachable member if no retry is needed. Its return causes a visit.
-const absentMemberStatuses statusSet = 1<<statusUnderReplicated | 1<<statusUnsettled | 1<<statusThirdVoter
+const absentMemberStatuses shardstatus.Set = 1<<shardstatus.UnderReplicated | 1<<shardstatus.Unsettled | 1<<shardstatus.ThirdVoter
 
 func (r *replica) hasRoutineStatus() bool {
 	l, mode := r.leadership, r.GetStateID().GetMode()
 	if mode == base.ModeAsync {
-		return l.status.has(statusUnconfirmed) && l.status.has(statusLagging) && !l.status.has(statusUnprotected) && !r.reachesRemoteMember()
+		return l.status.Has(shardstatus.Unconfirmed) && l.status.Has(shardstatus.Lagging) && !l.status.Has(shardstatus.Unprotected) && !r.reachesRemoteMember()
 	}
-	return mode == base.ModeSync && l.status&^absentMemberStatuses == 1<<statusServing && l.lag == shardLag{}
+	return mode == base.ModeSync && l.status&^absentMemberStatuses == 1<<shardstatus.Serving && l.lag == shardstatus.Lag{}
 }
 
 // markWriteProgress is markDirty for a new write or an acknowledgment.
@@ -45,9 +46,9 @@ func (r *replica) updateCountdown() {
 	if !l.isRoutine {
 		return
 	}
-	r.setCountdown(len(l.writes) > 0 || r.group.NeedsRetry() || l.status != 1<<statusServing && r.hasCopiedMember())
-	if l.lag.isLagging {
-		r.setLag(shardLag{entryCount: r.getLagEntryCount(), isLagging: true})
+	r.setCountdown(len(l.writes) > 0 || r.group.NeedsRetry() || l.status != 1<<shardstatus.Serving && r.hasCopiedMember())
+	if l.lag.IsLagging {
+		r.setLag(shardstatus.Lag{EntryCount: r.getLagEntryCount(), IsLagging: true})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/shardstatus"
 )
 
 // runByMillisecond is runFor with steps that are shorter than lazyDelay.
@@ -46,7 +47,7 @@ func startUnacknowledgedWrite(t *testing.T) *testCluster {
 func TestCountdownDelaysNoBlockedReport(t *testing.T) {
 	c := startUnacknowledgedWrite(t)
 	c.runByMillisecond(timing.BlockedAfter)
-	require.Equal(t, 1, c.leader.statusCounts[statusBlocked])
+	require.Equal(t, 1, c.leader.statuses.GetCount(shardstatus.Blocked))
 	c.secondary.isDisconnected = false
 	c.runFor(time.Second)
 	require.Equal(t, command.CodeOK, c.takeResponse().Code)

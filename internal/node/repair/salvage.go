@@ -89,7 +89,7 @@ func (m *Manager) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (raft
 	if d.group.GetConfig().NeedsPartner() {
 		d.replica.FailWrites() // Their entries are about to commit on this disk alone.
 	}
-	err := d.group.ProposeSalvage(data, m.host.GetClusterVersion())
+	err := d.group.ProposeSalvage(data)
 	return d.group.GetLastID(), err
 }
 

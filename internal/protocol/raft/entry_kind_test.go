@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 func decodeSingleEntry(t *testing.T, encoded []byte) Entry {
@@ -17,26 +16,17 @@ func decodeSingleEntry(t *testing.T, encoded []byte) Entry {
 	return entries[0]
 }
 
-func TestEntryEncodingFollowsClusterVersion(t *testing.T) {
-	const token = 0x7474747474747474
+func TestEntryKindsDecodeInEachEncoding(t *testing.T) {
 	for _, test := range []struct {
-		clusterVersion    version.Version
 		kind, encodedKind EntryKind
 		data, encodedData string
 	}{
-		{version.Negotiated, EntryVerification, EntryNoop, "tttttttt", "tttttttt"},
-		{version.Negotiated, EntrySalvage, EntryNoop, "loss", "salvage planloss"},
-		{version.V3, EntryVerification, EntryVerification, "tttttttt", "tttttttt"},
-		{version.V3, EntrySalvage, EntrySalvage, "loss", "loss"},
+		{EntryVerification, EntryNoop, "tttttttt", "tttttttt"},
+		{EntrySalvage, EntryNoop, "loss", "salvage planloss"},
+		{EntryVerification, EntryVerification, "tttttttt", "tttttttt"},
+		{EntrySalvage, EntrySalvage, "loss", "loss"},
 	} {
-		group := &Group{role: RoleLeader, leadership: &leadership{}}
-		if test.kind == EntrySalvage {
-			require.NoError(t, group.ProposeSalvage([]byte(test.data), test.clusterVersion))
-		} else {
-			require.NoError(t, group.ProposeVerification(token, test.clusterVersion))
-		}
 		expected := AppendEntries(nil, []Entry{{Index: 1, Kind: test.encodedKind, Data: []byte(test.encodedData)}})
-		require.Equal(t, expected, AppendEntries(nil, group.log.entries))
 		decoded := decodeSingleEntry(t, expected)
 		require.Equal(t, test.kind, decoded.Kind)
 		require.Equal(t, test.data, string(decoded.Data))

@@ -5,7 +5,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // leadership is the state that exists only while the replica leads.
@@ -126,22 +125,21 @@ func (g *Group) ProposeWithExactTime(data []byte, time uint32) (base.LogIndex, e
 	return index, err
 }
 
-// ProposeVerification appends an EntryVerification in the encoding of clusterVersion.
-func (g *Group) ProposeVerification(token uint64, clusterVersion version.Version) error {
-	return g.proposeTypedEntry(EntryVerification, codec.AppendUint64(nil, token), clusterVersion)
+// ProposeVerification appends an EntryVerification.
+func (g *Group) ProposeVerification(token uint64) error {
+	return g.proposeTypedEntry(EntryVerification, codec.AppendUint64(nil, token))
 }
 
-// ProposeSalvage appends an EntrySalvage in the encoding of clusterVersion.
-func (g *Group) ProposeSalvage(plan []byte, clusterVersion version.Version) error {
-	return g.proposeTypedEntry(EntrySalvage, plan, clusterVersion)
+// ProposeSalvage appends an EntrySalvage.
+func (g *Group) ProposeSalvage(plan []byte) error {
+	return g.proposeTypedEntry(EntrySalvage, plan)
 }
 
-func (g *Group) proposeTypedEntry(kind EntryKind, data []byte, clusterVersion version.Version) error {
+func (g *Group) proposeTypedEntry(kind EntryKind, data []byte) error {
 	if err := g.checkProposal(); err != nil {
 		return err
 	}
-	index := g.appendEntry(kind, 0, data)
-	g.log.getRange(index-1, index)[0].hasLegacyEncoding = clusterVersion < version.V3
+	g.appendEntry(kind, 0, data)
 	return nil
 }
 

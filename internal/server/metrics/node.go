@@ -12,7 +12,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/traffic"
 	"github.com/puvela/twinkv/internal/server/hotspot"
 )
 
@@ -98,7 +98,7 @@ func emitNodeTraffic(output emitter, measurements *node.Measurements) {
 	output.emitCounter("cross_site_sent_bytes_total", "Foreground replication traffic and heartbeats sent to the other site.", report.CrossSiteForegroundBytes)
 	output.emitCounter("catch_up_received_bytes_total", "Catch-up traffic received from the other site.", uint64(report.CatchUp.ReceivedBytes))
 	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
-	for index, bound := range partition.WriteLatencyBounds {
+	for index, bound := range traffic.WriteLatencyBounds {
 		cumulativeCount += measurements.WriteLatency.Counts[index]
 		buckets[bound.Seconds()] = cumulativeCount
 	}

@@ -1,6 +1,7 @@
-package partition
+package snapshotread
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
@@ -12,6 +13,14 @@ var scanRates = maintenance.Rates{
 	Min: maintenance.ProcessorRate / 32, Loaded: maintenance.ProcessorRate / 8, Idle: env.ScanQueueCount * maintenance.ProcessorRate,
 }
 
+const (
+	// A batch of scans has at most maxBatchScanCount scans, which return about maxBatchSize bytes.
+	maxBatchScanCount = 128
+	maxBatchSize      = 256 << 10
+	// largeBatchSize is the size from which the cost of a batch depends on its data.
+	largeBatchSize = 64 << 10
+)
+
 // maxChargedScanDuration bounds the cost of one batch of scans. A longer one has mostly waited, for the disk or a processor.
 const maxChargedScanDuration = 6 * time.Millisecond
 
@@ -20,9 +29,9 @@ func computeScanCost(duration time.Duration) int {
 	return int(min(duration, maxChargedScanDuration).Seconds() * float64(maintenance.ProcessorRate))
 }
 
-// scanPacer starts the scans of snapshots. On a loaded node each batch of about maxTaskReadSize bytes is one step of
+// scanQueue starts the scans of snapshots. On a loaded node each batch of about maxBatchSize bytes is one step of
 // background work.
-type scanPacer struct {
+type scanQueue struct {
 	pacer *maintenance.Pacer
 	// waiting has the function that starts each scan. The scan then calls finishScan.
 	waiting []func()
@@ -35,7 +44,7 @@ type scanPacer struct {
 }
 
 // startScans returns when it must be called again, unless a scan arrives or finishes first.
-func (s *scanPacer) startScans(now env.Instant, isLoaded bool) env.Instant {
+func (s *scanQueue) startScans(now env.Instant, isLoaded bool) env.Instant {
 	for len(s.waiting) > 0 { // A refused scan finishes at once.
 		count := len(s.waiting)
 		if isLoaded {
@@ -54,19 +63,19 @@ func (s *scanPacer) startScans(now env.Instant, isLoaded bool) env.Instant {
 		for _, start := range s.waiting[:count] {
 			start()
 		}
-		s.waiting = dropFront(s.waiting, count)
+		s.waiting = slices.Delete(s.waiting, 0, count)
 	}
 	return env.Never
 }
 
-func (s *scanPacer) finishScan(now env.Instant, pageSize int) {
+func (s *scanQueue) finishScan(now env.Instant, pageSize int) {
 	s.runningCount, s.size = s.runningCount-1, s.size+pageSize
 	if s.runningCount > 0 {
 		return
 	}
 	// Only doubling bounds the batch that follows empty pages.
-	s.nextCount = min(s.startedCount*maxTaskReadSize/max(s.size, 1), 2*s.startedCount, maxTaskReadCount)
-	if s.size >= largePageSize {
+	s.nextCount = min(s.startedCount*maxBatchSize/max(s.size, 1), 2*s.startedCount, maxBatchScanCount)
+	if s.size >= largeBatchSize {
 		s.pacer.ChargeCost(now, computeScanCost(now.Sub(s.startedAt)))
 	}
 }

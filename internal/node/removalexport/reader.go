@@ -1,4 +1,6 @@
-package partition
+// Package removalexport reads, in pages, the writes that a consistent promotion would remove from a node's fenced replicas.
+// It changes no replica.
+package removalexport
 
 import (
 	"cmp"
@@ -21,6 +23,30 @@ const (
 	removalSessionTimeout  = time.Minute
 )
 
+// Host is the partition of a Reader.
+type Host interface {
+	// CallAfterApply calls done once all committed entries that are queued by now are applied.
+	CallAfterApply(done func())
+	// HasReplica reports whether the node has a replica of shard, and its store is store.
+	HasReplica(shard base.ShardID, store base.StoreID) bool
+	// ListUnappliedEntries returns the entries that follow the applied state of shard, committed or not.
+	ListUnappliedEntries(shard base.ShardID) []raft.Entry
+	IsDamaged(shard base.ShardID) bool
+}
+
+// Reader has the sessions that wait for the request for their next page.
+type Reader struct {
+	host        Host
+	environment env.Environment
+	store       *kv.Store
+	sessions    []*removalSession
+}
+
+// NewReader returns the reader for the replicas of host, whose applied state is in store.
+func NewReader(host Host, environment env.Environment, store *kv.Store) *Reader {
+	return &Reader{host: host, environment: environment, store: store}
+}
+
 // removalSession reads the writes that a promotion would remove from one fenced replica, a page for each request.
 type removalSession struct {
 	shard       base.ShardID
@@ -35,16 +61,16 @@ type removalSession struct {
 }
 
 // ReadChanges implements that method of failover.Host.
-func (p *Partition) ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error)) {
+func (r *Reader) ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error)) {
 	if size := request.GetPageSize(); size == 0 || size > failover.MaxRemovalPageSize {
 		done(nil, fmt.Errorf("page size=%d, expected 1 to %d; the command may be older than the node", size, failover.MaxRemovalPageSize))
 		return
 	}
-	p.callAfterApply(func() {
+	r.host.CallAfterApply(func() {
 		var sessions []*removalSession
 		for _, cursor := range request.Cursors {
-			if r := p.findReplica(base.ShardID(cursor.Shard)); r != nil && base.StoreID(cursor.Store) == p.identity.Store {
-				session, err := r.takeRemovalSession(cursor)
+			if r.host.HasReplica(base.ShardID(cursor.Shard), base.StoreID(cursor.Store)) {
+				session, err := r.takeSession(cursor)
 				if err != nil {
 					done(nil, err)
 					return
@@ -54,14 +80,12 @@ func (p *Partition) ReadChanges(request *failoverpb.ReadChanges, done func([]*fa
 		}
 		var pages []*failoverpb.ChangePage
 		var err error
-		env.SubmitFunc(p.environment, env.QueueHistory, func() { pages, err = readChangePages(p.store, request, sessions) }, func() {
+		env.SubmitFunc(r.environment, env.QueueHistory, func() { pages, err = readChangePages(r.store, request, sessions) }, func() {
 			for index, page := range pages {
 				session := sessions[index]
-				if r := p.findReplica(session.shard); r != nil {
-					page.Damaged = r.damage != nil
-				}
+				page.Damaged = r.host.IsDamaged(session.shard)
 				if page.HasMore && len(request.Cursors) == 1 {
-					p.keepRemovalSession(session)
+					r.keepSession(session)
 				}
 			}
 			done(pages, err)
@@ -69,32 +93,31 @@ func (p *Partition) ReadChanges(request *failoverpb.ReadChanges, done func([]*fa
 	})
 }
 
-func (r *replica) takeRemovalSession(cursor *failoverpb.ChangeCursor) (*removalSession, error) {
-	p := r.partition
-	session := &removalSession{shard: r.shard, epoch: base.Epoch(cursor.Epoch), lastVersion: base.Version(cursor.LastVersion)}
+func (r *Reader) takeSession(cursor *failoverpb.ChangeCursor) (*removalSession, error) {
+	session := &removalSession{shard: base.ShardID(cursor.Shard), epoch: base.Epoch(cursor.Epoch), lastVersion: base.Version(cursor.LastVersion)}
 	if cursor.PageIndex == 0 {
-		state, _ := p.store.GetShardState(r.shard)
-		session.unapplied = r.listUnappliedEntries(&state)
+		session.unapplied = r.host.ListUnappliedEntries(session.shard)
 		return session, nil
 	}
-	for index, kept := range p.removalSessions {
-		if kept.shard == r.shard && kept.epoch == session.epoch && kept.pageIndex == cursor.PageIndex {
-			p.removalSessions = slices.Delete(p.removalSessions, index, index+1)
+	for index, kept := range r.sessions {
+		if kept.shard == session.shard && kept.epoch == session.epoch && kept.pageIndex == cursor.PageIndex {
+			r.sessions = slices.Delete(r.sessions, index, index+1)
 			return kept, nil
 		}
 	}
-	return nil, fmt.Errorf("no read of shard=%d is at page index=%d", r.shard, cursor.PageIndex)
+	return nil, fmt.Errorf("no read of shard=%d is at page index=%d", session.shard, cursor.PageIndex)
 }
 
-func (p *Partition) keepRemovalSession(session *removalSession) {
-	session.usedAt = p.environment.GetInstant()
-	p.removalSessions = append(p.removalSessions, session)
-	p.removalSessions = slices.Delete(p.removalSessions, 0, max(len(p.removalSessions)-maxRemovalSessionCount, 0))
+func (r *Reader) keepSession(session *removalSession) {
+	session.usedAt = r.environment.GetInstant()
+	r.sessions = append(r.sessions, session)
+	r.sessions = slices.Delete(r.sessions, 0, max(len(r.sessions)-maxRemovalSessionCount, 0))
 }
 
-func (p *Partition) expireRemovalSessions() {
-	p.removalSessions = slices.DeleteFunc(p.removalSessions, func(session *removalSession) bool {
-		return p.now.Sub(session.usedAt) > removalSessionTimeout
+// ExpireSessions ends the sessions that have had no request for removalSessionTimeout.
+func (r *Reader) ExpireSessions(now env.Instant) {
+	r.sessions = slices.DeleteFunc(r.sessions, func(session *removalSession) bool {
+		return now.Sub(session.usedAt) > removalSessionTimeout
 	})
 }
 

@@ -1,4 +1,4 @@
-package partition
+package snapshotread
 
 import (
 	"testing"
@@ -16,14 +16,14 @@ func TestOnlyLargeScansUnderLoadArePaced(t *testing.T) {
 		isLoaded                 bool
 		pageSize, expectedFactor int
 	}{
-		{false, largePageSize, 1}, {true, 100, 1}, {true, largePageSize / 4, 8},
-		{true, 4 * maxTaskReadSize, 8},
+		{false, largeBatchSize, 1}, {true, 100, 1}, {true, largeBatchSize / 4, 8},
+		{true, 4 * maxBatchSize, 8},
 	} {
 		var scheduler maintenance.Scheduler
 		if scheduler.RunTick(1, 0, true); test.isLoaded {
 			scheduler.RunTick(env.Instant(time.Second), 1<<20, true)
 		}
-		pacer := scanPacer{pacer: scheduler.NewPacer(scanRates)}
+		pacer := scanQueue{pacer: scheduler.NewPacer(scanRates)}
 		var now env.Instant
 		startedCount := 0
 		for range scanCount {

@@ -1,0 +1,201 @@
+// Package keyexpiry proposes the removal of expired keys.
+//
+// A node passes over the shards that it leads, and reads from memory whether one needs an expiry step. A step lists the
+// due keys on the shard's apply queue, and then proposes expiration commands. Without a due key, its command only
+// records the time that has passed, which a restarted node could not count otherwise.
+//
+// The pass also notes when each follower has applied the last such record. As the next leader, it counts from then.
+package keyexpiry
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	// A pass takes minExpiryPassTickCount ticks. It slows down to at most maxExpiryPassTickCount if more than
+	// minExpiryStepsPerTick shards need a step, so that each command removes more keys.
+	minExpiryPassTickCount = int(time.Second / timing.TickInterval)
+	maxExpiryPassTickCount = 10 * minExpiryPassTickCount
+	minExpiryStepsPerTick  = 5
+
+	// A step removes up to twice the keys that have got a deadline since the last pass, so that it outruns any load. A
+	// backlog also gets minExpiryStepKeyCount keys, and a share of a credit that grows with each tick.
+	minExpiryStepKeyCount = 16
+	maxExpiryStepKeyCount = 1 << 17
+	expiryCreditPerTick   = 500
+	maxExpiryCredit       = expiryCreditPerTick * minExpiryPassTickCount
+	// maxExpirationKeyCount bounds the keys of one command.
+	maxExpirationKeyCount = 256
+
+	// The time between two stamped entries is at most that until the shard's next deadline divided by stampIntervalDivisor,
+	// within these bounds. Without a deadline, the time since the last one takes its role.
+	// A restart of all voters delays the shard's deadlines by up to that time.
+	minStampInterval     = 5 * time.Second
+	maxStampInterval     = 5 * time.Minute
+	stampIntervalDivisor = 4
+)
+
+// Host is the partition of a Driver.
+type Host interface {
+	// CountShards returns one more than the highest shard of which the node has had a replica, and the number of led shards.
+	CountShards() (shardCount, leaderCount int)
+	// FindReplica returns nil if the node has no replica of shard.
+	FindReplica(shard base.ShardID) Replica
+	GetSettings() *topology.Settings
+	GetInstant() env.Instant
+	// GetMonotonicReading returns a command.Stamp.Monotonic.
+	GetMonotonicReading() int64
+	// ReadProposalStamp must precede a group of proposals.
+	ReadProposalStamp() command.Stamp
+}
+
+// Replica is one replica of a Host.
+type Replica interface {
+	GetShard() base.ShardID
+	GetGroup() *raft.Group
+	// GetLeadership returns nil unless the replica leads. Each term has its own value.
+	GetLeadership() *Leadership
+	CanProposeExpiration() bool
+	// ProposeCommand appends data, and schedules its replication.
+	ProposeCommand(data []byte) (base.LogIndex, error)
+	// AddApplyBarrier runs work on the replica's apply queue, and then finish on the partition's thread.
+	AddApplyBarrier(work func() error, finish func())
+}
+
+// Leadership is the state of a Driver for one term of one shard. It starts as the zero value.
+type Leadership struct {
+	// A step lasts while isListingDueKeys is set, and then until expirationIndex is applied.
+	expirationIndex  base.LogIndex
+	isListingDueKeys bool
+	isClockStarted   bool
+}
+
+// Driver paces the expiry steps of a node.
+type Driver struct {
+	host  Host
+	store *kv.Store
+	// lastShard is the position of the pass.
+	lastShard   int
+	credit      int
+	pausedUntil env.Instant
+}
+
+// NewDriver returns the driver for the replicas of host, whose applied state is in store.
+func NewDriver(host Host, store *kv.Store) *Driver { return &Driver{host: host, store: store} }
+
+// PauseExpiry keeps the node from proposing the removal of expired keys for duration.
+func (d *Driver) PauseExpiry(duration time.Duration) {
+	d.pausedUntil = d.host.GetInstant().Add(duration)
+}
+
+// isPaused includes held writes, because a reconcile then relies on unchanged keys.
+func (d *Driver) isPaused() bool {
+	return d.host.GetSettings().WritesHeld || d.host.GetInstant() < d.pausedUntil
+}
+
+// RunTick advances the pass.
+func (d *Driver) RunTick() {
+	shardCount, leaderCount := d.host.CountShards()
+	d.credit = min(d.credit+expiryCreditPerTick, maxExpiryCredit)
+	stepCount := max(minExpiryStepsPerTick, leaderCount/maxExpiryPassTickCount+1)
+	for count := 0; stepCount > 0 && count*minExpiryPassTickCount < shardCount; count++ {
+		// With fewer shards than ticks, the remaining ticks of the pass find no replica.
+		d.lastShard = (d.lastShard + 1) % max(shardCount, minExpiryPassTickCount)
+		switch r := d.host.FindReplica(base.ShardID(d.lastShard)); {
+		case r == nil:
+		case r.GetLeadership() == nil:
+			d.store.PollExpiry(r.GetShard(), 0, d.host.GetMonotonicReading())
+		case d.maybeStartStep(r):
+			stepCount--
+		}
+	}
+}
+
+func (d *Driver) maybeStartStep(r Replica) (isStarted bool) {
+	l := r.GetLeadership()
+	if l.isListingDueKeys || r.GetGroup().GetAppliedMeta().Index < l.expirationIndex {
+		return false
+	}
+	schedule, hasDeadline := d.store.PollExpiry(r.GetShard(), r.GetGroup().GetTerm(), d.host.GetMonotonicReading())
+	remainingTime := schedule.EarliestDeadline - schedule.Now
+	// A revert can bring back a value that has left the index, for the rest of its ttl. So the stamps continue.
+	isRevertible := schedule.HasRevertibleDeadline && schedule.EmptyIndexTime < d.host.GetSettings().HistoryRetention.Milliseconds()
+	stampInterval := remainingTime / stampIntervalDivisor
+	if !hasDeadline {
+		stampInterval = schedule.EmptyIndexTime / stampIntervalDivisor
+	}
+	stampInterval = min(max(stampInterval, minStampInterval.Milliseconds()), maxStampInterval.Milliseconds())
+	if schedule.HasLostRequests {
+		stampInterval = minStampInterval.Milliseconds()
+	}
+	needsClock := isRevertible || schedule.HasLostRequests
+	needsStamp, isDue := schedule.UncountedTime >= stampInterval, remainingTime <= 0 && !d.isPaused()
+	if !hasDeadline && !needsClock || !needsStamp && !isDue || !r.CanProposeExpiration() {
+		return false
+	}
+	freeCount, creditCount := min(minExpiryStepKeyCount+2*schedule.AddedCount, maxExpiryStepKeyCount), d.credit/2
+	l.isListingDueKeys = true
+	d.credit -= creditCount
+	var keys []command.DueKey
+	r.AddApplyBarrier(func() (err error) {
+		if keys, hasDeadline, err = d.store.ListDueKeys(r.GetShard(), schedule.Now, freeCount+creditCount); errors.Is(err, kv.ErrCorrupt) {
+			return nil // The store reports the damage for a repair.
+		}
+		return err
+	}, func() {
+		if l.isListingDueKeys = false; d.isPaused() {
+			keys = nil
+		}
+		d.credit += creditCount - max(len(keys)-freeCount, 0)
+		if (len(keys) > 0 || (hasDeadline || needsClock) && needsStamp) && r.GetLeadership() == l && r.CanProposeExpiration() {
+			d.proposeExpirations(r, keys)
+		}
+	})
+	return true
+}
+
+// StartClock must precede each proposal with a stamp. Before the first one of the term, it proposes a stamp with the
+// reading at which this node saw the previous stamp applied, so that the time since then counts. It changes only r, so it may run in a parallel step.
+func (d *Driver) StartClock(r Replica, stamp command.Stamp) {
+	l, group := r.GetLeadership(), r.GetGroup()
+	if l.isClockStarted {
+		return
+	}
+	l.isClockStarted = true
+	startReading, appliedIndex := d.store.FindStartReading(r.GetShard(), stamp.Monotonic)
+	hasStamp := func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal && command.HasStamp(entry.Data) }
+	if startReading == 0 || appliedIndex+1 < group.GetFirstIndex() ||
+		slices.ContainsFunc(group.GetEntries(appliedIndex+1, group.GetLastID().Index, math.MaxInt), hasStamp) {
+		return
+	}
+	_, err := r.ProposeCommand(command.AppendExpiration(nil, command.Stamp{Monotonic: startReading, WallTime: stamp.WallTime}, nil))
+	l.isClockStarted = err == nil // The next proposal fails likewise.
+}
+
+// proposeExpirations proposes at least one command.
+func (d *Driver) proposeExpirations(r Replica, keys []command.DueKey) {
+	stamp := d.host.ReadProposalStamp()
+	parts := slices.Collect(slices.Chunk(keys, maxExpirationKeyCount))
+	if len(parts) == 0 {
+		parts = append(parts, nil)
+	}
+	d.StartClock(r, stamp)
+	for _, part := range parts {
+		index, err := r.ProposeCommand(command.AppendExpiration(nil, stamp, part))
+		if err != nil {
+			break
+		}
+		r.GetLeadership().expirationIndex = index
+	}
+}
