@@ -15,8 +15,8 @@ import (
 // ArbiterAddress is the value of Settings.ArbiterAddress that makes a cluster use its ArbiterHost.
 const ArbiterAddress = "arbiter:7420"
 
-// arbiterDelay is the default of ArbiterHost.MaxDelay.
-const arbiterDelay = 20 * time.Millisecond
+// ArbiterDelay is the default of ArbiterHost.MaxDelay.
+const ArbiterDelay = 20 * time.Millisecond
 
 // ArbiterHost is the arbiter's machine, which no partition of the Network affects.
 type ArbiterHost struct {
@@ -34,7 +34,7 @@ type ArbiterHost struct {
 
 func newArbiterHost(c *Cluster) *ArbiterHost {
 	h := &ArbiterHost{
-		MaxDelay: arbiterDelay,
+		MaxDelay: ArbiterDelay,
 		cluster:  c, random: rand.New(rand.NewPCG(c.Options.Seed, 2<<32)), watermark: &watermark.Record{},
 	}
 	h.WipeDisk()
@@ -83,7 +83,7 @@ func (h *ArbiterHost) sendRequest(address string, request *arbiterpb.Request, do
 			c.Schedule(c.DrawDuration(0, h.MaxDelay), deliver)
 		}
 	}
-	c.Schedule(timing.ArbiterCallTimeout, func() { finish(nil, errNoReply) })
+	c.Schedule(timing.ArbiterCallTimeout, func() { finish(nil, ErrNoReply) })
 	transmit(func() {
 		if h.machine != nil && address == ArbiterAddress {
 			state, err := h.machine.ExecuteRequest(request)
@@ -94,9 +94,9 @@ func (h *ArbiterHost) sendRequest(address string, request *arbiterpb.Request, do
 
 // CallArbiter is the leader.ArbiterCaller of a controller.
 func (p *Process) CallArbiter(address string, request *arbiterpb.Request, done func(*arbiterpb.State, error)) {
-	caller := p.run
-	p.cluster.Arbiter.sendRequest(address, request, func(state *arbiterpb.State, err error) {
-		if p.run == caller {
+	caller := p.Run
+	p.Cluster.Arbiter.sendRequest(address, request, func(state *arbiterpb.State, err error) {
+		if p.Run == caller {
 			p.Call(func() { done(state, err) })
 		}
 	})

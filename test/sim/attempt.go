@@ -44,11 +44,11 @@ func (c *Cluster) SubmitAttempt(p *Process, operation *Operation) *Attempt {
 
 // StartAttempt gives operation to the node at once. It calls onResponse, which may be nil, when the node responds.
 func (c *Cluster) StartAttempt(p *Process, operation *Operation, onResponse func(*Attempt)) *Attempt {
-	return c.startAttemptWithClaim(p, operation, operation.request.Claim, onResponse)
+	return c.startAttemptWithClaim(p, operation, operation.Request.Claim, onResponse)
 }
 
 func (c *Cluster) startAttemptWithClaim(p *Process, operation *Operation, claim recoverytoken.Claim, onResponse func(*Attempt)) *Attempt {
-	attempt := &Attempt{Operation: operation, Process: p, run: p.run, claim: claim}
+	attempt := &Attempt{Operation: operation, Process: p, run: p.Run, claim: claim}
 	if onResponse != nil {
 		attempt.onResponse = func() { onResponse(attempt) }
 	}
@@ -58,7 +58,7 @@ func (c *Cluster) startAttemptWithClaim(p *Process, operation *Operation, claim 
 }
 
 func (a *Attempt) submit() {
-	request, group := a.Operation.request, a.Process.GetGroup(a.Operation.Shard)
+	request, group := a.Operation.Request, a.Process.GetGroup(a.Operation.Shard)
 	request.Responder, request.Claim = a, a.claim
 	var before raft.EntryID
 	if group != nil {
@@ -87,7 +87,7 @@ func (a *Attempt) scheduleDeadline(delay time.Duration) {
 	r.cluster.Schedule(delay, func() {
 		switch {
 		case a.Response != nil || r.isStopped:
-		case r.isPaused || r.pausedDuration != pausedDuration:
+		case r.IsPaused || r.pausedDuration != pausedDuration:
 			a.scheduleDeadline(resumeTime)
 		default:
 			r.cluster.Failf("I10: %s did not answer within MaxWriteStall: %s", a.Process, a.Operation)
@@ -107,12 +107,12 @@ func (a *Attempt) Respond(_ uint64, response *command.Response) {
 	a.Response = new(*response)
 	a.Response.Page.Items = slices.Clone(response.Page.Items)
 	c.recordDigest(fmt.Append(nil, response.Code, response.StateID, response.Result))
-	c.counts[fmt.Sprintf("response code=%d", response.Code)]++
+	c.Counts[fmt.Sprintf("response code=%d", response.Code)]++
 	a.CheckRefusal()
 	if response.Code == command.CodeOK {
 		if a.Operation.IsWrite() {
 			a.checkAcknowledgment()
-		} else if a.Operation.request.RequireBothSites {
+		} else if a.Operation.Request.RequireBothSites {
 			a.checkBothSitesRead()
 		}
 		a.checkEpochOrder()
@@ -140,12 +140,12 @@ func (a *Attempt) checkAcknowledgment() {
 		c.Failf("I3: %s committed entry=%v in stateID=%d, but acknowledged it with %d: %s",
 			a.Process, a.Entry, a.commitStateID, response.StateID, a.Operation)
 	}
-	claimsBothSites := response.StateID.GetMode() == base.ModeSync || response.BothSites || a.Operation.request.RequireBothSites
-	if claimsBothSites && !c.isHeldInBothSites(func(p *Process) bool { return p.holdsEntry(shard, a.Entry) }) {
+	claimsBothSites := response.StateID.GetMode() == base.ModeSync || response.BothSites || a.Operation.Request.RequireBothSites
+	if claimsBothSites && !c.isHeldInBothSites(func(p *Process) bool { return p.HoldsEntry(shard, a.Entry) }) {
 		c.Failf("I2: %s acknowledged entry=%v in stateID=%d as held in both sites, which it is not: %s", a.Process, a.Entry, response.StateID, a.Operation)
 	}
-	c.counts["write in "+response.StateID.GetMode().String()]++
+	c.Counts["write in "+response.StateID.GetMode().String()]++
 	if response.Result.Replayed {
-		c.counts["replayed write"]++
+		c.Counts["replayed write"]++
 	}
 }

@@ -36,10 +36,10 @@ type shardObservation struct {
 
 func (c *Cluster) getCommitRecord(shard base.ShardID, term base.Term) *commitRecord {
 	scope := commitScope{shard, term.GetRecoveryNumber()}
-	if c.commits[scope] == nil {
-		c.commits[scope] = &commitRecord{terms: map[base.LogIndex]base.Term{}, leaders: map[base.Term]base.ReplicaID{}}
+	if c.Commits[scope] == nil {
+		c.Commits[scope] = &commitRecord{terms: map[base.LogIndex]base.Term{}, leaders: map[base.Term]base.ReplicaID{}}
 	}
-	return c.commits[scope]
+	return c.Commits[scope]
 }
 
 // checkCommits runs after every input of a machine.
@@ -70,13 +70,13 @@ func (c *Cluster) checkCommits(r *run) {
 		if group.GetRole() != observed.role && group.GetRole() == raft.RoleLeader {
 			c.checkLeaderCompleteness(r.process, shard, group)
 			if group.IsLogOnly() {
-				c.counts["log-only leader"]++
+				c.Counts["log-only leader"]++
 			}
 		}
 		if group.GetConfig() != observed.config && group.GetRole() == raft.RoleLeader {
 			c.observeTransition(transitionConfig, r.process)
 			c.checkMemberSites(shard, group.GetConfig())
-			c.counts["configuration change"]++
+			c.Counts["configuration change"]++
 			c.Logf("  %s shard=%d %s", r.process, shard, describeGroup(group))
 		}
 		observed.commit, observed.config, observed.role = group.GetCommitIndex(), group.GetConfig(), group.GetRole()
@@ -125,7 +125,7 @@ func (c *Cluster) checkDurability(leader *Process, shard base.ShardID, observed 
 	id := raft.EntryID{Index: group.GetCommitIndex(), Term: group.GetTerm()}
 	holds := func(member raft.Member) bool {
 		p := c.GetProcess(member.ID.GetNode())
-		return c.isDamaged(member.ID.GetStore()) || p.holdsEntry(shard, id)
+		return c.isDamaged(member.ID.GetStore()) || p.HoldsEntry(shard, id)
 	}
 	configs := []*raft.Config{group.GetConfig(), observed.config}
 	if successor := c.FindLeader(shard); successor != nil && successor.GetGroup(shard).GetTerm() > group.GetTerm() {
@@ -146,11 +146,11 @@ func (c *Cluster) checkDurability(leader *Process, shard base.ShardID, observed 
 	if isTwoSite {
 		c.lastCopies.observeSyncCommit(shard, id)
 	}
-	c.counts["commit"]++
+	c.Counts["commit"]++
 }
 
-// holdsEntry avoids reading the disk again if an earlier image had the entry.
-func (p *Process) holdsEntry(shard base.ShardID, id raft.EntryID) bool {
+// HoldsEntry avoids reading the disk again if an earlier image had the entry.
+func (p *Process) HoldsEntry(shard base.ShardID, id raft.EntryID) bool {
 	if p.image != nil && p.image.HoldsEntry(shard, id) {
 		return true
 	}
@@ -177,7 +177,7 @@ func hasBothSites(config *raft.Config, holds func(raft.Member) bool) bool {
 
 // isHeldInBothSites reports whether each site has a storage node that satisfies holds or has lost data.
 func (c *Cluster) isHeldInBothSites(holds func(*Process) bool) bool {
-	isHeld := func(p *Process) bool { return p.isDamaged || holds(p) }
+	isHeld := func(p *Process) bool { return p.IsDamaged || holds(p) }
 	return slices.ContainsFunc(c.GetSiteNodes(0), isHeld) && slices.ContainsFunc(c.GetSiteNodes(1), isHeld)
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// checkExport verifies that the export which report names has every acknowledged write that the promotion removed.
-func (r removalRecorder) checkExport(c *Cluster, report *twinkvv1.PromotionReport) {
+// CheckExport verifies that the export which report names has every acknowledged write that the promotion removed.
+func (r RemovalRecorder) CheckExport(c *Cluster, report *twinkvv1.PromotionReport) {
 	versions := map[string]base.Version{}
 	for _, transaction := range r[report.Removal.GetExportPath()] {
 		for _, request := range transaction.Requests {
@@ -22,7 +22,7 @@ func (r removalRecorder) checkExport(c *Cluster, report *twinkvv1.PromotionRepor
 			return loss.shard == write.Shard && loss.SkipsUndo() && !loss.hasExecutedUndo
 		})
 		isKept = isKept && !report.Consistent // The report must admit that the writes remain.
-		if !isKept && isRemoved(report, write.Shard, write.Response) && versions[string(write.Command.RequestID)] != write.Response.Result.Version {
+		if !isKept && IsRemoved(report, write.Shard, write.Response) && versions[string(write.Command.RequestID)] != write.Response.Result.Version {
 			c.Failf("the export of a consistent promotion lacks %s\nreport: %v", write, report)
 		}
 	}
@@ -36,7 +36,7 @@ func (c *Cluster) listAppliedWrites(report *twinkvv1.PromotionReport) []*Operati
 	})
 }
 
-func containsVersion(response *command.Response, ranges ...*twinkvv1.VersionRange) bool {
+func ContainsVersion(response *command.Response, ranges ...*twinkvv1.VersionRange) bool {
 	return isVersionInRanges(response.Result.Version, ranges...)
 }
 
@@ -46,9 +46,9 @@ func isVersionInRanges(version base.Version, ranges ...*twinkvv1.VersionRange) b
 	})
 }
 
-func isRemoved(report *twinkvv1.PromotionReport, shard base.ShardID, response *command.Response) bool {
-	affected := findAffectedShard(report.Shards, shard)
-	return containsVersion(response, affected.GetRemovedVersions()) && !containsVersion(response, affected.GetRemovedVersionGaps()...)
+func IsRemoved(report *twinkvv1.PromotionReport, shard base.ShardID, response *command.Response) bool {
+	affected := FindAffectedShard(report.Shards, shard)
+	return ContainsVersion(response, affected.GetRemovedVersions()) && !ContainsVersion(response, affected.GetRemovedVersionGaps()...)
 }
 
 // listExposedVersions returns the versions of the committed entries that the response of o reflects.
@@ -63,12 +63,12 @@ func listExposedVersions(o *Operation) (versions []base.Version) {
 }
 
 // checkConsistency verifies I2 and I15, and I12 for a report that claims it. It relies on the retained versions, which
-// findLostWrites compares with the shards.
+// FindLostWrites compares with the shards.
 func (c *Cluster) checkConsistency(report *twinkvv1.PromotionReport) {
 	c.checkFloor(report)
 	var firstMissing *Operation
 	for _, o := range c.Operations {
-		affected := findAffectedShard(report.Shards, o.Shard)
+		affected := FindAffectedShard(report.Shards, o.Shard)
 		if o.Response == nil || uint32(o.Response.Generation)+1 != report.Generation || affected == nil {
 			continue
 		}
@@ -84,7 +84,7 @@ func (c *Cluster) checkConsistency(report *twinkvv1.PromotionReport) {
 	if !report.Consistent || firstMissing == nil {
 		return
 	}
-	c.counts["consistent promotion with missing writes"]++
+	c.Counts["consistent promotion with missing writes"]++
 	for _, attempt := range c.appendedAttempts {
 		if uint32(attempt.generation)+1 == report.Generation && attempt.appendedAt > firstMissing.EndedAt && c.isRetained(report, attempt) {
 			c.Failf("I12: the promotion retained entry=%v of %s, but lacks what the earlier %s exposed\nreport: %v",
@@ -97,7 +97,7 @@ func (c *Cluster) checkConsistency(report *twinkvv1.PromotionReport) {
 func (c *Cluster) checkMissingVersion(report *twinkvv1.PromotionReport, affected *twinkvv1.AffectedShard, o *Operation, version base.Version) {
 	isRemoved := isVersionInRanges(version, affected.RemovedVersions)
 	if isRemoved {
-		c.counts["exposed write removed by a consistent promotion"]++
+		c.Counts["exposed write removed by a consistent promotion"]++
 	}
 	if isRemoved && o.Response.StateID.GetMode() == base.ModeSync {
 		c.Failf("I2: a consistent promotion removed version=%d of %s\nreport: %v", version, o, report)
@@ -111,11 +111,11 @@ func (c *Cluster) checkMissingVersion(report *twinkvv1.PromotionReport, affected
 // isRetained reports whether the entry of attempt is known to be in the promoted log, whether or not it was acknowledged.
 func (c *Cluster) isRetained(report *twinkvv1.PromotionReport, attempt *Attempt) bool {
 	shard, entry := attempt.Operation.Shard, attempt.Entry
-	affected := findAffectedShard(report.Shards, shard)
+	affected := FindAffectedShard(report.Shards, shard)
 	if affected != nil && !isVersionInRanges(base.ComputeVersion(entry.Term, entry.Index), affected.RetainedVersions...) {
 		return false
 	}
-	for scope, record := range c.commits { // Order-independent: any match gives the same result.
+	for scope, record := range c.Commits { // Order-independent: any match gives the same result.
 		if scope.shard == shard && record.terms[entry.Index] == entry.Term {
 			return true
 		}
@@ -127,7 +127,7 @@ func (c *Cluster) isRetained(report *twinkvv1.PromotionReport, attempt *Attempt)
 func (c *Cluster) CheckConsistentPromotion(report *twinkvv1.PromotionReport) []LostWrite {
 	c.checkConsistency(report)
 	return slices.DeleteFunc(c.CheckPromotion(report), func(write LostWrite) bool {
-		return isRemoved(report, write.Operation.Shard, write.Acknowledgment)
+		return IsRemoved(report, write.Operation.Shard, write.Acknowledgment)
 	})
 }
 
@@ -137,9 +137,9 @@ func (c *Cluster) ResumeWrites() {
 	c.PollUntil("writes to resume", time.Minute, func() bool { return c.TryAdmin(request) == nil })
 }
 
-// startUnevenReplication lets the secondary site complete some snapshots in async, and then cuts two of its nodes off
+// StartUnevenReplication lets the secondary site complete some snapshots in async, and then cuts two of its nodes off
 // from the primary site, so that only some shards go on.
-func (c *Cluster) startUnevenReplication(secondary base.SiteID) (heal func()) {
+func (c *Cluster) StartUnevenReplication(secondary base.SiteID) (heal func()) {
 	c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
 	c.RunFor(4 * time.Second)
 	return c.Network.Block(c.GetSite(secondary.GetOther()), c.GetSiteNodes(secondary)[:2])

@@ -24,15 +24,15 @@ func (c *Cluster) checkRetirements(generation base.Generation, nodes []*controlp
 				continue
 			}
 			store.isRetired = true
-			if !store.isDamaged && !store.isLossConfirmed && store.generation == generation {
-				c.counts["retirement of an intact disk"]++
+			if !store.IsDamaged && !store.isLossConfirmed && store.generation == generation {
+				c.Counts["retirement of an intact disk"]++
 				c.checkStoreIsRedundant(id)
 				if node.State == topology.NodeRemoved && c.GetProcess(node.ID).InspectDisk().Identity.Store == id {
 					c.checkRemovedCopies(c.GetProcess(node.ID))
 				}
 				store.wasRetiredIntact = true
 			}
-			store.isDamaged = store.isDamaged || c.GetProcess(node.ID).isDamaged
+			store.IsDamaged = store.IsDamaged || c.GetProcess(node.ID).IsDamaged
 		}
 	}
 }
@@ -45,8 +45,8 @@ func (c *Cluster) recordConfirmedLoss(request proto.Message) {
 		return
 	}
 	for _, p := range c.GetNodes() {
-		if p.store != nil && (slices.Contains(retirement.GetNames(), p.Spec.Name) || removal.GetName() == p.Spec.Name) {
-			p.store.isLossConfirmed = true
+		if p.Store != nil && (slices.Contains(retirement.GetNames(), p.Spec.Name) || removal.GetName() == p.Spec.Name) {
+			p.Store.isLossConfirmed = true
 		}
 	}
 }
@@ -55,7 +55,7 @@ func (c *Cluster) recordConfirmedLoss(request proto.Message) {
 func (c *Cluster) checkStoreIsRedundant(retired base.StoreID) {
 	isUsable := func(member raft.Member) bool {
 		store := c.stores[member.ID.GetStore()]
-		return store == nil || !store.isDamaged && !store.isRetired // A bootstrap may not have created it yet.
+		return store == nil || !store.IsDamaged && !store.isRetired // A bootstrap may not have created it yet.
 	}
 	wasUsable := func(member raft.Member) bool { return isUsable(member) || member.ID.GetStore() == retired }
 	for shard := range base.ShardID(c.Options.ShardCount) {
@@ -69,7 +69,7 @@ func (c *Cluster) checkStoreIsRedundant(retired base.StoreID) {
 // findLongestLog returns the replica of shard with the longest log on any mounted disk, or nil.
 func (c *Cluster) findLongestLog(shard base.ShardID) (longest *raft.Group) {
 	for _, p := range c.GetNodes() {
-		group := p.InspectDisk().recoverGroup(shard)
+		group := p.InspectDisk().RecoverGroup(shard)
 		if group != nil && (longest == nil || longest.GetLastID().IsBehind(group.GetLastID())) {
 			longest = group
 		}

@@ -23,12 +23,12 @@ import (
 // collectedExport is the result of `dr reconcile`.
 type collectedExport struct {
 	*reconcile.Summary
-	// writes has each one in the format of describeExportedWrite.
-	writes map[string]bool
-	// provenVersions has the version of the last proven write of each key, and lastVersions that of any last write.
-	provenVersions, lastVersions map[string]base.Version
-	// files has the lines of each shard.
-	files []bytes.Buffer
+	// Writes has each one in the format of DescribeExportedWrite.
+	Writes map[string]bool
+	// ProvenVersions has the version of the last proven write of each key, and lastVersions that of any last write.
+	ProvenVersions, lastVersions map[string]base.Version
+	// Files has the lines of each shard.
+	Files []bytes.Buffer
 }
 
 // CheckExport verifies that reconciliation from the disks of the old primary site lists every lost write,
@@ -36,30 +36,30 @@ type collectedExport struct {
 func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 	var sources []offline.Source
 	for _, p := range c.GetSiteNodes(site) {
-		sources = append(sources, p.makeSource(p.Storage))
+		sources = append(sources, p.MakeSource(p.Storage))
 	}
 	plan := c.ReadPlan()
 	for _, p := range c.GetSiteNodes(site.GetOther()) {
 		if p.holdsLatestDroppedData(plan) {
-			c.counts["export with a disk that missed the promotion"]++
-			sources = append(sources, p.makeSource(p.Storage))
+			c.Counts["export with a disk that missed the promotion"]++
+			sources = append(sources, p.MakeSource(p.Storage))
 		}
 	}
-	export := c.repeatExport(plan, sources)
+	export := c.RepeatExport(plan, sources)
 	// The only copy of an entry may be a record that damageState has hit. The summary must then name its shard.
 	// Such a shard maps to the export of its intact replicas, whose writes are still required.
 	partialShards := map[base.ShardID]*collectedExport{}
 	for _, failure := range export.Unreadable {
 		partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure)
 		namesDamagedDisk := func(p *Process) bool {
-			return p.isDamaged && (isPartial && p.hasHeldShard[partial.Shard] || namesStore(failure, p))
+			return p.IsDamaged && (isPartial && p.hasHeldShard[partial.Shard] || namesStore(failure, p))
 		}
 		isCorrupt := isPartial && errors.Is(failure, engine.ErrCorrupt)
-		hasCorruptRecords := func(p *Process) bool { return isCorrupt && !p.isDamaged && p.hasDamagedReplica(partial.Shard) }
+		hasCorruptRecords := func(p *Process) bool { return isCorrupt && !p.IsDamaged && p.hasDamagedReplica(partial.Shard) }
 		switch nodes := c.GetSiteNodes(site); {
 		case slices.ContainsFunc(nodes, namesDamagedDisk) && !slices.ContainsFunc(nodes, hasCorruptRecords):
 		case isCorrupt:
-			partialShards[partial.Shard] = c.collectExport(plan, c.dropDamagedSources(sources, partial.Shard))
+			partialShards[partial.Shard] = c.CollectExport(plan, c.dropDamagedSources(sources, partial.Shard))
 		default:
 			c.Failf("no fault explains %q; summary: %+v", failure, export.Summary)
 		}
@@ -67,11 +67,11 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 	for _, write := range lost {
 		if c.mustContainWrite(export, site, write) {
 			c.checkLostWriteExported(write, export, partialShards[write.Operation.Shard])
-			c.counts["exported write"]++
+			c.Counts["exported write"]++
 		}
 	}
 	c.checkRetainedWritesOmitted(export, lost)
-	c.counts["export from a compacted log"] += len(export.MergedShards)
+	c.Counts["export from a compacted log"] += len(export.MergedShards)
 	if len(lost) > 0 && len(export.Unreadable) == 0 {
 		c.checkExportWithoutEngine(plan, site, sources, lost)
 	}
@@ -85,7 +85,7 @@ func namesStore(failure error, p *Process) bool {
 // of every disk of site that had its entry, which leaves no witness.
 func (c *Cluster) mustContainWrite(export *collectedExport, site base.SiteID, lost LostWrite) bool {
 	wasRolledBack := func(p *Process) bool {
-		return p.store != nil && slices.ContainsFunc(p.store.lostImages, func(image *DiskImage) bool { return c.holdsLostWrite(image, lost) })
+		return p.Store != nil && slices.ContainsFunc(p.Store.LostImages, func(image *DiskImage) bool { return c.holdsLostWrite(image, lost) })
 	}
 	isHolder := func(p *Process) bool {
 		return p.InspectDisk().Identity.Generation == lost.Acknowledgment.Generation && c.holdsLostWrite(p.InspectDisk(), lost)
@@ -116,18 +116,18 @@ func (e *collectedExport) namesIncompleteShard(shard base.ShardID) bool {
 // data holds the entry of lost. No disk then shows what it wrote, and the export must name its shard instead.
 func (c *Cluster) isExportRequired(site base.SiteID, lost LostWrite) bool {
 	shard, nodes := lost.Operation.Shard, c.GetSiteNodes(site)
-	if !slices.ContainsFunc(nodes, func(p *Process) bool { return p.isDamaged && p.hasHeldShard[shard] }) {
+	if !slices.ContainsFunc(nodes, func(p *Process) bool { return p.IsDamaged && p.hasHeldShard[shard] }) {
 		return true
 	}
 	isRequired := slices.ContainsFunc(nodes, func(p *Process) bool {
 		image := p.InspectDisk()
-		if p.isDamaged || image.Identity.Generation != lost.Acknowledgment.Generation {
+		if p.IsDamaged || image.Identity.Generation != lost.Acknowledgment.Generation {
 			return false
 		}
-		group := image.recoverGroup(shard)
+		group := image.RecoverGroup(shard)
 		return group != nil && !group.IsLogOnly() && c.holdsLostWrite(image, lost)
 	})
-	c.counts[fmt.Sprintf("lost write beside a damaged disk: required=%t", isRequired)]++
+	c.Counts[fmt.Sprintf("lost write beside a damaged disk: required=%t", isRequired)]++
 	return isRequired
 }
 
@@ -136,18 +136,18 @@ func (c *Cluster) isExportRequired(site base.SiteID, lost LostWrite) bool {
 func (c *Cluster) checkExportWithoutEngine(plan *failoverpb.Plan, site base.SiteID, sources []offline.Source, lost []LostWrite) {
 	index := len(lost) % len(c.GetSiteNodes(site)) // The sources of site come first.
 	victim := c.GetSiteNodes(site)[index]
-	if victim.isDamaged || uint32(victim.InspectDisk().Identity.Generation)+1 != plan.Membership.Generation {
+	if victim.IsDamaged || uint32(victim.InspectDisk().Identity.Generation)+1 != plan.Membership.Generation {
 		return
 	}
 	damaged := victim.Storage.State.Clone()
 	damaged.DamageValue([]byte{'m'}) // The record that package kv reads first.
 	sources = slices.Clone(sources)
-	sources[index] = victim.makeSource(makeStorage(damaged))
-	export := c.collectExport(plan, sources)
+	sources[index] = victim.MakeSource(MakeStorage(damaged))
+	export := c.CollectExport(plan, sources)
 	if !slices.ContainsFunc(export.Unreadable, func(failure error) bool { return namesStore(failure, victim) }) {
 		c.Failf("I14: the export does not name the unreadable store of %s; summary: %+v", victim, export.Summary)
 	}
-	withoutVictim := c.collectExport(plan, slices.Delete(sources, index, index+1))
+	withoutVictim := c.CollectExport(plan, slices.Delete(sources, index, index+1))
 	partialShards := map[base.ShardID]*collectedExport{}
 	for _, failure := range export.Unreadable {
 		if partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure); isPartial {
@@ -163,7 +163,7 @@ func (c *Cluster) checkExportWithoutEngine(plan *failoverpb.Plan, site base.Site
 		}
 	}
 	c.checkRetainedWritesOmitted(export, lost)
-	c.counts[fmt.Sprintf("export without an engine: complete=%t", len(partialShards) == 0)]++
+	c.Counts[fmt.Sprintf("export without an engine: complete=%t", len(partialShards) == 0)]++
 }
 
 func (c *Cluster) checkRetainedWritesOmitted(export *collectedExport, lost []LostWrite) {
@@ -173,8 +173,8 @@ func (c *Cluster) checkRetainedWritesOmitted(export *collectedExport, lost []Los
 			continue
 		}
 		result := operation.Response.Result
-		for _, write := range listEffectiveWrites(operation.Command, result) {
-			if text := describeExportedWrite(&write, result.Version); result.Status == command.StatusApplied && export.writes[text] {
+		for _, write := range ListEffectiveWrites(operation.Command, result) {
+			if text := DescribeExportedWrite(&write, result.Version); result.Status == command.StatusApplied && export.Writes[text] {
 				c.Failf("the export has the retained write %q; summary: %+v", text, export.Summary)
 			}
 		}
@@ -190,8 +190,8 @@ func (p *Process) holdsLatestDroppedData(plan *failoverpb.Plan) bool {
 	}
 	for shard := range base.ShardID(plan.GetShardCount()) {
 		var lastWithData, last raft.EntryID
-		for _, other := range p.cluster.GetSiteNodes(p.Spec.Site.GetOther()) {
-			group := other.InspectDisk().recoverGroup(shard)
+		for _, other := range p.Cluster.GetSiteNodes(p.Spec.Site.GetOther()) {
+			group := other.InspectDisk().RecoverGroup(shard)
 			if group != nil && last.IsBehind(group.GetLastID()) {
 				last = group.GetLastID()
 			}
@@ -199,7 +199,7 @@ func (p *Process) holdsLatestDroppedData(plan *failoverpb.Plan) bool {
 				lastWithData = group.GetLastID()
 			}
 		}
-		if group := image.recoverGroup(shard); group != nil && lastWithData.IsBehind(last) && lastWithData.IsBehind(group.GetLastID()) {
+		if group := image.RecoverGroup(shard); group != nil && lastWithData.IsBehind(last) && lastWithData.IsBehind(group.GetLastID()) {
 			return true
 		}
 	}
@@ -209,14 +209,14 @@ func (p *Process) holdsLatestDroppedData(plan *failoverpb.Plan) bool {
 // checkLostWriteExported requires only what intact has too, unless that is nil.
 func (c *Cluster) checkLostWriteExported(lost LostWrite, export, intact *collectedExport) {
 	result, isMerged := lost.Acknowledgment.Result, slices.Contains(export.MergedShards, lost.Operation.Shard)
-	writes, versions := listEffectiveWrites(lost.Operation.Command, result), export.provenVersions
+	writes, versions := ListEffectiveWrites(lost.Operation.Command, result), export.ProvenVersions
 	if slices.Contains(export.UnavailableShards, lost.Operation.Shard) { // Its export starts with all keys, and is unproven.
 		isMerged, versions = true, export.lastVersions
 	}
 	for index, write := range writes {
-		text := describeExportedWrite(&write, result.Version)
+		text := DescribeExportedWrite(&write, result.Version)
 		switch {
-		case result.Status != command.StatusApplied || export.writes[text] || intact != nil && !intact.writes[text]:
+		case result.Status != command.StatusApplied || export.Writes[text] || intact != nil && !intact.Writes[text]:
 		case isMerged && versions[string(write.Key)] > result.Version:
 		case isMerged && command.FindLastWrite(writes[index+1:], write.Key) != nil: // That write is required instead.
 		case isMerged && c.hasAppendedDelete(lost.Acknowledgment, write.Key): // A key that neither site has needs no line.
@@ -235,25 +235,25 @@ func (c *Cluster) hasAppendedDelete(response *command.Response, key []byte) bool
 	})
 }
 
-func describeExportedWrite(write *command.Write, version base.Version) string {
+func DescribeExportedWrite(write *command.Write, version base.Version) string {
 	return fmt.Sprintf("%s=%s delete=%t version=%d", write.Key, bytes.TrimSpace(write.Value), write.Delete, version)
 }
 
-func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source) *collectedExport {
+func (c *Cluster) CollectExport(plan *failoverpb.Plan, sources []offline.Source) *collectedExport {
 	export := &collectedExport{
-		writes: map[string]bool{}, provenVersions: map[string]base.Version{}, lastVersions: map[string]base.Version{},
-		files: make([]bytes.Buffer, plan.GetShardCount()),
+		Writes: map[string]bool{}, ProvenVersions: map[string]base.Version{}, lastVersions: map[string]base.Version{},
+		Files: make([]bytes.Buffer, plan.GetShardCount()),
 	}
 	writers := map[base.ShardID]*exportfile.Writer{}
-	summary, err := reconcile.ExportWrites(plan, sources, c.newReapplier(plan), func(write *reconcile.Write) error {
+	summary, err := reconcile.ExportWrites(plan, sources, c.NewReapplier(plan), func(write *reconcile.Write) error {
 		if !write.IsCondition {
-			if export.writes[describeExportedWrite(&write.Write, write.Version)] = true; !write.IsUnproven {
-				export.provenVersions[string(write.Key)] = write.Version
+			if export.Writes[DescribeExportedWrite(&write.Write, write.Version)] = true; !write.IsUnproven {
+				export.ProvenVersions[string(write.Key)] = write.Version
 			}
 			export.lastVersions[string(write.Key)] = write.Version
 		}
 		if writers[write.Shard] == nil {
-			writers[write.Shard] = exportfile.NewWriter(&export.files[write.Shard], exportfile.MakeOrigin(plan))
+			writers[write.Shard] = exportfile.NewWriter(&export.Files[write.Shard], exportfile.MakeOrigin(plan))
 		}
 		return writers[write.Shard].WriteDropped(write)
 	})
@@ -264,26 +264,26 @@ func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source)
 		c.Failf("export the lost writes: %v", err)
 	}
 	for _, shard := range summary.UnavailableShards { // checkLostWriteExported requires less of them.
-		if !findAffectedShard(plan.GetReport().GetShards(), shard).GetUnavailable() {
+		if !FindAffectedShard(plan.GetReport().GetShards(), shard).GetUnavailable() {
 			c.Failf("the export names shard=%d as unavailable, unlike the report {%v}", shard, plan.GetReport())
 		}
 	}
 	return export
 }
 
-// repeatExport follows the advice of reconcile.ErrApplyFirst. Each source can cause one gap, and so one repetition.
-func (c *Cluster) repeatExport(plan *failoverpb.Plan, sources []offline.Source) (export *collectedExport) {
+// RepeatExport follows the advice of reconcile.ErrApplyFirst. Each source can cause one gap, and so one repetition.
+func (c *Cluster) RepeatExport(plan *failoverpb.Plan, sources []offline.Source) (export *collectedExport) {
 	for range len(sources) + 1 {
-		export = c.collectExport(plan, sources)
+		export = c.CollectExport(plan, sources)
 		if !errors.Is(errors.Join(export.Unreadable...), reconcile.ErrApplyFirst) {
 			return export
 		}
 		for _, failure := range export.Unreadable {
 			if partial, _ := errors.AsType[*reconcile.PartialShardError](failure); errors.Is(failure, reconcile.ErrApplyFirst) {
-				c.applyShardExport(plan, partial.Shard, export.files[partial.Shard].Bytes())
+				c.applyShardExport(plan, partial.Shard, export.Files[partial.Shard].Bytes())
 			}
 		}
-		c.counts["export after an apply"]++
+		c.Counts["export after an apply"]++
 	}
 	c.Failf("liveness: no apply completes the export: %+v", export.Summary)
 	return nil
@@ -301,7 +301,7 @@ func (c *Cluster) applyShardExport(plan *failoverpb.Plan, shard base.ShardID, dr
 	}
 	err = cmp.Or(err, writer.Flush())
 	if err = cmp.Or(err, index.AddFile("removed", bytes.NewReader(removed.Bytes())), index.AddFile("dropped", bytes.NewReader(dropped))); err == nil {
-		_, err = reconcile.ApplyTransactions(c.NewCoordinator(nil), plan, index.IterateTransactions, reconcile.ApplyOptions{WaitForRetry: c.waitForLeaders})
+		_, err = reconcile.ApplyTransactions(c.NewCoordinator(nil), plan, index.IterateTransactions, reconcile.ApplyOptions{WaitForRetry: c.WaitForLeaders})
 	}
 	if err != nil {
 		c.Failf("apply the export of shard=%d: %v", shard, err)
@@ -313,14 +313,14 @@ func (c *Cluster) checkPartialShard(partial *reconcile.PartialShardError) {
 	if errors.Is(partial, engine.ErrCorrupt) && c.hasDamagedRecord(partial.Shard) {
 		return
 	}
-	if !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.isDamaged && p.lastEntries[partial.Shard].Index != 0 }) {
+	if !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.IsDamaged && p.lastEntries[partial.Shard].Index != 0 }) {
 		c.Failf("I11: every disk of the shard is intact, but %v", partial)
 	}
 }
 
 // hasDamagedRecord also finds a record of shard that a flipped bit has made unreadable.
 func (c *Cluster) hasDamagedRecord(shard base.ShardID) bool {
-	return c.wasShardDamaged(shard) || slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.hasUnreadableRecords(shard, "acdnru") })
+	return c.wasShardDamaged(shard) || slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.HasUnreadableRecords(shard, "acdnru") })
 }
 
 // dropDamagedSources returns the sources without unreadable or discarded records of shard, and fails if that is all.
@@ -333,7 +333,7 @@ func (c *Cluster) dropDamagedSources(sources []offline.Source, shard base.ShardI
 	if len(intact) == len(sources) {
 		c.Failf("the export names shard=%d as unreadable, but no replica of it is damaged", shard)
 	}
-	c.counts["partial export"]++
+	c.Counts["partial export"]++
 	return intact
 }
 
@@ -341,8 +341,8 @@ func (c *Cluster) dropDamagedSources(sources []offline.Source, shard base.ShardI
 func (p *Process) hasDamagedReplica(shard base.ShardID) bool {
 	store, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
 	if err != nil {
-		p.cluster.Failf("open the intact copy of %s: %v", p, err)
+		p.Cluster.Failf("open the intact copy of %s: %v", p, err)
 	}
 	state, _ := store.GetShardState(shard)
-	return state.Fault == kv.FaultDiscarded || p.hasUnreadableRecords(shard, "acdnru")
+	return state.Fault == kv.FaultDiscarded || p.HasUnreadableRecords(shard, "acdnru")
 }

@@ -45,9 +45,9 @@ func (c *Cluster) observeCopy(p *Process, shard base.ShardID, before, after *raf
 	if !isDeleted {
 		return
 	}
-	c.counts["deletion of a replica with data"]++
+	c.Counts["deletion of a replica with data"]++
 	if after != nil {
-		c.counts["replacement of a detached replica"]++
+		c.Counts["replacement of a detached replica"]++
 	}
 	// A fault can destroy the other copy after the leader's decision, so a store counts whatever has happened to it since.
 	if id := c.findLastSyncEntry(shard, before); !c.hasCopyInSite(shard, p.Spec.Site, id, func(*storeRecord) bool { return true }) {
@@ -57,9 +57,9 @@ func (c *Cluster) observeCopy(p *Process, shard base.ShardID, before, after *raf
 
 // checkRemovedCopies runs when the controllers have removed the node p, whose disk is intact, without a confirmation.
 func (c *Cluster) checkRemovedCopies(p *Process) {
-	isRemaining := func(store *storeRecord) bool { return store != nil && (!store.isRetired || store.isDamaged) }
+	isRemaining := func(store *storeRecord) bool { return store != nil && (!store.isRetired || store.IsDamaged) }
 	for shard := range base.ShardID(c.Options.ShardCount) {
-		if group := p.InspectDisk().recoverGroup(shard); hasData(group) {
+		if group := p.InspectDisk().RecoverGroup(shard); hasData(group) {
 			if id := c.findLastSyncEntry(shard, group); !c.hasCopyInSite(shard, p.Spec.Site, id, isRemaining) {
 				c.Failf("I11: the removal of %s takes its site's last copy of entry=%v of shard=%d", p, id, shard)
 			}

@@ -58,7 +58,7 @@ func (c *Cluster) observeLeaseGrant(record *generationRecord, frame *Frame, dire
 		requestedAt: leases.requestTimes[leaseRequestKey{base.IncarnationID(directive.Incarnation), directive.LeaseRequest}],
 	})
 	c.checkLeases(record)
-	c.counts["lease"]++
+	c.Counts["lease"]++
 }
 
 func (c *Cluster) checkLeases(record *generationRecord) {
@@ -73,9 +73,9 @@ func (c *Cluster) checkLeases(record *generationRecord) {
 // checkClaimedLease verifies I6 for the lease that the sender of frame would present to a promotion. It does not
 // depend on observed grants, so it covers a delayed grant that revives a released lease.
 func (c *Cluster) checkClaimedLease(frame *Frame) {
-	holder, record := frame.From.GetNode(), c.getGenerationRecord(frame.Header.Generation)
+	holder, record := frame.From.GetNode(), c.GetGenerationRecord(frame.Header.Generation)
 	// A restarted node measures its lease on the wall clock, and a rolled-back one may have released it.
-	hasWrongClock := c.counts["clock jump"]+c.counts["site clock skew"] > 0
+	hasWrongClock := c.Counts["clock jump"]+c.Counts["site clock skew"] > 0
 	if holder == nil || !holder.IsDiskVerified() || hasWrongClock {
 		return
 	}

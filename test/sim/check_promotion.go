@@ -18,7 +18,7 @@ type LostWrite struct {
 // CheckPromotion verifies I5 and I8 for a finished promotion, and returns the writes that it dropped.
 func (c *Cluster) CheckPromotion(report *twinkvv1.PromotionReport) []LostWrite {
 	previous := base.Generation(report.Generation - 1)
-	if used := c.getGenerationRecord(previous).stateID; base.StateID(report.StateId) <= used {
+	if used := c.GetGenerationRecord(previous).StateID; base.StateID(report.StateId) <= used {
 		c.Failf("I5: generation=%d starts with stateID=%d, but %d was used before", report.Generation, report.StateId, used)
 	}
 	for _, affected := range report.Shards {
@@ -26,34 +26,34 @@ func (c *Cluster) CheckPromotion(report *twinkvv1.PromotionReport) []LostWrite {
 			c.Failf("I8: an unavailable shard reports versions: {%v}", affected)
 		}
 	}
-	lost := c.findLostWrites(report.Shards, func(response *command.Response) bool { return response.Generation == previous })
+	lost := c.FindLostWrites(report.Shards, func(response *command.Response) bool { return response.Generation == previous })
 	for _, write := range lost {
-		stateID, affected := uint64(write.Acknowledgment.StateID), findAffectedShard(report.Shards, write.Operation.Shard)
+		stateID, affected := uint64(write.Acknowledgment.StateID), FindAffectedShard(report.Shards, write.Operation.Shard)
 		isListed := slices.Contains(affected.GetPossiblyMissingStateIds(), stateID) && slices.Contains(report.PossiblyMissingStateIds, stateID)
 		isLater := affected != nil && report.LaterStatesPossiblyMissing && stateID > report.HighestAckedStateId
 		if !isListed && !isLater {
 			c.Failf("I8: a write acknowledged with stateID=%d and %+v is absent: %s\nreport: %v", stateID, write.Acknowledgment.Result, write.Operation, report)
 		}
 	}
-	c.counts["lost write"] += len(lost)
+	c.Counts["lost write"] += len(lost)
 	return lost
 }
 
-func findAffectedShard(shards []*twinkvv1.AffectedShard, shard base.ShardID) *twinkvv1.AffectedShard {
+func FindAffectedShard(shards []*twinkvv1.AffectedShard, shard base.ShardID) *twinkvv1.AffectedShard {
 	if index := slices.IndexFunc(shards, func(affected *twinkvv1.AffectedShard) bool { return affected.Shard == uint32(shard) }); index >= 0 {
 		return shards[index]
 	}
 	return nil
 }
 
-// findLostWrites repeats every earlier write with its request ID: a retained write replays its result.
+// FindLostWrites repeats every earlier write with its request ID: a retained write replays its result.
 //
 // It then edits the history so that CheckHistory still applies. A lost write takes effect at its
 // repetition. An earlier read of an affected shard is dropped, because it may have seen a lost write.
-func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier func(*command.Response) bool) (lost []LostWrite) {
+func (c *Cluster) FindLostWrites(shards []*twinkvv1.AffectedShard, isEarlier func(*command.Response) bool) (lost []LostWrite) {
 	var originals, repetitions []*Operation
 	for _, operation := range c.Operations {
-		affected := findAffectedShard(shards, operation.Shard)
+		affected := FindAffectedShard(shards, operation.Shard)
 		switch {
 		case operation.Response == nil || !isEarlier(operation.Response):
 		case !operation.IsWrite() && affected != nil:
@@ -62,14 +62,14 @@ func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier fun
 			lost = append(lost, LostWrite{operation, operation.Response})
 		case operation.IsWrite() && c.isInConfirmedLoss(operation, affected):
 			// No repetition can tell, but the report's versions must still agree with its state IDs and with the export.
-			c.counts["write in a confirmed loss"]++
+			c.Counts["write in a confirmed loss"]++
 			isApplied := operation.Response.Result.Status == command.StatusApplied
-			if affected != nil && isApplied && !containsVersion(operation.Response, affected.RetainedVersions...) {
+			if affected != nil && isApplied && !ContainsVersion(operation.Response, affected.RetainedVersions...) {
 				lost = append(lost, LostWrite{operation, operation.Response})
 				operation.Response, operation.Attempts = nil, nil
 			}
 		case operation.IsWrite():
-			repetition := &Operation{Shard: operation.Shard, Command: operation.Command, request: command.Request{Shard: operation.Shard, Command: operation.request.Command}}
+			repetition := &Operation{Shard: operation.Shard, Command: operation.Command, Request: command.Request{Shard: operation.Shard, Command: operation.Request.Command}}
 			originals, repetitions = append(originals, operation), append(repetitions, repetition)
 		}
 	}
@@ -77,7 +77,7 @@ func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier fun
 	for i, original := range originals {
 		expected, actual := original.Response.Result, repetitions[i].Response.Result
 		expected.Replayed = true
-		affected := findAffectedShard(shards, original.Shard)
+		affected := FindAffectedShard(shards, original.Shard)
 		c.checkRetainedVersions(affected, original, actual == expected)
 		if actual != expected || hasReplayedOwnAttempt(repetitions[i], original, affected) {
 			lost = append(lost, LostWrite{original, original.Response})
@@ -112,17 +112,17 @@ func (c *Cluster) checkRetainedVersions(affected *twinkvv1.AffectedShard, write 
 	if isListed != isRetained {
 		c.Failf("I8: version=%d has retained=%t, but the report has {%v}: %s", version, isRetained, affected, write)
 	}
-	c.counts["write compared with the retained versions"]++
+	c.Counts["write compared with the retained versions"]++
 }
 
 // runInSequence runs operations one at a time within each shard, which keeps the history cheap to check.
 func (c *Cluster) runInSequence(operations []*Operation) {
-	worker, remaining := c.newClient(), len(operations)
+	worker, remaining := c.NewClient(), len(operations)
 	var runNext func(queue []*Operation)
 	runNext = func(queue []*Operation) {
 		if len(queue) > 0 {
 			queue[0].StartedAt = c.now
-			worker.retryOperation(queue[0], func() bool { return true }, func() { remaining--; runNext(queue[1:]) })
+			worker.RetryOperation(queue[0], func() bool { return true }, func() { remaining--; runNext(queue[1:]) })
 		}
 	}
 	for shard := range base.ShardID(c.Options.ShardCount) {

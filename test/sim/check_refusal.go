@@ -30,8 +30,8 @@ type pointRecord struct {
 	firstResponses map[base.StateID]time.Duration
 	// lastAppends has, for each async state, the last write that was appended below its first epoch.
 	lastAppends map[base.StateID]*Attempt
-	// completeBarrierID is the last that a controller has announced, and floorEpoch the highest that one has proposed.
-	completeBarrierID base.StateID
+	// CompleteBarrierID is the last that a controller has announced, and floorEpoch the highest that one has proposed.
+	CompleteBarrierID base.StateID
 	floorEpoch        base.Epoch
 	// arrivals has, by node ID, the commands that have entered the logs of the node.
 	arrivals [maxProcessCount + 1][]commandArrival
@@ -46,7 +46,7 @@ type commandArrival struct {
 	coveredID base.StateID
 }
 
-func (c *Cluster) getPointRecord(generation base.Generation) *pointRecord {
+func (c *Cluster) GetPointRecord(generation base.Generation) *pointRecord {
 	record := &c.getSnapshotRecord(generation).points
 	if record.firstResponses == nil {
 		record.firstResponses, record.lastAppends = map[base.StateID]time.Duration{}, map[base.StateID]*Attempt{}
@@ -56,7 +56,7 @@ func (c *Cluster) getPointRecord(generation base.Generation) *pointRecord {
 
 // observeResponse records a successful response.
 func (c *Cluster) observeResponse(a *Attempt) {
-	if record := c.getPointRecord(a.Response.Generation); record.firstResponses[a.Response.StateID] == 0 {
+	if record := c.GetPointRecord(a.Response.Generation); record.firstResponses[a.Response.StateID] == 0 {
 		record.firstResponses[a.Response.StateID] = c.now
 	}
 }
@@ -64,7 +64,7 @@ func (c *Cluster) observeResponse(a *Attempt) {
 // observeAppend checks the epoch of a write that its node has just appended.
 func (c *Cluster) observeAppend(a *Attempt) {
 	identity := a.Process.GetNode().GetIdentity()
-	record, asyncID := c.getPointRecord(identity.Generation), (identity.StateID + 1).GetNextAsync()
+	record, asyncID := c.GetPointRecord(identity.Generation), (identity.StateID + 1).GetNextAsync()
 	if a.epoch < identity.StateID.GetFirstEpoch() || a.epoch >= asyncID.GetFirstEpoch() {
 		c.Failf("I12: %s appended epoch=%d in stateID=%d: %s", a.Process, a.epoch, identity.StateID, a.Operation)
 	}
@@ -73,19 +73,19 @@ func (c *Cluster) observeAppend(a *Attempt) {
 }
 
 func (c *Cluster) observePointDirective(frame *Frame, directive *controlpb.Directive) {
-	record := c.getPointRecord(frame.Header.Generation)
+	record := c.GetPointRecord(frame.Header.Generation)
 	if floor, err := base.ParseSnapshot(directive.ProposedFloor); directive.ProposedFloor != "" && err == nil {
 		record.floorEpoch = max(record.floorEpoch, floor.Epoch)
 	}
-	if id := base.StateID(directive.CompleteBarrierId); id > record.completeBarrierID {
-		record.completeBarrierID = id
-		c.counts["complete barrier"]++
+	if id := base.StateID(directive.CompleteBarrierId); id > record.CompleteBarrierID {
+		record.CompleteBarrierID = id
+		c.Counts["complete barrier"]++
 		c.checkBarrier(record)
 	}
 }
 
 func (c *Cluster) checkBarrier(record *pointRecord) {
-	id := record.completeBarrierID
+	id := record.CompleteBarrierID
 	if last, respondedAt := record.lastAppends[id], record.firstResponses[id]; last != nil && respondedAt != 0 && respondedAt < last.appendedAt {
 		c.Failf("I12: the barrier of stateID=%d is complete, but a node answered at %s, and %s appended epoch=%d at %s",
 			id, respondedAt, last.Process, last.epoch, last.appendedAt)
@@ -96,7 +96,7 @@ func (c *Cluster) checkBarrier(record *pointRecord) {
 // A lease of an earlier process does not count, because it was measured on another monotonic clock.
 func (c *Cluster) observeArrivals(r *run) {
 	machine := r.process.GetNode()
-	arrivals := &c.getPointRecord(machine.GetIdentity().Generation).arrivals[r.process.Spec.ID]
+	arrivals := &c.GetPointRecord(machine.GetIdentity().Generation).arrivals[r.process.Spec.ID]
 	var coveredID base.StateID
 	if lease := machine.GetAgent().GetLease(); lease.Remaining > 0 && !lease.RequestedAt.Equal(r.inheritedLeaseTime) {
 		coveredID = lease.StateID.GetNextAsync()
@@ -136,7 +136,7 @@ type survivorFacts struct {
 }
 
 func (p *Process) hasCurrentDisk(survivors []*Process) bool {
-	return slices.Contains(survivors, p) && !p.isDamaged && p.GetNode().IsDiskVerified()
+	return slices.Contains(survivors, p) && !p.IsDamaged && p.GetNode().IsDiskVerified()
 }
 
 func (c *Cluster) collectSurvivorFacts(site base.SiteID, survivors []*Process) (facts survivorFacts) {
@@ -151,17 +151,17 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, survivors []*Process) (
 				unknownCount++
 			}
 		}
-		if !p.isHeldDown {
-			arrivals = append(arrivals, c.getPointRecord(c.generation).arrivals[p.Spec.ID]...)
+		if !p.IsHeldDown {
+			arrivals = append(arrivals, c.GetPointRecord(c.Generation).arrivals[p.Spec.ID]...)
 		}
-		if record := p.InspectDisk().GetAgentRecord(); hasAnswered && record.Generation == uint32(c.generation) {
+		if record := p.InspectDisk().GetAgentRecord(); hasAnswered && record.Generation == uint32(c.Generation) {
 			facts.asyncID = max(facts.asyncID, base.StateID(record.ConsentedSyncId)+1)
 			barrierID = max(barrierID, base.StateID(record.CompleteBarrierId))
 		}
 	}
 	// Such a store may have replaced one that voted in the last sync state, or in the sync-recover state before it.
 	facts.hasUnknownDisk = facts.hasUnknownDisk || slices.ContainsFunc(survivors, func(p *Process) bool {
-		return p.store != nil && p.GetNode().GetIdentity().Store.GetStoreSerial() > 1 && p.store.firstStateID+2 >= facts.asyncID
+		return p.Store != nil && p.GetNode().GetIdentity().Store.GetStoreSerial() > 1 && p.Store.firstStateID+2 >= facts.asyncID
 	})
 	facts.hasUnknownMajority = 2*unknownCount > len(members)
 	facts.lateShards = map[base.ShardID]bool{}
@@ -181,7 +181,7 @@ func (c *Cluster) CheckUnprovenOrder(site base.SiteID, startedAt time.Duration) 
 	facts, completeEpoch := c.collectSurvivorFacts(site, survivors), findCompleteSnapshot(survivors, c.listSurvivingShards(survivors)).Epoch
 	lacksProof, mayRemoveSyncWrite := false, false
 	for _, p := range survivors {
-		for _, arrival := range c.getPointRecord(c.generation).arrivals[p.Spec.ID] {
+		for _, arrival := range c.GetPointRecord(c.Generation).arrivals[p.Spec.ID] {
 			state, _ := p.GetNode().GetStore().GetShardState(arrival.shard)
 			if cmp.Or(arrival.epoch, state.GetLastCommandEpoch()) >= completeEpoch {
 				lacksProof = lacksProof || facts.lateShards[arrival.shard]
@@ -198,7 +198,7 @@ func (c *Cluster) CheckUnprovenOrder(site base.SiteID, startedAt time.Duration) 
 // startedAt.
 func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err error) {
 	survivors := c.listSurvivors(site, startedAt)
-	facts, floorEpoch := c.collectSurvivorFacts(site, survivors), c.getPointRecord(c.generation).floorEpoch
+	facts, floorEpoch := c.collectSurvivorFacts(site, survivors), c.GetPointRecord(c.Generation).floorEpoch
 	shards, asyncEpoch := c.listSurvivingShards(survivors), facts.asyncID.GetFirstEpoch()
 	completeEpoch := findCompleteSnapshot(survivors, shards).Epoch
 	// A forgotten sync state would have a later asyncEpoch.
@@ -222,7 +222,7 @@ func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err er
 		{"no data or history", failover.ErrIncompleteShard, isIncomplete},
 	} {
 		if errors.Is(err, cause.err) && cause.isTrue {
-			c.counts["consistent promotion refused: "+cause.name]++
+			c.Counts["consistent promotion refused: "+cause.name]++
 			return
 		}
 	}
@@ -239,8 +239,8 @@ func parseShardID(err error) (shard base.ShardID, isFound bool) {
 // mayLackHistory reports whether an injected fault can have ended the history of a replica of shard in site. A flipped
 // bit counts only if it has made a key, a request ID or a history record of such a replica unreadable.
 func (c *Cluster) mayLackHistory(site base.SiteID, shard base.ShardID) bool {
-	isUnreadable := func(p *Process) bool { return p.GetGroup(shard) != nil && p.hasUnreadableRecords(shard, "cdru") }
-	mayHaveDroppedHistory := func(p *Process) bool { return p.hasLackedSpace && p.hasHeldShard[shard] }
+	isUnreadable := func(p *Process) bool { return p.GetGroup(shard) != nil && p.HasUnreadableRecords(shard, "cdru") }
+	mayHaveDroppedHistory := func(p *Process) bool { return p.HasLackedSpace && p.hasHeldShard[shard] }
 	// A copy has only the history of its source, which may be in either site.
 	return slices.ContainsFunc(c.GetSiteNodes(site), isUnreadable) || c.wasShardDamaged(shard) ||
 		slices.ContainsFunc(c.GetNodes(), mayHaveDroppedHistory)

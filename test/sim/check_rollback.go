@@ -6,9 +6,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 )
 
-// checkRecovered returns an error unless the synced disk is at least as recent as lost, its contents before a
+// CheckRecovered returns an error unless the synced disk is at least as recent as lost, its contents before a
 // rollback, in everything that a promotion reads: the state IDs, and each replica's term and log.
-func (p *Process) checkRecovered(lost *DiskImage) error {
+func (p *Process) CheckRecovered(lost *DiskImage) error {
 	current := p.InspectDisk()
 	if current.Identity.StateID < lost.Identity.StateID {
 		return fmt.Errorf("its stateID=%d was %d", current.Identity.StateID, lost.Identity.StateID)
@@ -17,8 +17,8 @@ func (p *Process) checkRecovered(lost *DiskImage) error {
 	if lostID := lost.GetAgentRecord().PreparedId; preparedID < lostID {
 		return fmt.Errorf("its preparedID=%d was %d", preparedID, lostID)
 	}
-	for shard := range base.ShardID(p.cluster.Options.ShardCount) {
-		before, after := lost.recoverGroup(shard), current.recoverGroup(shard)
+	for shard := range base.ShardID(p.Cluster.Options.ShardCount) {
+		before, after := lost.RecoverGroup(shard), current.RecoverGroup(shard)
 		switch {
 		case before == nil, current.hasRemoved(shard, before.GetID()):
 		case after == nil:

@@ -52,7 +52,7 @@ func (a *Attempt) checkEpochOrder() {
 		return
 	}
 	record.inversions = append(record.inversions, epochInversion{earlier: a.predecessor, later: a})
-	c.counts["write below the epoch of an earlier one"]++
+	c.Counts["write below the epoch of an earlier one"]++
 	for _, p := range c.GetNodes() {
 		if p.GetNode() != nil {
 			c.checkSnapshotOrder(p.GetNode().GetSnapshotCatalog().FindByEpoch(a.predecessor.epoch))
@@ -63,7 +63,7 @@ func (a *Attempt) checkEpochOrder() {
 // precedesForcedRecovery reports whether the shard of attempt has since been recovered by force. That may drop the write,
 // and the snapshots before it cannot be read any more.
 func (c *Cluster) precedesForcedRecovery(attempt *Attempt) bool {
-	for scope := range c.commits {
+	for scope := range c.Commits {
 		if scope.shard == attempt.Operation.Shard && scope.recoveryNumber > attempt.Entry.Term.GetRecoveryNumber() {
 			return true
 		}
@@ -136,7 +136,7 @@ func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, rec
 // checkFloor verifies that a consistent promotion removed nothing that a response with BothSites had reflected (I15).
 func (c *Cluster) checkFloor(report *twinkvv1.PromotionReport) {
 	for _, operation := range c.Operations {
-		removed := findAffectedShard(report.Shards, operation.Shard).GetRemovedVersions()
+		removed := FindAffectedShard(report.Shards, operation.Shard).GetRemovedVersions()
 		for _, attempt := range operation.Attempts {
 			response := attempt.Response
 			if removed == nil || response == nil || !response.BothSites || uint32(response.Generation)+1 != report.Generation {

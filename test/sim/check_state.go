@@ -23,10 +23,10 @@ type storeRecord struct {
 	// witnessRuns and witnessDisks remember a batch that a rollback has lost.
 	witnessRuns  map[*run]bool
 	witnessDisks map[*storeRecord]bool
-	// lostImages has the contents of the disk before each rollback.
-	lostImages []*DiskImage
-	// isDamaged excuses the store from holding its data. isBanned is set if it may take no part at all.
-	isDamaged, isBanned bool
+	// LostImages has the contents of the disk before each rollback.
+	LostImages []*DiskImage
+	// IsDamaged excuses the store from holding its data. isBanned is set if it may take no part at all.
+	IsDamaged, isBanned bool
 	// firstStateID is the first state ID that the store has used.
 	firstStateID base.StateID
 	// wasRetiredIntact is set if the controllers retired the store before any fault had damaged it.
@@ -39,9 +39,9 @@ type storeRecord struct {
 
 // generationRecord is what has been seen of one generation's mode protocol.
 type generationRecord struct {
-	stateID base.StateID
-	// leader sent the directive with the highest term, and that directive had directiveStateID.
-	leader           *Process
+	StateID base.StateID
+	// Leader sent the directive with the highest term, and that directive had directiveStateID.
+	Leader           *Process
 	term             uint64
 	directiveStateID base.StateID
 	summary          *twinkvv1.Status
@@ -50,49 +50,49 @@ type generationRecord struct {
 	leases      leaseRecord
 }
 
-func (c *Cluster) getGenerationRecord(generation base.Generation) *generationRecord {
+func (c *Cluster) GetGenerationRecord(generation base.Generation) *generationRecord {
 	if c.generations[generation] == nil {
 		c.generations[generation] = &generationRecord{
 			asyncStarts: map[base.StateID]time.Duration{},
 			leases:      leaseRecord{requestTimes: map[leaseRequestKey]time.Duration{}},
 		}
 	}
-	c.generation = max(c.generation, generation)
+	c.Generation = max(c.Generation, generation)
 	return c.generations[generation]
 }
 
 // GetStateID returns the highest state ID that any process has used in the newest generation.
-func (c *Cluster) GetStateID() base.StateID { return c.getGenerationRecord(c.generation).stateID }
+func (c *Cluster) GetStateID() base.StateID { return c.GetGenerationRecord(c.Generation).StateID }
 
 // GetSummary returns the last status that the newest controller leader sent to a node, or nil.
-func (c *Cluster) GetSummary() *twinkvv1.Status { return c.getGenerationRecord(c.generation).summary }
+func (c *Cluster) GetSummary() *twinkvv1.Status { return c.GetGenerationRecord(c.Generation).summary }
 
 // GetControllerLeader returns the controller that has sent a directive with the highest term, or nil.
-func (c *Cluster) GetControllerLeader() *Process { return c.getGenerationRecord(c.generation).leader }
+func (c *Cluster) GetControllerLeader() *Process { return c.GetGenerationRecord(c.Generation).Leader }
 
 func (c *Cluster) isDamaged(store base.StoreID) bool {
-	return c.stores[store] != nil && (c.stores[store].isDamaged || c.stores[store].isUnmounted)
+	return c.stores[store] != nil && (c.stores[store].IsDamaged || c.stores[store].isUnmounted)
 }
 
 // checkRebuild verifies that a process discards only a directory that is damaged or has been superseded.
 func (c *Cluster) checkRebuild(p *Process, cause error) {
-	c.counts["rebuild"]++
+	c.Counts["rebuild"]++
 	// Such a node may return before the scenario expects it. It moves its store aside in order to import from it.
-	hasMissedPromotion := p.store != nil && p.store.generation < c.generation && strings.Contains(cause.Error(), "offers this store")
-	if !p.isDamaged && !c.AllowsRebuilds && !hasMissedPromotion {
+	hasMissedPromotion := p.Store != nil && p.Store.generation < c.Generation && strings.Contains(cause.Error(), "offers this store")
+	if !p.IsDamaged && !c.AllowsRebuilds && !hasMissedPromotion {
 		c.Failf("%s discarded an intact disk: %v", p, cause)
 	}
-	if p.store != nil {
-		p.store.isDamaged, p.store.isBanned = true, true
+	if p.Store != nil {
+		p.Store.IsDamaged, p.Store.isBanned = true, true
 	}
-	p.isDamaged = true
+	p.IsDamaged = true
 }
 
 func (c *Cluster) checkFrame(frame *Frame) {
 	header, from := &frame.Header, frame.From
 	isFromNode := from.Spec.Role == topology.RoleStorage
 	if header.From.GetStoreSerial() != 0 {
-		from.Storage.isAdmitted = true
+		from.Storage.IsAdmitted = true
 	}
 	if isFromNode && header.From.GetStoreSerial() != 0 {
 		frame.store = c.checkNodeState(from, header.From, header.StateID)
@@ -108,8 +108,8 @@ func (c *Cluster) checkFrame(frame *Frame) {
 	if header.Generation == 0 {
 		return
 	}
-	record := c.getGenerationRecord(header.Generation)
-	if header.StateID > record.stateID {
+	record := c.GetGenerationRecord(header.Generation)
+	if header.StateID > record.StateID {
 		c.checkActivation(record, frame)
 	}
 	if header.Kind != wire.KindControl || isFromNode == (frame.To.Spec.Role == topology.RoleStorage) {
@@ -135,22 +135,22 @@ func (c *Cluster) checkNodeState(p *Process, store base.StoreID, stateID base.St
 	if c.stores[store] == nil {
 		c.stores[store] = &storeRecord{firstStateID: stateID, promises: map[*run]base.LogSequence{}}
 	}
-	p.store = c.stores[store]
-	if stateID < p.store.stateID && !p.store.isDamaged {
-		c.Failf("I5: the state ID of store=%s decreased from %d to %d", store, p.store.stateID, stateID)
+	p.Store = c.stores[store]
+	if stateID < p.Store.stateID && !p.Store.IsDamaged {
+		c.Failf("I5: the state ID of store=%s decreased from %d to %d", store, p.Store.stateID, stateID)
 	}
-	if stateID > p.store.stateID {
+	if stateID > p.Store.stateID {
 		// A flipped bit can make the log unreadable while the node runs. It is then rebuilt at its next start.
 		if image := p.InspectDisk(); image.Identity.StateID < stateID && (image.Sequence != 0 || !p.hasFlippedBit) {
 			c.Failf("I5: store=%s uses stateID=%d, but its disk has %d", store, stateID, image.Identity.StateID)
 		}
-		p.store.stateID = stateID
+		p.Store.stateID = stateID
 	}
-	return p.store
+	return p.Store
 }
 
 func (c *Cluster) checkParticipation(p *Process) {
-	if p.store == nil || p.store.isBanned {
+	if p.Store == nil || p.Store.isBanned {
 		c.Failf("I9: %s takes part with a disk that is empty or rolled back", p)
 	}
 }
@@ -158,18 +158,18 @@ func (c *Cluster) checkParticipation(p *Process) {
 // checkWitnessedRollback verifies that a rolled-back store never works with a peer that can expose it. It may
 // work with the others, in the shards that lost nothing; the checks of I1 and I2 then apply without exception.
 func (c *Cluster) checkWitnessedRollback(from, to *Process) {
-	if from.store.witnessRuns[to.run] || from.store.witnessDisks[to.store] {
+	if from.Store.witnessRuns[to.Run] || from.Store.witnessDisks[to.Store] {
 		c.Failf("I9: %s sends Raft messages to %s, which has seen a batch that its disk lacks", from, to)
 	}
 }
 
 // checkActivation verifies the first use of a state ID.
 func (c *Cluster) checkActivation(record *generationRecord, frame *Frame) {
-	previous, stateID := record.stateID, frame.Header.StateID
-	record.stateID = stateID
+	previous, stateID := record.StateID, frame.Header.StateID
+	record.StateID = stateID
 	c.observeTransition(transitionState, frame.From)
 	c.Logf("STATE %d (%s)", stateID, stateID.GetMode())
-	c.counts["state "+stateID.GetMode().String()]++
+	c.Counts["state "+stateID.GetMode().String()]++
 	if previous == 0 {
 		return
 	}
@@ -203,7 +203,7 @@ func (c *Cluster) checkSecondaryMajority(controller *Process, action string, sta
 	}
 	count := 0
 	for _, p := range c.GetSiteNodes(secondary) {
-		if p.isDamaged || holds(p.InspectDisk()) {
+		if p.IsDamaged || holds(p.InspectDisk()) {
 			count++
 		}
 	}
@@ -215,11 +215,11 @@ func (c *Cluster) checkSecondaryMajority(controller *Process, action string, sta
 func (c *Cluster) checkMarkers(markerID base.StateID) {
 	for shard := range base.ShardID(c.Options.ShardCount) {
 		isCommitted := false
-		for scope, record := range c.commits {
+		for scope, record := range c.Commits {
 			isCommitted = isCommitted || scope.shard == shard && record.marker >= markerID
 		}
 		isDurable := c.isHeldInBothSites(func(p *Process) bool {
-			group := p.InspectDisk().recoverGroup(shard)
+			group := p.InspectDisk().RecoverGroup(shard)
 			if group == nil {
 				return false
 			}
@@ -246,9 +246,9 @@ func (c *Cluster) checkDirective(record *generationRecord, frame *Frame, directi
 		c.Failf("I5: controller %s announces stateID=%d after %d", frame.From, stateID, record.directiveStateID)
 	}
 	if directive.Term > record.term {
-		c.counts["controller election"]++
+		c.Counts["controller election"]++
 	}
-	record.leader, record.term, record.directiveStateID = frame.From, directive.Term, stateID
+	record.Leader, record.term, record.directiveStateID = frame.From, directive.Term, stateID
 	if summary := directive.Summary; summary != nil {
 		shownID := base.StateID(summary.StateId)
 		if shownID > base.InitialStateID && shownID.GetMode() == base.ModeSync && summary.StateId != record.summary.GetStateId() {

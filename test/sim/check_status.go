@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	// maxStatusStaleness is the bound of I13: each fact behind a claim (a leadership, a connection, the content
+	// MaxStatusStaleness is the bound of I13: each fact behind a claim (a leadership, a connection, the content
 	// of a disk, the mode) held at some instant from this long before the request until the response.
 	// It is 2.5 s for the timers (a peer's
 	// timeout of at most 1.4 s, a report interval of 0.25 s, and a report's validity of 0.75 s), plus 2.5 s for
 	// frames that the network retransmits.
-	maxStatusStaleness    = 5 * time.Second
+	MaxStatusStaleness    = 5 * time.Second
 	statusSampleInterval  = 20 * time.Millisecond
 	statusRequestInterval = 200 * time.Millisecond
 )
@@ -93,7 +93,7 @@ func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
 
 func (c *statusChecker) requestStatuses(requestCount int) {
 	c.Schedule(statusRequestInterval, func() { c.requestStatuses(requestCount + 1) })
-	p, windowStart := c.nodes[requestCount%len(c.nodes)], max(c.now-maxStatusStaleness, time.Nanosecond)
+	p, windowStart := c.nodes[requestCount%len(c.nodes)], max(c.now-MaxStatusStaleness, time.Nanosecond)
 	p.Call(func() {
 		p.GetNode().GetAgent().SubmitAdmin("simulation", &twinkvv1.GetStatusRequest{}, func(response proto.Message, err error) {
 			if err == nil {
@@ -105,7 +105,7 @@ func (c *statusChecker) requestStatuses(requestCount int) {
 }
 
 func (n *Network) hasDeliveredSince(start time.Duration, from, to *Process) bool {
-	route := n.getRoute(from, to)
+	route := n.GetRoute(from, to)
 	return from == to || min(route.sentAt, route.deliveredAt) >= start
 }
 
@@ -115,7 +115,7 @@ func (c *statusChecker) takeSamples() {
 }
 
 func (c *statusChecker) takeSample() statusSample {
-	sample := statusSample{generation: c.generation, stateID: c.GetStateID()}
+	sample := statusSample{generation: c.Generation, stateID: c.GetStateID()}
 	for _, p := range c.nodes {
 		if p.GetNode() == nil {
 			continue
@@ -137,7 +137,7 @@ func (c *statusChecker) sampleProcess(p *Process) {
 // shard has a leader, so it misses one that is lost between an election and the next sample.
 func (c *statusChecker) sampleLostDisk(p *Process) {
 	latest := &c.samples[len(c.samples)-1]
-	for scope, record := range c.commits { // Only minima are read, so the order has no effect.
+	for scope, record := range c.Commits { // Only minima are read, so the order has no effect.
 		heldIndex, peaks := p.findHeldIndex(scope.shard, record), c.peakIndexes[p.Spec.Site]
 		peaks[record] = max(peaks[record], heldIndex)
 		latest.lostLogs = append(latest.lostLogs, lostLogSample{record, p.Spec.Site, uint64(record.index - heldIndex)})
@@ -196,7 +196,7 @@ func (c *statusChecker) sampleLeader(p *Process, shard base.ShardID) leaderSampl
 // findHeldGroup returns the process's replica of shard, from its disk if it is down, or nil.
 func (p *Process) findHeldGroup(shard base.ShardID) *raft.Group {
 	if !p.IsRunning() {
-		return p.InspectDisk().recoverGroup(shard)
+		return p.InspectDisk().RecoverGroup(shard)
 	}
 	return p.GetGroup(shard)
 }
@@ -219,14 +219,14 @@ func (p *Process) findHeldIndex(shard base.ShardID, record *commitRecord) base.L
 func (c *statusChecker) checkStatus(status *twinkvv1.Status, windowStart time.Duration) {
 	requireClaim := func(claim string, isClaimed, isTrue bool) {
 		if isClaimed && !isTrue {
-			c.Failf("I13: the status claims that %s, which has been false for %s: %v", claim, maxStatusStaleness, status)
+			c.Failf("I13: the status claims that %s, which has been false for %s: %v", claim, MaxStatusStaleness, status)
 		}
 	}
 	if status.Stale {
 		c.checkStaleStatus(status)
 		return
 	}
-	c.counts["status with severity "+status.Severity]++
+	c.Counts["status with severity "+status.Severity]++
 	isSync := status.Mode == base.ModeSync.String()
 	window := append(slices.Clone(c.samples[windowStart/statusSampleInterval:]), c.takeSample())
 	requireClaim("the mode is sync", isSync, slices.ContainsFunc(window, func(s statusSample) bool {
@@ -251,7 +251,7 @@ func (c *statusChecker) checkStatus(status *twinkvv1.Status, windowStart time.Du
 }
 
 func (c *statusChecker) checkStaleStatus(status *twinkvv1.Status) {
-	c.counts["stale status"]++
+	c.Counts["stale status"]++
 	hasStateID := status.StateId != 0 || len(status.History) > 0 ||
 		slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.StateId != 0 })
 	hasMeasurement := status.SingleSiteWriteCount != nil || status.UnreplicatedWriteCount != nil || status.ServingShardCount > 0 || status.Link.Up
@@ -331,16 +331,16 @@ func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, bestStates map
 	if int(servingCount) > len(bestStates) || servingCount != status.ServingShardCount ||
 		servingCount-status.UnprotectedShardCount > protectedCount || servingCount-status.UnconfirmedShardCount > confirmedCount {
 		c.Failf("I13: within %s only %d shards were serving, %d protected and %d confirmed, but the status is: %v",
-			maxStatusStaleness, len(bestStates), protectedCount, confirmedCount, status)
+			MaxStatusStaleness, len(bestStates), protectedCount, confirmedCount, status)
 	}
 	if status.PromotionReady && confirmedCount < status.ShardCount {
 		c.Failf("I13: within %s only %d shards were confirmed, but the status is ready for a promotion: %v",
-			maxStatusStaleness, confirmedCount, status)
+			MaxStatusStaleness, confirmedCount, status)
 	}
 	if bound := status.SingleSiteWriteCount; bound != nil && *bound < singleSiteCount {
-		c.Failf("I13: at least %d entries have been in one site for %s, but the status is: %v", singleSiteCount, maxStatusStaleness, status)
+		c.Failf("I13: at least %d entries have been in one site for %s, but the status is: %v", singleSiteCount, MaxStatusStaleness, status)
 	}
 	if bound := status.UnreplicatedWriteCount; bound != nil && *bound < unreplicatedCount {
-		c.Failf("I13: at least %d entries have not reached the other site for %s, but the status is: %v", unreplicatedCount, maxStatusStaleness, status)
+		c.Failf("I13: at least %d entries have not reached the other site for %s, but the status is: %v", unreplicatedCount, MaxStatusStaleness, status)
 	}
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// attemptTimeout is how long a client waits before it also tries another node.
-	attemptTimeout = 1500 * time.Millisecond
+	// AttemptTimeout is how long a client waits before it also tries another node.
+	AttemptTimeout = 1500 * time.Millisecond
 	// operationTimeout is how long a client of the workload retries.
 	operationTimeout = 6 * time.Second
 	responseLossRate = 0.02
@@ -24,10 +24,10 @@ type client struct {
 	targets []*Process
 	// versions holds the last version that the client has seen of each key, by shard.
 	versions [][KeyCount]base.Version
-	isActive bool
-	// routed, if set, replaces retryOperation in the workload. The other clients remain, because they also
+	IsActive bool
+	// routed, if set, replaces RetryOperation in the workload. The other clients remain, because they also
 	// overlap their attempts and trust nodes of an old generation, as a client in another language may.
-	routed *routedClient
+	routed *RoutedClient
 }
 
 // GetKeyPrefix returns a hash tag that belongs to shard.
@@ -39,7 +39,7 @@ func (c *Cluster) GetKeyPrefix(shard base.ShardID) []byte {
 	}
 }
 
-func (c *Cluster) newClient() *client {
+func (c *Cluster) NewClient() *client {
 	return &client{cluster: c, targets: make([]*Process, c.Options.ShardCount), versions: make([][KeyCount]base.Version, c.Options.ShardCount)}
 }
 
@@ -47,30 +47,30 @@ func (c *Cluster) newClient() *client {
 // Every second one uses the production router.
 func (c *Cluster) StartClients(count int, interval time.Duration) {
 	for index := range count {
-		worker := c.newClient()
+		worker := c.NewClient()
 		if index%2 == 1 {
-			worker.routed = c.newRoutedClient()
+			worker.routed = c.NewRoutedClient()
 		}
-		worker.isActive, c.clients = true, append(c.clients, worker)
+		worker.IsActive, c.Clients = true, append(c.Clients, worker)
 		worker.scheduleOperation(interval)
 	}
 }
 
 // StopClients ends the workload. Attempts that are in progress continue.
 func (c *Cluster) StopClients() {
-	for _, worker := range c.clients {
-		worker.isActive = false
+	for _, worker := range c.Clients {
+		worker.IsActive = false
 		if worker.routed != nil {
-			worker.routed.stopRouter()
+			worker.routed.StopRouter()
 		}
 	}
-	c.clients = nil
+	c.Clients = nil
 }
 
 func (w *client) scheduleOperation(interval time.Duration) {
 	c := w.cluster
 	c.Schedule(c.DrawDuration(0, 2*interval), func() {
-		if !w.isActive {
+		if !w.IsActive {
 			return
 		}
 		operation, deadline := w.drawOperation(), c.now+c.DrawDuration(0, operationTimeout)
@@ -79,9 +79,9 @@ func (w *client) scheduleOperation(interval time.Duration) {
 			w.scheduleOperation(interval)
 		}
 		if w.routed != nil {
-			w.routed.submitOperation(operation, done)
+			w.routed.SubmitOperation(operation, done)
 		} else {
-			w.retryOperation(operation, func() bool { return w.isActive && c.now < deadline }, done)
+			w.RetryOperation(operation, func() bool { return w.IsActive && c.now < deadline }, done)
 		}
 	})
 }
@@ -95,7 +95,7 @@ func (w *client) drawOperation() *Operation {
 		return c.NewGet(shard, c.Random.IntN(KeyCount))
 	case 1:
 		scan := c.NewScan(shard)
-		scan.request.RequireBothSites = c.DrawChance(0.5)
+		scan.Request.RequireBothSites = c.DrawChance(0.5)
 		return scan
 	}
 	var update command.Command
@@ -116,9 +116,9 @@ func (w *client) drawOperation() *Operation {
 		update.Writes = append(update.Writes, write)
 	}
 	operation := c.NewWrite(shard, update)
-	operation.request.RequireBothSites = c.DrawChance(0.1)
+	operation.Request.RequireBothSites = c.DrawChance(0.1)
 	if c.DrawChance(0.1) {
-		operation.request.Timeout = c.DrawDuration(time.Millisecond, time.Second)
+		operation.Request.Timeout = c.DrawDuration(time.Millisecond, time.Second)
 	}
 	return operation
 }
@@ -133,7 +133,7 @@ func (w *client) observeVersions(operation *Operation) {
 		return
 	}
 	if result.HasCounterOutcome() {
-		w.cluster.counts[fmt.Sprintf("addition with status=%d", result.Status)]++
+		w.cluster.Counts[fmt.Sprintf("addition with status=%d", result.Status)]++
 	}
 	if result.Status != command.StatusApplied {
 		return
@@ -143,8 +143,8 @@ func (w *client) observeVersions(operation *Operation) {
 	}
 }
 
-// retryOperation makes attempts until one succeeds or shouldRetry is false, and then calls done.
-func (w *client) retryOperation(operation *Operation, shouldRetry func() bool, done func()) {
+// RetryOperation makes attempts until one succeeds or shouldRetry is false, and then calls done.
+func (w *client) RetryOperation(operation *Operation, shouldRetry func() bool, done func()) {
 	c, target := w.cluster, &w.targets[operation.Shard]
 	if *target == nil {
 		*target = DrawItem(c, c.GetNodes())
@@ -158,15 +158,15 @@ func (w *client) retryOperation(operation *Operation, shouldRetry func() bool, d
 			done()
 			return
 		}
-		c.Schedule(backoff, func() { w.retryOperation(operation, shouldRetry, done) })
+		c.Schedule(backoff, func() { w.RetryOperation(operation, shouldRetry, done) })
 	}
 	if !(*target).IsRunning() {
 		endAttempt(nil, 10*time.Millisecond)
 		return
 	}
-	c.Schedule(attemptTimeout, func() { endAttempt(nil, 0) })
+	c.Schedule(AttemptTimeout, func() { endAttempt(nil, 0) })
 	c.StartAttempt(*target, operation, func(attempt *Attempt) {
-		if w.isActive && c.DrawChance(responseLossRate) {
+		if w.IsActive && c.DrawChance(responseLossRate) {
 			return
 		}
 		c.Schedule(c.DrawDuration(50*time.Microsecond, time.Millisecond), func() {
@@ -185,9 +185,9 @@ func (w *client) retryOperation(operation *Operation, shouldRetry func() bool, d
 
 // RunOperations retries operations until all have succeeded, and fails the simulation after timeout.
 func (c *Cluster) RunOperations(timeout time.Duration, operations ...*Operation) {
-	worker, remaining := c.newClient(), len(operations)
+	worker, remaining := c.NewClient(), len(operations)
 	for _, operation := range operations {
-		worker.retryOperation(operation, func() bool { return true }, func() { remaining-- })
+		worker.RetryOperation(operation, func() bool { return true }, func() { remaining-- })
 	}
 	c.WaitUntil(fmt.Sprintf("%d operations to succeed", len(operations)), timeout, func() bool { return remaining == 0 })
 }

@@ -20,8 +20,8 @@ import (
 // ClusterName is the name of every simulated cluster.
 const ClusterName = "simulation"
 
-// controllerCount is the initial number of controllers in each site.
-const controllerCount = 3
+// ControllerCount is the initial number of controllers in each site.
+const ControllerCount = 3
 
 // SiteNames are the names of its sites. Site 0 starts as the primary.
 var SiteNames = [base.SiteCount]string{"east", "west"}
@@ -64,8 +64,8 @@ type Cluster struct {
 	confirmedLosses []confirmedLoss
 	// earlierLosses precede confirmedLosses.
 	earlierLosses []confirmedLoss
-	// removalExports is the argument of the last makePartOptions.
-	removalExports removalRecorder
+	// removalExports is the argument of the last MakePartOptions.
+	removalExports RemovalRecorder
 	// AllowsRebuilds lets a process discard an intact disk, as it must after a promotion or a retirement.
 	AllowsRebuilds bool
 	// observeLeader, if set, is called when a process sends a report, and before it receives a cross-site frame.
@@ -81,9 +81,9 @@ type Cluster struct {
 	events     eventHeap
 	eventCount uint64
 	digest     *xxhash.Digest
-	counts     map[string]int
+	Counts     map[string]int
 
-	clients           []*client
+	Clients           []*client
 	hasExpiryClient   bool
 	awaitedTransition transition
 	transitionProcess *Process
@@ -94,9 +94,9 @@ type Cluster struct {
 	// forcedStateIDs has the async states that an operator may have forced.
 	forcedStateIDs map[base.StateID]bool
 	finalRequests  []proto.Message
-	generation     base.Generation
+	Generation     base.Generation
 	generations    map[base.Generation]*generationRecord
-	commits        map[commitScope]*commitRecord
+	Commits        map[commitScope]*commitRecord
 	lastCopies     lastCopyChecker
 	snapshots      map[base.Generation]*snapshotRecord
 	stores         map[base.StoreID]*storeRecord
@@ -119,7 +119,7 @@ type failure string
 func Run(options Options, scenario func(*Cluster)) (result Result, err error) {
 	c := newCluster(options)
 	defer func() {
-		result = Result{Digest: c.digest.Sum64(), Duration: c.now, Counts: c.counts}
+		result = Result{Digest: c.digest.Sum64(), Duration: c.now, Counts: c.Counts}
 		switch cause := recover().(type) {
 		case nil:
 		case failure:
@@ -143,8 +143,8 @@ func newCluster(options Options) *Cluster {
 		options.Settings.RecoverAfter = 2 * time.Second
 	}
 	c := &Cluster{
-		Options: options, Random: rand.New(rand.NewPCG(options.Seed, 0)), digest: xxhash.New(), counts: map[string]int{},
-		generations: map[base.Generation]*generationRecord{}, commits: map[commitScope]*commitRecord{}, lastCopies: makeLastCopyChecker(), stores: map[base.StoreID]*storeRecord{},
+		Options: options, Random: rand.New(rand.NewPCG(options.Seed, 0)), digest: xxhash.New(), Counts: map[string]int{},
+		generations: map[base.Generation]*generationRecord{}, Commits: map[commitScope]*commitRecord{}, lastCopies: makeLastCopyChecker(), stores: map[base.StoreID]*storeRecord{},
 	}
 	c.snapshots = map[base.Generation]*snapshotRecord{}
 	c.Network = Network{cluster: c}
@@ -152,7 +152,7 @@ func newCluster(options Options) *Cluster {
 	for _, role := range []topology.Role{topology.RoleStorage, topology.RoleController} {
 		count := options.NodeCount
 		if role == topology.RoleController {
-			count = controllerCount
+			count = ControllerCount
 		}
 		for index := range base.SiteCount * count {
 			c.AddProcess(role, base.SiteID(index/count))

@@ -62,19 +62,19 @@ func (r *run) SetPeer(node topology.Node) { r.peers[node.ID].address = node.Addr
 func (r *run) connectTo(target *Process) bool {
 	route, address := &r.peers[target.Spec.ID], target.Spec.Addresses.Peer
 	if route.address != address && route.fileAddress != address {
-		return target.run != nil && route.dialer == target.run
+		return target.Run != nil && route.dialer == target.Run
 	}
-	if target.run != nil {
-		target.run.peers[r.process.Spec.ID].dialer = r
+	if target.Run != nil {
+		target.Run.peers[r.process.Spec.ID].dialer = r
 	}
 	return true
 }
 
 // ChangeAddresses ends the process and gives it new addresses. Running processes keep the file that they have read.
 func (p *Process) ChangeAddresses() {
-	p.cluster.recordFault("address change", p)
+	p.Cluster.RecordFault("address change", p)
 	p.endRun()
-	p.Spec.Addresses = makeAddresses(fmt.Sprintf("%s-%d", p, p.cluster.counts["address change"]), p.Spec.Role)
+	p.Spec.Addresses = makeAddresses(fmt.Sprintf("%s-%d", p, p.Cluster.Counts["address change"]), p.Spec.Role)
 }
 
 func makeAddresses(host string, role topology.Role) topology.Addresses {

@@ -43,7 +43,7 @@ func (c *Cluster) isInConfirmedLoss(operation *Operation, affected *twinkvv1.Aff
 		}
 		isKeyLost := func(write command.Write) bool { return loss.ContainsKey(write.Key) }
 		return loss.containsRequestID(operation.Command.RequestID) || slices.ContainsFunc(operation.Command.Writes, isKeyLost) ||
-			loss.SkipsUndo() && containsVersion(operation.Response, affected.GetRemovedVersions())
+			loss.SkipsUndo() && ContainsVersion(operation.Response, affected.GetRemovedVersions())
 	})
 }
 

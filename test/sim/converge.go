@@ -15,12 +15,12 @@ const (
 	// recoveryTimeout covers the longest delay before sync-recover.
 	recoveryTimeout    = 7 * time.Minute
 	convergenceTimeout = time.Minute
-	pollInterval       = 100 * time.Millisecond
+	PollInterval       = 100 * time.Millisecond
 )
 
 // PollUntil is WaitUntil for a condition that is too expensive to evaluate after every event.
 func (c *Cluster) PollUntil(description string, timeout time.Duration, condition func() bool) {
-	for deadline := c.now + timeout; !condition(); c.RunFor(pollInterval) {
+	for deadline := c.now + timeout; !condition(); c.RunFor(PollInterval) {
 		if c.now >= deadline {
 			c.Failf("liveness: waited %s for %s", timeout, description)
 		}
@@ -94,12 +94,12 @@ func (c *Cluster) isShardSettled(shard base.ShardID) bool {
 
 // cannotLearnOfRemoval reports whether a running node was removed, and every controller has since changed its address.
 func (p *Process) cannotLearnOfRemoval() bool {
-	node := p.cluster.GetTopology().FindNode(p.Spec.ID)
+	node := p.Cluster.GetTopology().FindNode(p.Spec.ID)
 	isAddressKnown := func(controller *Process) bool {
-		route, address := p.run.peers[controller.Spec.ID], controller.Spec.Addresses.Peer
+		route, address := p.Run.peers[controller.Spec.ID], controller.Spec.Addresses.Peer
 		return route.address == address || route.fileAddress == address
 	}
-	return node != nil && node.State == topology.NodeRemoved && !slices.ContainsFunc(p.cluster.controllers, isAddressKnown)
+	return node != nil && node.State == topology.NodeRemoved && !slices.ContainsFunc(p.Cluster.controllers, isAddressKnown)
 }
 
 // WaitUntilSettled waits for IsSettled.
@@ -125,7 +125,7 @@ func (c *Cluster) Converge() {
 	c.sendFinalRequests()
 	c.WaitUntilSettled()
 	c.StopClients()
-	c.RunFor(attemptTimeout)
+	c.RunFor(AttemptTimeout)
 	c.ResolveOperations()
 	for shard := range base.ShardID(c.Options.ShardCount) {
 		c.RunOperations(time.Minute, c.NewScan(shard))
@@ -157,21 +157,21 @@ func (c *Cluster) CheckReplicas() {
 		})
 		layout := c.GetLayout(shard)
 		for _, p := range layout[1:] {
-			if expected, actual := layout[0].computeChecksum(shard), p.computeChecksum(shard); actual != expected {
+			if expected, actual := layout[0].ComputeChecksum(shard), p.ComputeChecksum(shard); actual != expected {
 				c.Failf("shard=%d has checksum=%+v on %s, but %+v on %s", shard, expected, layout[0], actual, p)
 			}
 		}
 	}
 }
 
-func (p *Process) computeChecksum(shard base.ShardID) (checksum kv.Checksum) {
+func (p *Process) ComputeChecksum(shard base.ShardID) (checksum kv.Checksum) {
 	image, err := p.GetNode().GetStore().OpenImage(shard)
 	if err == nil {
 		defer image.Close()
 		checksum, err = image.ComputeChecksum()
 	}
 	if err != nil {
-		p.cluster.Failf("read shard=%d on %s: %v", shard, p, err)
+		p.Cluster.Failf("read shard=%d on %s: %v", shard, p, err)
 	}
 	return checksum
 }

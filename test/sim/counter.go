@@ -47,8 +47,8 @@ func evaluateAddition(value string, addition *command.Addition) (counters []int6
 	}
 }
 
-// listEffectiveWrites returns the writes of update, with the put of its acknowledged sum for each addition.
-func listEffectiveWrites(update *command.Command, result command.Result) []command.Write {
+// ListEffectiveWrites returns the writes of update, with the put of its acknowledged sum for each addition.
+func ListEffectiveWrites(update *command.Command, result command.Result) []command.Write {
 	writes, sums := slices.Clone(update.Writes), result.Counters.ListValues()
 	for index, write := range writes {
 		if write.Add != nil && result.Status == command.StatusApplied {

@@ -15,8 +15,8 @@ import (
 func damageDisk(c *Cluster) func() {
 	c.forgetRepairedDamage()
 	p := c.drawVictim()
-	if slices.ContainsFunc(c.Processes, func(other *Process) bool { return other.isDamaged && other.Spec.Role == p.Spec.Role }) {
-		return c.crash(p)
+	if slices.ContainsFunc(c.Processes, func(other *Process) bool { return other.IsDamaged && other.Spec.Role == p.Spec.Role }) {
+		return c.Crash(p)
 	}
 	switch c.Random.IntN(12) {
 	case 0:
@@ -50,25 +50,25 @@ func damageDisk(c *Cluster) func() {
 // and others lose power with the victim and stay down until the fault ends.
 func (c *Cluster) rollBackWithoutWitnesses(p *Process) (end func()) {
 	if p.Spec.Role != topology.RoleStorage {
-		return c.crash(p)
+		return c.Crash(p)
 	}
-	heal := c.Network.Block([]*Process{p}, slices.Concat(c.drawSubset(), DrawItem(c, [][]*Process{nil, c.GetControllers()})))
+	heal := c.Network.Block([]*Process{p}, slices.Concat(c.DrawSubset(), DrawItem(c, [][]*Process{nil, c.GetControllers()})))
 	backup := p.CopyDisk()
 	c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 6 * time.Second})))
-	crashed := DrawItem(c, [][]*Process{c.Processes, c.drawSubset(), c.drawSubset()})
+	crashed := DrawItem(c, [][]*Process{c.Processes, c.DrawSubset(), c.DrawSubset()})
 	for _, other := range crashed {
-		c.crash(other)
+		c.Crash(other)
 	}
 	p.RestoreDisk(backup)
 	c.scheduleWaiversIfEmpty(p, backup)
-	c.RunFor(c.DrawDuration(0, 2*maxRetransmissionTime))
+	c.RunFor(c.DrawDuration(0, 2*MaxRetransmissionTime))
 	heal()
-	for _, other := range slices.Concat(c.GetControllers(), c.drawSubset(), []*Process{p}) {
+	for _, other := range slices.Concat(c.GetControllers(), c.DrawSubset(), []*Process{p}) {
 		if other == p || slices.Contains(crashed, other) {
 			other.Start()
 		}
 	}
-	return makeGroupStart(crashed)
+	return MakeGroupStart(crashed)
 }
 
 // rollBackLastCommit lets a leader and one other voter commit alone. One of them then loses that, and the other
@@ -77,7 +77,7 @@ func (c *Cluster) rollBackLastCommit(p *Process) (end func()) {
 	shard := base.ShardID(c.Random.IntN(c.Options.ShardCount))
 	leader := c.FindLeader(shard)
 	if p.Spec.Role != topology.RoleStorage || leader == nil {
-		return c.crash(p)
+		return c.Crash(p)
 	}
 	slot := topology.SlotSecondaryVoter
 	if !leader.GetGroup(shard).IsTwoSiteRuleActive() {
@@ -85,18 +85,18 @@ func (c *Cluster) rollBackLastCommit(p *Process) (end func()) {
 	}
 	pair := []*Process{leader, c.GetLayout(shard)[slot]}
 	if pair[1] == nil {
-		return c.crash(p)
+		return c.Crash(p)
 	}
 	victimIndex := c.Random.IntN(len(pair))
 	victim, holder := pair[victimIndex], pair[1-victimIndex]
 	heal := c.Network.Block(pair, c.SelectProcesses(func(other *Process) bool { return !slices.Contains(pair, other) }))
-	backup, commitCount := victim.CopyDisk(), c.counts["commit"]
+	backup, commitCount := victim.CopyDisk(), c.Counts["commit"]
 	c.StartAttempt(leader, c.NewPut(shard, 0), nil)
-	c.RunUntil(time.Second, func() bool { return c.counts["commit"] > commitCount })
+	c.RunUntil(time.Second, func() bool { return c.Counts["commit"] > commitCount })
 	c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{0, 2 * time.Second})))
-	c.crash(holder)
+	c.Crash(holder)
 	victim.RestoreDisk(backup)
-	c.RunFor(c.DrawDuration(0, 2*maxRetransmissionTime))
+	c.RunFor(c.DrawDuration(0, 2*MaxRetransmissionTime))
 	heal()
 	victim.Start()
 	c.RunFor(c.DrawDuration(0, 8*time.Second))
@@ -106,15 +106,15 @@ func (c *Cluster) rollBackLastCommit(p *Process) (end func()) {
 // scheduleWaivers does the operator's part until the new disk of wiped is admitted: it trusts each rebooted node for
 // which the status says that it waits for wiped. No other node is damaged meanwhile, so the waiver is true.
 func (c *Cluster) scheduleWaivers(wiped *Process) {
-	lostStore := wiped.store
+	lostStore := wiped.Store
 	c.Schedule(time.Second, func() {
-		if wiped.Spec.Role != topology.RoleStorage || wiped.store != lostStore {
+		if wiped.Spec.Role != topology.RoleStorage || wiped.Store != lostStore {
 			return
 		}
 		for _, raised := range c.GetSummary().GetAlarms() {
 			if raised.Kind == "disk-unverified" && strings.Contains(raised.Detail, wiped.Spec.Name) {
-				c.counts["waiver"]++
-				c.submitRequest(&twinkvv1.TrustDiskRequest{Name: raised.Node, ClusterName: ClusterName})
+				c.Counts["waiver"]++
+				c.SubmitRequest(&twinkvv1.TrustDiskRequest{Name: raised.Node, ClusterName: ClusterName})
 			}
 		}
 		c.scheduleWaivers(wiped)
@@ -131,7 +131,7 @@ func (c *Cluster) scheduleWaiversIfEmpty(restored *Process, backup Backup) {
 // startWithoutDisks runs p and up to two more processes of its role on empty directories for a while.
 func (c *Cluster) startWithoutDisks(p *Process) (end func()) {
 	if c.GetTopology() == nil { // Empty processes could create a second cluster.
-		return c.crash(p)
+		return c.Crash(p)
 	}
 	group := []*Process{p}
 	for range c.Random.IntN(3) {
@@ -142,30 +142,30 @@ func (c *Cluster) startWithoutDisks(p *Process) (end func()) {
 	var mounts []func()
 	admittedCount := 0
 	for _, member := range group {
-		hadStore := member.store != nil
+		hadStore := member.Store != nil
 		mount := member.UnmountDisk()
 		mounts = append(mounts, func() {
-			if member.Storage.isAdmitted {
+			if member.Storage.IsAdmitted {
 				admittedCount++
 			}
 			// Hiding several new stores that have become voters would be the loss of several disks.
-			if !member.Storage.isAdmitted || admittedCount == 1 {
+			if !member.Storage.IsAdmitted || admittedCount == 1 {
 				mount()
-				if !hadStore && member.store != nil { // The original is empty, so the mount wipes the only store.
+				if !hadStore && member.Store != nil { // The original is empty, so the mount wipes the only store.
 					c.scheduleWaivers(member)
 				}
 			}
 		})
 	}
-	makeGroupStart(group)()
+	MakeGroupStart(group)()
 	c.RunFor(c.DrawDuration(0, 6*time.Second))
 	for _, mount := range mounts {
 		mount()
 	}
-	return makeGroupStart(group)
+	return MakeGroupStart(group)
 }
 
-func makeGroupStart(group []*Process) func() {
+func MakeGroupStart(group []*Process) func() {
 	return func() {
 		for _, p := range group {
 			p.Start()
@@ -179,9 +179,9 @@ func (c *Cluster) discardProcess(p *Process) {
 	c.HasChangedNodes, c.hasDiscardedProcess = true, true
 	c.RunFor(c.DrawDuration(0, 2*time.Second))
 	if p.Spec.Role == topology.RoleStorage && c.DrawChance(0.5) {
-		c.submitRequest(&twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}, Reason: "simulated loss"})
+		c.SubmitRequest(&twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}, Reason: "simulated loss"})
 	} else {
-		c.submitRequest(&twinkvv1.RemoveNodeRequest{Name: p.Spec.Name})
+		c.SubmitRequest(&twinkvv1.RemoveNodeRequest{Name: p.Spec.Name})
 	}
 }
 
@@ -197,25 +197,25 @@ func (c *Cluster) forgetRepairedDamage() {
 		}
 	}
 	for _, p := range c.GetNodes() {
-		if p.isDamaged && p.store != nil && !p.store.isDamaged {
-			p.isDamaged = false
+		if p.IsDamaged && p.Store != nil && !p.Store.IsDamaged {
+			p.IsDamaged = false
 		}
 	}
 }
 
 // recordWitnesses notes the peers that know of a batch of the process's store after lastSequence.
 func (p *Process) recordWitnesses(lastSequence base.LogSequence) {
-	store := p.store
+	store := p.Store
 	store.witnessRuns, store.witnessDisks = map[*run]bool{}, map[*storeRecord]bool{}
-	for _, other := range p.cluster.GetNodes() {
-		if other == p || other.store == nil {
+	for _, other := range p.Cluster.GetNodes() {
+		if other == p || other.Store == nil {
 			continue
 		}
-		if other.run != nil {
-			store.witnessRuns[other.run] = store.promises[other.run] > lastSequence
+		if other.Run != nil {
+			store.witnessRuns[other.Run] = store.promises[other.Run] > lastSequence
 		}
 		saved := other.InspectDisk().Log.Witnesses[p.Spec.ID]
-		store.witnessDisks[other.store] = p.cluster.stores[saved.Store] == store && saved.Sequence > lastSequence
-		delete(other.store.witnessDisks, store)
+		store.witnessDisks[other.Store] = p.Cluster.stores[saved.Store] == store && saved.Sequence > lastSequence
+		delete(other.Store.witnessDisks, store)
 	}
 }

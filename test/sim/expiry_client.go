@@ -34,12 +34,12 @@ func (c *Cluster) NewExpiringPut(shard base.ShardID, keyIndex int, ttl time.Dura
 		{Key: fmt.Append(slices.Clip(key), witnessSuffix), Value: []byte(earliestExpiry.String())},
 	}}
 	request := command.Request{Shard: shard, Command: command.AppendCommand(nil, update)}
-	return &Operation{Shard: shard, Command: update, StartedAt: c.now, request: request}
+	return &Operation{Shard: shard, Command: update, StartedAt: c.now, Request: request}
 }
 
-func (c *Cluster) newExpiryScan(shard base.ShardID) *Operation {
+func (c *Cluster) NewExpiryScan(shard base.ShardID) *Operation {
 	query := command.Query{Kind: command.QueryScan, Key: c.getExpiringPrefix(shard), Limit: command.MaxPageItemCount}
-	return &Operation{Shard: shard, Query: query, StartedAt: c.now, request: command.Request{Shard: shard, Query: query}}
+	return &Operation{Shard: shard, Query: query, StartedAt: c.now, Request: command.Request{Shard: shard, Query: query}}
 }
 
 // checkExpiryScan fails if a completed scan lacks a key whose ttl has not passed, or has one that lost its ttl.
@@ -58,7 +58,7 @@ func (c *Cluster) checkExpiryScan(scan *Operation) {
 		case scan.EndedAt < earliestExpiry:
 			c.Failf("key=%q has expired at %s, but its ttl lasts until %s", key, scan.EndedAt, earliestExpiry)
 		default:
-			c.counts["read of an expired key"]++
+			c.Counts["read of an expired key"]++
 		}
 	}
 }
@@ -74,7 +74,7 @@ func countExpiringItems(scan *Operation) (count int) {
 
 // CountExpiringKeys returns the number of keys of shard that have a ttl. It fails if one has expired early.
 func (c *Cluster) CountExpiringKeys(shard base.ShardID) int {
-	scan := c.newExpiryScan(shard)
+	scan := c.NewExpiryScan(shard)
 	c.RunOperations(time.Minute, scan)
 	c.checkExpiryScan(scan)
 	return countExpiringItems(scan)
@@ -86,21 +86,21 @@ func (c *Cluster) StartExpiryClient(interval time.Duration) {
 	if c.Options.Seed%3 == 0 {
 		return
 	}
-	worker := c.newClient()
-	worker.isActive, c.clients, c.hasExpiryClient = true, append(c.clients, worker), true
+	worker := c.NewClient()
+	worker.IsActive, c.Clients, c.hasExpiryClient = true, append(c.Clients, worker), true
 	var runOperation func()
 	runOperation = func() {
-		if !worker.isActive {
+		if !worker.IsActive {
 			return
 		}
 		shard, deadline := base.ShardID(c.Random.IntN(c.Options.ShardCount)), c.now+c.DrawDuration(0, operationTimeout)
-		operation := c.newExpiryScan(shard)
+		operation := c.NewExpiryScan(shard)
 		if c.DrawChance(0.3) {
 			ttl := c.DrawDuration(0, DrawItem(c, []time.Duration{0, time.Second, 5 * time.Second, maxDrawnTTL, maxDrawnTTL}))
 			operation = c.NewExpiringPut(shard, c.Random.IntN(expiringKeyCount), ttl)
 		}
-		worker.retryOperation(operation, func() bool { return worker.isActive && c.now < deadline }, func() {
-			if worker.isActive && !operation.IsWrite() && operation.Response != nil {
+		worker.RetryOperation(operation, func() bool { return worker.IsActive && c.now < deadline }, func() {
+			if worker.IsActive && !operation.IsWrite() && operation.Response != nil {
 				c.checkExpiryScan(operation)
 			}
 			c.Schedule(c.DrawDuration(0, 2*interval), runOperation)
@@ -113,7 +113,7 @@ func (c *Cluster) StartExpiryClient(interval time.Duration) {
 func (c *Cluster) waitForExpiry() {
 	for shard := base.ShardID(0); c.hasExpiryClient && int(shard) < c.Options.ShardCount; shard++ {
 		c.PollUntil(fmt.Sprintf("the keys of shard=%d to expire", shard), 2*maxDrawnTTL, func() bool {
-			scan := c.newExpiryScan(shard)
+			scan := c.NewExpiryScan(shard)
 			c.RunOperations(time.Minute, scan)
 			return countExpiringItems(scan) == 0
 		})

@@ -13,11 +13,11 @@ import (
 
 // StopGracefully does what the daemon of a storage node does on SIGTERM. It advances time.
 func (p *Process) StopGracefully() {
-	c, machine := p.cluster, p.GetNode()
+	c, machine := p.Cluster, p.GetNode()
 	if machine == nil {
 		return
 	}
-	c.recordFault("graceful stop", p)
+	c.RecordFault("graceful stop", p)
 	c.RunUntil(timing.SafeStopTimeout, func() bool { return p.GetNode() != machine || !machine.IsNeededForMajority() })
 	if p.GetNode() != machine {
 		return
@@ -33,40 +33,40 @@ func (p *Process) StopGracefully() {
 
 // Kill ends the process. Unsynced writes stay in the page cache.
 func (p *Process) Kill() {
-	p.cluster.recordFault("kill", p)
+	p.Cluster.RecordFault("kill", p)
 	p.endRun()
 }
 
 // CutPower ends the process, and drops or tears its unsynced writes.
 func (p *Process) CutPower() {
-	p.cluster.recordFault("power loss", p)
+	p.Cluster.RecordFault("power loss", p)
 	p.endRun()
 	p.Storage.State.Crash()
-	p.isPowerOff, p.watermark = true, &watermark.Record{}
+	p.isPowerOff, p.Watermark = true, &watermark.Record{}
 }
 
 // Pause suspends the machine and its tasks. Its clocks keep running.
 func (p *Process) Pause() {
-	if p.run != nil && !p.run.isPaused {
-		p.cluster.recordFault("pause", p)
-		p.run.isPaused, p.run.pausedAt = true, p.cluster.now
+	if p.Run != nil && !p.Run.IsPaused {
+		p.Cluster.RecordFault("pause", p)
+		p.Run.IsPaused, p.Run.pausedAt = true, p.Cluster.now
 	}
 }
 
 // Resume ends a pause.
 func (p *Process) Resume() {
-	if p.run != nil && p.run.isPaused {
-		p.cluster.Logf("resume %s", p)
-		p.run.resume()
+	if p.Run != nil && p.Run.IsPaused {
+		p.Cluster.Logf("resume %s", p)
+		p.Run.resume()
 	}
 }
 
 // FailDisk makes every sync and every access to the applied state fail until the process stops.
 func (p *Process) FailDisk(includesState bool) {
-	if p.run == nil {
+	if p.Run == nil {
 		return
 	}
-	p.cluster.recordFault("disk error", p)
+	p.Cluster.RecordFault("disk error", p)
 	p.failOperations(0, func(operation disk.Operation) bool { return operation == disk.OperationSync })
 	if includesState {
 		p.Storage.State.Tables.SetFault(func(disk.Operation) error { return errInjected })
@@ -90,7 +90,7 @@ func (p *Process) failOperations(skipCount int, isSelected func(disk.Operation) 
 // WipeDisk ends the process and empties its directory.
 func (p *Process) WipeDisk() {
 	p.damageDisk("wipe", true)
-	p.replaceStorage(p.makeEmptyStorage())
+	p.ReplaceStorage(p.MakeEmptyStorage())
 }
 
 // Backup is a copy of a directory.
@@ -105,7 +105,7 @@ type Backup struct {
 
 // CopyDisk returns a crash-consistent copy of the directory.
 func (p *Process) CopyDisk() Backup {
-	backup := Backup{storage: makeStorage(p.Storage.State.CloneSynced()), store: p.store}
+	backup := Backup{storage: MakeStorage(p.Storage.State.CloneSynced()), store: p.Store}
 	if p.Spec.Role == topology.RoleStorage {
 		backup.sequence, backup.diskID = p.InspectDisk().Sequence, p.InspectDisk().Identity.DiskID
 	}
@@ -116,15 +116,15 @@ func (p *Process) CopyDisk() Backup {
 func (p *Process) RestoreDisk(backup Backup) {
 	// A copy from before the first admission of a disk becomes the same store again.
 	if backup.store == nil && backup.diskID != 0 && backup.diskID == p.InspectDisk().Identity.DiskID {
-		backup.store = p.store
+		backup.store = p.Store
 	}
-	p.damageDisk("rollback", p.store != nil && p.store != backup.store)
-	if p.store != nil && p.store == backup.store {
+	p.damageDisk("rollback", p.Store != nil && p.Store != backup.store)
+	if p.Store != nil && p.Store == backup.store {
 		p.recordWitnesses(backup.sequence)
-		p.store.lostImages = append(p.store.lostImages, p.InspectDisk())
+		p.Store.LostImages = append(p.Store.LostImages, p.InspectDisk())
 	}
-	p.watermark = &watermark.Record{}
-	p.replaceStorage(makeStorage(backup.storage.State.Clone()))
+	p.Watermark = &watermark.Record{}
+	p.ReplaceStorage(MakeStorage(backup.storage.State.Clone()))
 }
 
 // FlipDiskBit ends the process and inverts one bit of its log, which need not be in live data.
@@ -135,23 +135,23 @@ func (p *Process) FlipDiskBit() {
 }
 
 func (p *Process) damageDisk(fault string, losesPromises bool) {
-	p.cluster.recordFault(fault, p)
+	p.Cluster.RecordFault(fault, p)
 	p.endRun()
 	p.Storage.State.Crash()
-	p.isDamaged = true
-	if p.store != nil {
-		p.store.isDamaged, p.store.isBanned = true, p.store.isBanned || losesPromises
+	p.IsDamaged = true
+	if p.Store != nil {
+		p.Store.IsDamaged, p.Store.isBanned = true, p.Store.isBanned || losesPromises
 	}
 }
 
-func (c *Cluster) recordFault(fault string, target any) {
-	c.counts[fault]++
+func (c *Cluster) RecordFault(fault string, target any) {
+	c.Counts[fault]++
 	c.Logf("FAULT %s: %v", fault, target)
 }
 
 // FailTableReads makes each read of the applied state call onFailure and return EIO, until endFailure.
 func (p *Process) FailTableReads(onFailure func()) (endFailure func()) {
-	p.cluster.recordFault("read errors", p)
+	p.Cluster.RecordFault("read errors", p)
 	tables := p.Storage.State.Tables
 	tables.SetFault(func(operation disk.Operation) error {
 		if operation != disk.OperationRead {

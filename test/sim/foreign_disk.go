@@ -20,9 +20,9 @@ func (c *Cluster) startOnForeignDisk() (end func()) {
 	p.Kill()
 	owner.CutPower()
 	if p != owner && owner.InspectDisk().Sequence > 0 {
-		c.checkDiskRefusal(p, owner)
+		c.CheckDiskRefusal(p, owner)
 	}
-	return makeGroupStart([]*Process{p, owner})
+	return MakeGroupStart([]*Process{p, owner})
 }
 
 // unusableEngine panics at any access to the applied state.
@@ -30,13 +30,13 @@ type unusableEngine struct{ engine.Engine }
 
 func (unusableEngine) NoteEntries(wal.SegmentNumber, []engine.LoggedEntry) {}
 
-// checkDiskRefusal requires p to refuse the disk of owner, which is down, without changing a byte or asking for a rebuild.
-func (c *Cluster) checkDiskRefusal(p, owner *Process) {
-	c.recordFault("swapped disk", []*Process{p, owner})
+// CheckDiskRefusal requires p to refuse the disk of owner, which is down, without changing a byte or asking for a rebuild.
+func (c *Cluster) CheckDiskRefusal(p, owner *Process) {
+	c.RecordFault("swapped disk", []*Process{p, owner})
 	expected := owner.readLogFiles()
 	var err error
 	if p.Spec.Role == topology.RoleStorage {
-		options := node.Options{Options: agent.Options{Self: p.Spec}, Watermark: p.watermark}
+		options := node.Options{Options: agent.Options{Self: p.Spec}, Watermark: p.Watermark}
 		_, err = node.Open(newRun(p), owner.Storage.Log, unusableEngine{}, options)
 	} else {
 		r := newRun(p)
@@ -60,7 +60,7 @@ func (p *Process) readLogFiles() map[string]string {
 		files[name], err = string(data), errors.Join(err, readError)
 	}
 	if err != nil {
-		p.cluster.Failf("read the log of %s: %v", p, err)
+		p.Cluster.Failf("read the log of %s: %v", p, err)
 	}
 	return files
 }

@@ -35,7 +35,7 @@ func crashArbiter(c *Cluster) func() {
 	h, backup := c.Arbiter, c.Arbiter.Disk.Clone()
 	kind := c.Random.IntN(4)
 	crash := []func(){h.Kill, h.CutPower, h.WipeDisk, func() { h.RestoreDisk(backup.Clone()) }}[kind]
-	c.recordFault("arbiter crash", kind)
+	c.RecordFault("arbiter crash", kind)
 	if c.DrawChance(0.4) {
 		crash()
 	}
@@ -47,10 +47,10 @@ func crashArbiter(c *Cluster) func() {
 
 func degradeArbiter(c *Cluster) func() {
 	h := c.Arbiter
-	h.MaxDelay = DrawItem(c, []time.Duration{arbiterDelay, time.Second, 8 * time.Second})
+	h.MaxDelay = DrawItem(c, []time.Duration{ArbiterDelay, time.Second, 8 * time.Second})
 	h.LossRate = DrawItem(c, []float64{0, 0.5, 1})
-	c.recordFault("slow arbiter", []any{h.MaxDelay, h.LossRate})
-	return func() { h.MaxDelay, h.LossRate = arbiterDelay, 0 }
+	c.RecordFault("slow arbiter", []any{h.MaxDelay, h.LossRate})
+	return func() { h.MaxDelay, h.LossRate = ArbiterDelay, 0 }
 }
 
 func changeGuard(c *Cluster) func() {
@@ -60,22 +60,22 @@ func changeGuard(c *Cluster) func() {
 	if c.DrawChance(0.3) {
 		settings.AsyncPolicy = string(topology.AsyncManual)
 	}
-	c.recordFault("guard change", settings)
-	c.submitRequest(&twinkvv1.UpdateSettingsRequest{Settings: settings})
+	c.RecordFault("guard change", settings)
+	c.SubmitRequest(&twinkvv1.UpdateSettingsRequest{Settings: settings})
 	return func() {}
 }
 
 func forceAsync(c *Cluster) func() {
-	return func() { c.submitForce(DrawItem(c, c.GetNodes())) }
+	return func() { c.SubmitForce(DrawItem(c, c.GetNodes())) }
 }
 
-// submitForce sends one ForceAsyncRequest through p, and notes the states that it may force.
-func (c *Cluster) submitForce(p *Process) {
+// SubmitForce sends one ForceAsyncRequest through p, and notes the states that it may force.
+func (c *Cluster) SubmitForce(p *Process) {
 	noteState := func() { c.forcedStateIDs[c.GetStateID().GetNextAsync()] = true }
 	noteState()
 	p.SubmitAdmin(&twinkvv1.ForceAsyncRequest{ClusterName: ClusterName}, func(response proto.Message, _ error) {
 		if outcome, _ := response.(*twinkvv1.OperationResponse); outcome.GetChanged() {
-			c.counts["forced async"]++
+			c.Counts["forced async"]++
 			noteState()
 		}
 	})
@@ -87,15 +87,15 @@ func (c *Cluster) checkProof(report *twinkvv1.PromotionReport) (isAssumptionFals
 	if report.Assumption == "" {
 		return false
 	}
-	c.counts["promotion proven by a guard: "+report.Verdict]++
+	c.Counts["promotion proven by a guard: "+report.Verdict]++
 	// The new generation starts one async state above the one that the guard has ruled out.
 	excludedID := base.StateID(report.StateId - 3)
-	if c.getGenerationRecord(base.Generation(report.Generation-1)).stateID < excludedID {
+	if c.GetGenerationRecord(base.Generation(report.Generation-1)).StateID < excludedID {
 		return false
 	}
 	if !c.forcedStateIDs[excludedID] {
 		c.Failf("I8: stateID=%d was activated without force, but a guard rules it out: %v", excludedID, report)
 	}
-	c.counts["promotion with a false assumption"]++
+	c.Counts["promotion with a false assumption"]++
 	return true
 }

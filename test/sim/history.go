@@ -26,7 +26,7 @@ type Operation struct {
 	Response           *command.Response
 	StartedAt, EndedAt time.Duration
 
-	request command.Request
+	Request command.Request
 }
 
 // IsWrite reports whether the operation has a Command.
@@ -73,7 +73,7 @@ func getKeyIndex(key []byte) int { return int(key[len(key)-1] - '0') }
 // NewWrite starts an operation that has no attempt yet. It sets the request ID of update.
 func (c *Cluster) NewWrite(shard base.ShardID, update command.Command) *Operation {
 	update.RequestID = c.makeRequestID(shard)
-	return c.addOperation(&Operation{Shard: shard, Command: &update, request: command.Request{Shard: shard, Command: command.AppendCommand(nil, &update)}})
+	return c.addOperation(&Operation{Shard: shard, Command: &update, Request: command.Request{Shard: shard, Command: command.AppendCommand(nil, &update)}})
 }
 
 // NewPut starts a write of a unique value.
@@ -83,16 +83,16 @@ func (c *Cluster) NewPut(shard base.ShardID, keyIndex int) *Operation {
 
 // NewGet starts a read of one key.
 func (c *Cluster) NewGet(shard base.ShardID, keyIndex int) *Operation {
-	return c.newRead(shard, command.Query{Kind: command.QueryGet, Key: c.GetKey(shard, keyIndex)})
+	return c.NewRead(shard, command.Query{Kind: command.QueryGet, Key: c.GetKey(shard, keyIndex)})
 }
 
 // NewScan starts a read of all keys of shard.
 func (c *Cluster) NewScan(shard base.ShardID) *Operation {
-	return c.newRead(shard, command.Query{Kind: command.QueryScan, Key: c.GetKeyPrefix(shard), Limit: KeyCount})
+	return c.NewRead(shard, command.Query{Kind: command.QueryScan, Key: c.GetKeyPrefix(shard), Limit: KeyCount})
 }
 
-func (c *Cluster) newRead(shard base.ShardID, query command.Query) *Operation {
-	return c.addOperation(&Operation{Shard: shard, Query: query, request: command.Request{Shard: shard, Query: query}})
+func (c *Cluster) NewRead(shard base.ShardID, query command.Query) *Operation {
+	return c.addOperation(&Operation{Shard: shard, Query: query, Request: command.Request{Shard: shard, Query: query}})
 }
 
 func (c *Cluster) addOperation(operation *Operation) *Operation {

@@ -7,10 +7,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// restartHistory deletes every key and starts a new workload, because a salvage has deleted keys outside the clients'
+// RestartHistory deletes every key and starts a new workload, because a salvage has deleted keys outside the clients'
 // history. The earlier operations remain without outcomes, since their count makes request IDs unique.
-func (c *Cluster) restartHistory() {
-	c.counts["history after a salvage"]++
+func (c *Cluster) RestartHistory() {
+	c.Counts["history after a salvage"]++
 	for shard := range base.ShardID(c.Options.ShardCount) {
 		for index := range KeyCount {
 			c.deleteKeyAfterSalvage(shard, index)

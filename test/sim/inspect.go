@@ -21,14 +21,14 @@ type DiskImage struct {
 	Identity raftlog.Identity
 	Sequence base.LogSequence
 	Log      *raftlog.Contents
-	// state is shared by consecutive images while isCurrent holds. It is nil in an empty image.
-	state *syncedState
+	// State is shared by consecutive images while isCurrent holds. It is nil in an empty image.
+	State *syncedState
 }
 
 // syncedState is the applied state of a DiskImage.
 type syncedState struct {
-	// store may be asked only for what kv.Open has loaded.
-	store     *kv.Store
+	// Store may be asked only for what kv.Open has loaded.
+	Store     *kv.Store
 	isCurrent func() bool
 }
 
@@ -46,10 +46,10 @@ func (p *Process) InspectDisk() *DiskImage {
 		image.Identity, err = raftlog.DecodeIdentity(image.Log.Records)
 	}
 	if err == nil {
-		image.state, err = p.recoverState()
+		image.State, err = p.recoverState()
 	}
-	if err != nil && !p.isDamaged {
-		p.cluster.Failf("the synced disk of %s is not recoverable: %v", p, err)
+	if err != nil && !p.IsDamaged {
+		p.Cluster.Failf("the synced disk of %s is not recoverable: %v", p, err)
 	} else if err != nil {
 		image = &DiskImage{Log: raftlog.NewContents()}
 	}
@@ -59,8 +59,8 @@ func (p *Process) InspectDisk() *DiskImage {
 
 // recoverState opens the engine, unless nothing has changed that it read for the previous image.
 func (p *Process) recoverState() (*syncedState, error) {
-	if p.image != nil && p.image.state != nil && p.image.state.isCurrent() {
-		return p.image.state, nil
+	if p.image != nil && p.image.State != nil && p.image.State.isCurrent() {
+		return p.image.State, nil
 	}
 	opened, isCurrent, err := p.Storage.State.OpenSynced()
 	if err != nil {
@@ -70,14 +70,14 @@ func (p *Process) recoverState() (*syncedState, error) {
 	return &syncedState{store, isCurrent}, err
 }
 
-// recoverGroup returns the replica of shard as it would restart, or nil.
-func (i *DiskImage) recoverGroup(shard base.ShardID) *raft.Group {
+// RecoverGroup returns the replica of shard as it would restart, or nil.
+func (i *DiskImage) RecoverGroup(shard base.ShardID) *raft.Group {
 	logged := i.Log.Replicas[shard]
 	if logged == nil || logged.ID == 0 {
 		return nil
 	}
 	state := *logged
-	if applied, _ := i.state.store.GetShardState(shard); logged.OwnsAppliedState() {
+	if applied, _ := i.State.Store.GetShardState(shard); logged.OwnsAppliedState() {
 		state.SetApplied(applied.Applied)
 	}
 	if state.Validate() != nil {
@@ -88,7 +88,7 @@ func (i *DiskImage) recoverGroup(shard base.ShardID) *raft.Group {
 
 // HoldsEntry reports whether the image has a committed entry in its log or its applied state.
 func (i *DiskImage) HoldsEntry(shard base.ShardID, id raft.EntryID) bool {
-	group := i.recoverGroup(shard)
+	group := i.RecoverGroup(shard)
 	if group == nil {
 		return false
 	}

@@ -15,9 +15,9 @@ import (
 // damageState spares two replicas of each shard, but both may be further behind than the retained log reaches. No
 // intact copy of the current state then exists, and only an operator's salvage can end the damage.
 
-// lacksIntactCopy reports whether no replica without damage can obtain the committed entries of shard. It examines
+// LacksIntactCopy reports whether no replica without damage can obtain the committed entries of shard. It examines
 // the disks, and nothing that a node has concluded about them.
-func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
+func (c *Cluster) LacksIntactCopy(shard base.ShardID) bool {
 	var intactLast base.LogIndex
 	var damaged, logOnly []*Process
 	for _, p := range c.GetNodes() {
@@ -28,7 +28,7 @@ func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
 		case group == nil:
 		case group.IsLogOnly():
 			logOnly = append(logOnly, p)
-		case p.getShardState(shard).Fault != kv.FaultNone || p.hasUnreadableRecords(shard, "dr"):
+		case p.GetShardState(shard).Fault != kv.FaultNone || p.HasUnreadableRecords(shard, "dr"):
 			damaged = append(damaged, p)
 		default:
 			intactLast = max(intactLast, c.findLastCommittedIndex(shard, group))
@@ -36,7 +36,7 @@ func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
 	}
 	hasNextEntry := func(p *Process) bool {
 		first := p.GetGroup(shard).GetFirstIndex()
-		if archived := p.getShardState(shard).ArchiveFirst; archived != 0 && !p.hasUnreadableRecords(shard, "a") {
+		if archived := p.GetShardState(shard).ArchiveFirst; archived != 0 && !p.HasUnreadableRecords(shard, "a") {
 			first = min(first, archived)
 		}
 		return first <= intactLast+1
@@ -65,8 +65,8 @@ func (c *Cluster) observeDroppedReplicas(r *run) {
 }
 
 func (p *Process) hasFoundDamage(shard base.ShardID) bool {
-	return p.GetGroup(shard) != nil && (p.getShardState(shard).Fault != kv.FaultNone ||
-		p.GetNode().CollectMeasurements().Storage.DamagedReplicaCount > 0 && p.hasUnreadableRecords(shard, "dr"))
+	return p.GetGroup(shard) != nil && (p.GetShardState(shard).Fault != kv.FaultNone ||
+		p.GetNode().CollectMeasurements().Storage.DamagedReplicaCount > 0 && p.HasUnreadableRecords(shard, "dr"))
 }
 
 // findLastCommittedIndex returns the last entry of group that any replica has committed. Later entries may be those of
@@ -81,13 +81,13 @@ func (c *Cluster) findLastCommittedIndex(shard base.ShardID, group *raft.Group) 
 	return group.GetCommitIndex()
 }
 
-func (p *Process) getShardState(shard base.ShardID) kv.ShardState {
+func (p *Process) GetShardState(shard base.ShardID) kv.ShardState {
 	state, _ := p.GetNode().GetStore().GetShardState(shard)
 	return state
 }
 
-// hasUnreadableRecords searches the given key kinds of package kv, without the node learning the result.
-func (p *Process) hasUnreadableRecords(shard base.ShardID, kinds string) bool {
+// HasUnreadableRecords searches the given key kinds of package kv, without the node learning the result.
+func (p *Process) HasUnreadableRecords(shard base.ShardID, kinds string) bool {
 	return slices.ContainsFunc([]byte(kinds), func(kind byte) bool {
 		keys, err := engine.FindUnreadableValues(p.Storage.State.GetEngine(), engine.KeyRange{
 			Start: binary.BigEndian.AppendUint32([]byte{kind}, uint32(shard)),
@@ -97,22 +97,22 @@ func (p *Process) hasUnreadableRecords(shard base.ShardID, kinds string) bool {
 	})
 }
 
-// convergeWithSalvage is Converge after the faults of listFaults, which may leave a shard without an intact copy.
-func (c *Cluster) convergeWithSalvage() {
-	if c.Options.Seed%stateDamagePeriod == 0 && c.salvageLostCopies() {
-		c.restartHistory()
+// ConvergeWithSalvage is Converge after the faults of ListFaults, which may leave a shard without an intact copy.
+func (c *Cluster) ConvergeWithSalvage() {
+	if c.Options.Seed%stateDamagePeriod == 0 && c.SalvageLostCopies() {
+		c.RestartHistory()
 	}
 	c.Converge()
 }
 
-// salvageLostCopies waits until the cluster has settled or a shard lacksIntactCopy. In the second case it follows the
-// runbook. If it returns true, it has checked the history so far, and restartHistory must precede Converge.
-func (c *Cluster) salvageLostCopies() (hasSalvaged bool) {
+// SalvageLostCopies waits until the cluster has settled or a shard LacksIntactCopy. In the second case it follows the
+// runbook. If it returns true, it has checked the history so far, and RestartHistory must precede Converge.
+func (c *Cluster) SalvageLostCopies() (hasSalvaged bool) {
 	c.sendFinalRequests()
 	isCopyLost := false
 	c.waitForRecovery(func() bool {
 		for shard := range base.ShardID(c.Options.ShardCount) {
-			isCopyLost = isCopyLost || c.lacksIntactCopy(shard)
+			isCopyLost = isCopyLost || c.LacksIntactCopy(shard)
 		}
 		return isCopyLost || c.IsSettled()
 	})
@@ -120,13 +120,13 @@ func (c *Cluster) salvageLostCopies() (hasSalvaged bool) {
 		return false
 	}
 	c.StopClients()
-	c.RunFor(attemptTimeout)
+	c.RunFor(AttemptTimeout)
 	c.CheckHistory(slices.Concat(c.Operations, c.deriveUnknownOutcomes()))
 	if !c.RepairSite(0, 1) {
 		return false
 	}
 	c.WaitUntilSettled()
-	c.checkSalvagedShards(c.findPrimarySite())
+	c.CheckSalvagedShards(c.findPrimarySite())
 	c.CheckReplicas()
 	return true
 }

@@ -11,8 +11,8 @@ import (
 
 const (
 	maxProcessCount = 32
-	// maxRetransmissionTime bounds how long a frame that cannot be delivered is tried again.
-	maxRetransmissionTime  = 2 * time.Second
+	// MaxRetransmissionTime bounds how long a frame that cannot be delivered is tried again.
+	MaxRetransmissionTime  = 2 * time.Second
 	retransmissionInterval = 200 * time.Millisecond
 )
 
@@ -23,7 +23,7 @@ type Frame struct {
 	Header   wire.Header
 	Payload  []byte
 
-	data []byte
+	Data []byte
 	// store is the sender's record, if it is an admitted storage node.
 	store     *storeRecord
 	expiresAt time.Duration
@@ -57,14 +57,14 @@ type Network struct {
 // route is one direction between two processes.
 type route struct {
 	blockCount  int
-	lastArrival [env.LaneCount]time.Duration
+	LastArrival [env.LaneCount]time.Duration
 	// sentAt and deliveredAt are the last times that a frame entered the route, and reached its machine.
 	sentAt, deliveredAt time.Duration
 	// stalled holds the frames that wait for a retransmission.
 	stalled [env.LaneCount][]*Frame
 }
 
-func (n *Network) getRoute(from, to *Process) *route {
+func (n *Network) GetRoute(from, to *Process) *route {
 	return &n.routes[from.Spec.ID-1][to.Spec.ID-1]
 }
 
@@ -74,7 +74,7 @@ func (n *Network) BlockOneWay(senders, receivers []*Process) (heal func()) {
 		for _, from := range senders {
 			for _, to := range receivers {
 				if from != to {
-					n.getRoute(from, to).blockCount += delta
+					n.GetRoute(from, to).blockCount += delta
 				}
 			}
 		}
@@ -106,20 +106,20 @@ func (n *Network) sendFrame(from, to *Process, lane env.Lane, data []byte) {
 	if err != nil || len(data) > wire.MaxFrameSize && header.Kind != wire.KindControl || len(data) > wire.MaxControlFrameSize {
 		c.Failf("%s sent an invalid frame of %d bytes: %v", from, len(data), err)
 	}
-	frame := &Frame{From: from, To: to, Lane: lane, Header: header, Payload: payload, data: data}
+	frame := &Frame{From: from, To: to, Lane: lane, Header: header, Payload: payload, Data: data}
 	c.recordDigest(data)
 	c.checkFrame(frame)
-	route := n.getRoute(from, to)
+	route := n.GetRoute(from, to)
 	route.sentAt = c.now
 	if n.Filter != nil && !n.Filter(frame) {
 		return
 	}
 	if n.LossRate > 0 && c.DrawChance(n.LossRate) {
-		route.lastArrival[lane] = 0
+		route.LastArrival[lane] = 0
 		return
 	}
-	arrival := max(c.now+n.drawDelay(frame), route.lastArrival[lane])
-	route.lastArrival[lane] = arrival
+	arrival := max(c.now+n.drawDelay(frame), route.LastArrival[lane])
+	route.LastArrival[lane] = arrival
 	c.Schedule(arrival-c.now, func() { n.receiveFrame(route, frame) })
 }
 
@@ -137,8 +137,8 @@ func (n *Network) drawDelay(frame *Frame) time.Duration {
 		return delay
 	}
 	if n.LinkBytesPerSecond > 0 {
-		backlog := min(max(n.busyUntil[site]-c.now, 0), maxRetransmissionTime)
-		backlog += time.Second * time.Duration(len(frame.data)) / time.Duration(n.LinkBytesPerSecond)
+		backlog := min(max(n.busyUntil[site]-c.now, 0), MaxRetransmissionTime)
+		backlog += time.Second * time.Duration(len(frame.Data)) / time.Duration(n.LinkBytesPerSecond)
 		n.busyUntil[site], delay = c.now+backlog, delay+backlog
 	}
 	return delay + 700*time.Microsecond + c.DrawDuration(0, n.LinkJitter)
@@ -156,13 +156,13 @@ func (n *Network) receiveFrame(route *route, frame *Frame) {
 		}
 		n.scheduleRetransmission(route, stalled)
 	}
-	frame.expiresAt = c.now + c.DrawDuration(0, maxRetransmissionTime)
+	frame.expiresAt = c.now + c.DrawDuration(0, MaxRetransmissionTime)
 	*stalled = append(*stalled, frame)
 }
 
 // refuseConnection tells the sender of frame that the receiver's host runs without its process.
 func (n *Network) refuseConnection(route *route, frame *Frame) {
-	isBlocked := route.blockCount+n.getRoute(frame.To, frame.From).blockCount > 0
+	isBlocked := route.blockCount+n.GetRoute(frame.To, frame.From).blockCount > 0
 	if sender := frame.From.GetNode(); sender != nil && !isBlocked && !frame.To.isPowerOff {
 		frame.From.Call(func() { sender.ReceiveRefusal(frame.To.Spec.ID) })
 	}
@@ -181,7 +181,7 @@ func (n *Network) scheduleRetransmission(route *route, stalled *[]*Frame) {
 }
 
 func (n *Network) tryDelivery(route *route, frame *Frame) bool {
-	r := frame.To.run
+	r := frame.To.Run
 	if route.blockCount > 0 || r == nil {
 		return false
 	}
@@ -193,7 +193,7 @@ func (n *Network) tryDelivery(route *route, frame *Frame) bool {
 			n.cluster.observeLeader(frame.To)
 		}
 		route.deliveredAt = n.cluster.now
-		r.machine.ReceiveFrame(frame.Lane, frame.data)
+		r.machine.ReceiveFrame(frame.Lane, frame.Data)
 	})
 	return true
 }

@@ -16,8 +16,8 @@ import (
 
 // SubmitAdmin sends an operator's request through a storage node. It calls done unless the node stops first.
 func (p *Process) SubmitAdmin(request proto.Message, done func(proto.Message, error)) {
-	p.cluster.Logf("ADMIN %T{%v} through %s", request, request, p)
-	p.cluster.recordConfirmedLoss(request)
+	p.Cluster.Logf("ADMIN %T{%v} through %s", request, request, p)
+	p.Cluster.recordConfirmedLoss(request)
 	p.Call(func() { p.GetNode().GetAgent().SubmitAdmin("simulation", request, done) })
 }
 
@@ -31,7 +31,7 @@ func (c *Cluster) RunAdmin(request proto.Message) proto.Message {
 func (c *Cluster) retryAdmin(request proto.Message, isRetryable func(error) bool) (response proto.Message) {
 	var lastError error
 	var untriedNodes []*Process
-	for deadline := c.now + 2*time.Minute; response == nil && (lastError == nil || isRetryable(lastError)); c.RunFor(pollInterval) {
+	for deadline := c.now + 2*time.Minute; response == nil && (lastError == nil || isRetryable(lastError)); c.RunFor(PollInterval) {
 		if c.now > deadline {
 			c.Failf("liveness: %T{%v} did not succeed: %v", request, request, lastError)
 		}
@@ -65,17 +65,17 @@ func runOperatorAction(c *Cluster) func() {
 	default:
 		request = &twinkvv1.SwitchoverRequest{Site: DrawItem(c, SiteNames[:])}
 	}
-	c.recordFault("operator action", request.ProtoReflect().Descriptor().Name())
-	c.submitRequest(request)
+	c.RecordFault("operator action", request.ProtoReflect().Descriptor().Name())
+	c.SubmitRequest(request)
 	if undo == nil {
 		return func() {}
 	}
 	c.finalRequests = append(c.finalRequests, undo)
-	return func() { c.submitRequest(undo) }
+	return func() { c.SubmitRequest(undo) }
 }
 
-// submitRequest sends an operator's request once, through a random node.
-func (c *Cluster) submitRequest(request proto.Message) {
+// SubmitRequest sends an operator's request once, through a random node.
+func (c *Cluster) SubmitRequest(request proto.Message) {
 	DrawItem(c, c.GetNodes()).SubmitAdmin(request, func(response proto.Message, err error) {
 		c.Logf("ADMIN %T: response={%v} error=%v", request, response, err)
 	})
@@ -83,24 +83,24 @@ func (c *Cluster) submitRequest(request proto.Message) {
 
 // addProcess grows a running cluster by up to two processes.
 func addProcess(c *Cluster) func() {
-	if c.GetTopology() == nil || len(c.Processes) >= base.SiteCount*(c.Options.NodeCount+controllerCount)+2 {
+	if c.GetTopology() == nil || len(c.Processes) >= base.SiteCount*(c.Options.NodeCount+ControllerCount)+2 {
 		return func() {}
 	}
 	role := DrawItem(c, []topology.Role{topology.RoleStorage, topology.RoleStorage, topology.RoleController})
 	p := c.AddProcess(role, base.SiteID(c.Random.IntN(base.SiteCount)))
-	c.recordFault("new process", p)
+	c.RecordFault("new process", p)
 	c.HasChangedNodes = true
 	request := &twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&p.Spec)}
-	c.submitRequest(request)
+	c.SubmitRequest(request)
 	c.finalRequests = append(c.finalRequests, request)
 	return p.Start
 }
 
-// confirmNoPromotion does the operator's part after a restart of all controllers. They wait for a majority
+// ConfirmNoPromotion does the operator's part after a restart of all controllers. They wait for a majority
 // of intact disks in the secondary site, which it lacks once half of its disks are lost.
-func (c *Cluster) confirmNoPromotion() {
+func (c *Cluster) ConfirmNoPromotion() {
 	hasLostHalf := func(site base.SiteID) bool {
-		return 2*len(slices.DeleteFunc(c.GetSiteNodes(site), func(p *Process) bool { return !p.isDamaged })) >= c.Options.NodeCount
+		return 2*len(slices.DeleteFunc(c.GetSiteNodes(site), func(p *Process) bool { return !p.IsDamaged })) >= c.Options.NodeCount
 	}
 	if !hasLostHalf(0) && !hasLostHalf(1) {
 		return

@@ -33,7 +33,7 @@ func (c *Cluster) removeStoppedNodes() {
 	restorers := []func(){endFault}
 	for _, slot := range c.Random.Perm(topology.SlotCount)[:2+c.Random.IntN(2)] {
 		if c.DrawChance(0.8) {
-			restorers = append(restorers, c.crash(layout[slot]))
+			restorers = append(restorers, c.Crash(layout[slot]))
 		} else { // The node still votes, although the controllers consider it down.
 			restorers = append(restorers, c.Network.Block(layout[slot:slot+1], c.GetControllers()))
 		}
@@ -55,9 +55,9 @@ func (c *Cluster) removeStoppedNodes() {
 
 func (c *Cluster) countOutcome(action string, err error) {
 	if err != nil {
-		c.counts[action+" refused"]++
+		c.Counts[action+" refused"]++
 	} else {
-		c.counts[action+" accepted"]++
+		c.Counts[action+" accepted"]++
 	}
 }
 
@@ -70,9 +70,9 @@ func (c *Cluster) promoteDuringRefill() {
 	uncoveredCount := c.Random.IntN(c.Options.ShardCount)
 	c.WaitUntil("the refill", time.Minute, func() bool {
 		isAdmitted := !slices.ContainsFunc(c.GetSiteNodes(1), func(p *Process) bool { return !c.isServingNewest(p) })
-		return isAdmitted && c.countUncoveredShards(1) <= uncoveredCount
+		return isAdmitted && c.CountUncoveredShards(1) <= uncoveredCount
 	})
-	c.recoverFromSiteLoss(0, c.DestroySite(0))
+	c.RecoverFromSiteLoss(0, c.DestroySite(0))
 }
 
 // promoteDuringSwitchover loses either site while both can be promoted, and gives the true stop time.
@@ -81,7 +81,7 @@ func (c *Cluster) promoteDuringSwitchover() {
 	c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == 1 })
 	c.RunUntil(c.DrawDuration(0, time.Second), func() bool { return c.GetLayout(0)[topology.SlotLeader].Spec.Site == 1 })
 	lostSite := base.SiteID(c.Random.IntN(base.SiteCount))
-	if verdict := c.recoverFromSiteLoss(lostSite, c.DestroySite(lostSite)); verdict != failover.VerdictNoDataLoss {
+	if verdict := c.RecoverFromSiteLoss(lostSite, c.DestroySite(lostSite)); verdict != failover.VerdictNoDataLoss {
 		c.Failf("P7: a site was lost in sync during a switchover, but the promotion has verdict=%s", verdict)
 	}
 }
@@ -90,33 +90,33 @@ func (c *Cluster) promoteDuringSwitchover() {
 func (c *Cluster) promoteWithoutNodes() {
 	layout := c.GetLayout(0)
 	for _, index := range c.Random.Perm(2)[:min(2, (c.Options.NodeCount-1)/2)] {
-		layout[topology.SlotSecondaryVoter+index].holdDown()
+		layout[topology.SlotSecondaryVoter+index].HoldDown()
 		c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{0, 2 * time.Second, 8 * time.Second})))
 	}
-	c.recoverFromSiteLoss(0, c.DestroySite(0))
+	c.RecoverFromSiteLoss(0, c.DestroySite(0))
 }
 
 // promoteWithFalseEvidence gives the time of a link cut as the stop time.
 func (c *Cluster) promoteWithFalseEvidence() {
 	evidence := failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
-	heal := c.dropCrossSiteFrames()
+	heal := c.DropCrossSiteFrames()
 	c.RunFor(c.DrawDuration(time.Second, 10*time.Second))
 	c.DestroySite(0)
 	heal()
-	c.recoverFromSiteLoss(0, evidence)
+	c.RecoverFromSiteLoss(0, evidence)
 }
 
-// dropCrossSiteFrames cuts the link such that no delayed frame tells the secondary site of a later state.
-func (c *Cluster) dropCrossSiteFrames() (heal func()) {
+// DropCrossSiteFrames cuts the link such that no delayed frame tells the secondary site of a later state.
+func (c *Cluster) DropCrossSiteFrames() (heal func()) {
 	c.Network.Filter = func(frame *Frame) bool { return frame.From.Spec.Site == frame.To.Spec.Site }
 	return func() { c.Network.Filter = nil }
 }
 
-// recoverFromSiteLoss follows the runbook, except that it tries to rejoin before the export. It returns the verdict
+// RecoverFromSiteLoss follows the runbook, except that it tries to rejoin before the export. It returns the verdict
 // without amendments.
-func (c *Cluster) recoverFromSiteLoss(lostSite base.SiteID, evidence failover.FenceOptions) (verdict string) {
+func (c *Cluster) RecoverFromSiteLoss(lostSite base.SiteID, evidence failover.FenceOptions) (verdict string) {
 	c.RunFor(c.DrawDuration(100*time.Millisecond, 8*time.Second))
-	report := c.promoteAfterRefusal(lostSite.GetOther(), evidence)
+	report := c.PromoteAfterRefusal(lostSite.GetOther(), evidence)
 	verdict = report.Verdict
 	if report.UnavailableShardCount > 0 {
 		c.restoreShards(lostSite.GetOther())
@@ -130,10 +130,10 @@ func (c *Cluster) recoverFromSiteLoss(lostSite base.SiteID, evidence failover.Fe
 	c.countOutcome("rejoin before the export", c.TryAdmin(&twinkvv1.RejoinRequest{}))
 	c.RestoreSite(lostSite)
 	c.RestoreSite(lostSite.GetOther())
-	c.RunFor(2 * recordDelay)
+	c.RunFor(2 * RecordDelay)
 
 	report = c.ReadPlan().Report
-	c.counts["amendment"] += len(report.Amendments)
+	c.Counts["amendment"] += len(report.Amendments)
 	lost := c.CheckPromotion(report)
 	hasRejoined := func(p *Process) bool { return len(p.Quarantined) > 0 }
 	if index := slices.IndexFunc(lost, func(write LostWrite) bool {
@@ -155,19 +155,19 @@ func (p *Process) holdsVersion(shard base.ShardID, version base.Version) bool {
 	return group != nil && base.ComputeVersion(group.GetLastID().Term, group.GetLastID().Index) >= version
 }
 
-// promoteAfterRefusal promotes site. It requires that fence and promote ask for a confirmation exactly if the site
+// PromoteAfterRefusal promotes site. It requires that fence and promote ask for a confirmation exactly if the site
 // lacks a shard.
-func (c *Cluster) promoteAfterRefusal(site base.SiteID, evidence failover.FenceOptions) (report *twinkvv1.PromotionReport) {
+func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence failover.FenceOptions) (report *twinkvv1.PromotionReport) {
 	runCommand := func(name string, run func(confirmation string) error) {
-		uncoveredCount, outdatedCount, err := c.countUncoveredShards(site), c.countOutdatedShards(site), run("")
+		uncoveredCount, outdatedCount, err := c.CountUncoveredShards(site), c.CountOutdatedShards(site), run("")
 		c.countOutcome(name, err)
 		isRefused := errors.Is(err, failover.ErrShardsUncovered)
 		// A snapshot that has arrived may be installed during the command.
 		isOutdated := errors.Is(err, failover.ErrReplicasOutdated)
-		if isOutdated && outdatedCount == 0 || err == nil && min(outdatedCount, c.countOutdatedShards(site)) > 0 {
+		if isOutdated && outdatedCount == 0 || err == nil && min(outdatedCount, c.CountOutdatedShards(site)) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have only replaced replicas", name, err, outdatedCount)
 		}
-		if isRefused && !isOutdated && uncoveredCount == 0 || err == nil && c.countUncoveredShards(site) > 0 {
+		if isRefused && !isOutdated && uncoveredCount == 0 || err == nil && c.CountUncoveredShards(site) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have no replica", name, err, uncoveredCount)
 		}
 		if isRefused {
@@ -192,9 +192,9 @@ func (c *Cluster) promoteAfterRefusal(site base.SiteID, evidence failover.FenceO
 	return report
 }
 
-// countOutdatedShards counts the shards that the running nodes of site hold only outside the newest layout that one of them
+// CountOutdatedShards counts the shards that the running nodes of site hold only outside the newest layout that one of them
 // knows, while a node of that layout in site is stopped or has lost its store.
-func (c *Cluster) countOutdatedShards(site base.SiteID) (count int) {
+func (c *Cluster) CountOutdatedShards(site base.SiteID) (count int) {
 	var newest *topology.Topology
 	for _, p := range c.GetSiteNodes(site) {
 		if !p.IsRunning() {

@@ -19,10 +19,10 @@ type parallelScheduler struct {
 }
 
 func makeParallelScheduler(p *Process) parallelScheduler {
-	c := p.cluster
+	c := p.Cluster
 	random := rand.New(rand.NewPCG(c.Options.Seed, uint64(c.now)+uint64(p.Spec.ID)<<48))
 	return parallelScheduler{
-		random: random, maxCount: 1 << random.IntN(4), usesGoroutines: c.Options.UsesGoroutines, counts: c.counts,
+		random: random, maxCount: 1 << random.IntN(4), usesGoroutines: c.Options.UsesGoroutines, counts: c.Counts,
 	}
 }
 

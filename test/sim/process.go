@@ -35,10 +35,10 @@ type Storage struct {
 	Log *disk.Memory
 	// State includes Log. A controller uses only that.
 	State *enginetest.Disk
-	// hasQuarantinedStore is set if the directory has replaced a quarantined one on the same volume.
-	hasQuarantinedStore bool
-	// isAdmitted is set once a process has sent a frame with the store serial of this directory.
-	isAdmitted bool
+	// HasQuarantinedStore is set if the directory has replaced a quarantined one on the same volume.
+	HasQuarantinedStore bool
+	// IsAdmitted is set once a process has sent a frame with the store serial of this directory.
+	IsAdmitted bool
 }
 
 // Process is a storage node or a controller, across its restarts.
@@ -47,8 +47,8 @@ type Process struct {
 	Storage Storage
 	// Quarantined holds the directories that the process has moved aside, oldest first.
 	Quarantined []Storage
-	// admissions outlast every Storage, like Quarantined.
-	admissions []datadir.Admission
+	// Admissions outlast every Storage, like Quarantined.
+	Admissions []datadir.Admission
 	// WallOffset is the error of the wall clock. Changing it makes the clock jump.
 	WallOffset time.Duration
 	// DiskUsage is what a storage node measures. It does not limit Storage.
@@ -63,9 +63,9 @@ type Process struct {
 	// VersionError is the last refusal to run. A process with explicit Versions stays down after one.
 	VersionError error
 
-	cluster *Cluster
+	Cluster *Cluster
 	random  *rand.Rand
-	run     *run // nil while the process is down
+	Run     *run // nil while the process is down
 	// image caches the synced contents of Storage, and isImageStale is set when they may have changed.
 	image        *DiskImage
 	isImageStale bool
@@ -73,24 +73,24 @@ type Process struct {
 	lastEntries []raft.EntryID
 	// hasHeldShard is true for each shard of which the node has ever had a log.
 	hasHeldShard []bool
-	// store describes the identity that the process last had.
-	store *storeRecord
-	// isDamaged is set once a fault has changed synced data of the process.
-	isDamaged bool
+	// Store describes the identity that the process last had.
+	Store *storeRecord
+	// IsDamaged is set once a fault has changed synced data of the process.
+	IsDamaged bool
 	// damagedShards has each shard of which a fault has made a record unreadable, even if that is repaired.
 	damagedShards []base.ShardID
 	// neededDroppedIndexes has the commit index of each replica that observeDroppedReplicas has recorded.
 	neededDroppedIndexes []base.LogIndex
-	// hasLackedSpace is set once fillDisk has hit the process.
-	hasLackedSpace bool
+	// HasLackedSpace is set once fillDisk has hit the process.
+	HasLackedSpace bool
 	// hasFlippedBit is set from a bit flip until Storage is replaced.
 	hasFlippedBit bool
-	// watermark is the host's memory of the log, which a reboot erases.
-	watermark *watermark.Record
+	// Watermark is the host's memory of the log, which a reboot erases.
+	Watermark *watermark.Record
 	// isPowerOff is set while the host does not even refuse connections.
 	isPowerOff bool
-	// isHeldDown makes Start do nothing.
-	isHeldDown bool
+	// IsHeldDown makes Start do nothing.
+	IsHeldDown bool
 	// isDecommissioned is set by Decommission.
 	isDecommissioned bool
 	// isSiteOrderCorrected makes the next start ignore HasReversedSites.
@@ -98,68 +98,68 @@ type Process struct {
 }
 
 func newProcess(c *Cluster, spec topology.Node) *Process {
-	p := &Process{Spec: spec, cluster: c, random: rand.New(rand.NewPCG(c.Options.Seed, uint64(spec.ID))), HungQueues: map[env.Queue]bool{}}
+	p := &Process{Spec: spec, Cluster: c, random: rand.New(rand.NewPCG(c.Options.Seed, uint64(spec.ID))), HungQueues: map[env.Queue]bool{}}
 	p.Versions, p.neededDroppedIndexes = c.Options.Versions, make([]base.LogIndex, c.Options.ShardCount)
 	p.lastEntries, p.hasHeldShard = make([]raft.EntryID, c.Options.ShardCount), make([]bool, c.Options.ShardCount)
-	p.replaceStorage(p.makeEmptyStorage())
-	p.watermark = &watermark.Record{}
+	p.ReplaceStorage(p.MakeEmptyStorage())
+	p.Watermark = &watermark.Record{}
 	return p
 }
 
 func (p *Process) String() string { return p.Spec.Name }
 
-func (p *Process) makeEmptyStorage() Storage {
+func (p *Process) MakeEmptyStorage() Storage {
 	state := enginetest.NewDisk(p.random, kv.ListEngineKinds())
 	// These make a minute of small writes exercise every kind of file, merges and the cleaner.
 	state.Options.MaxInlineSize, state.Options.CleanupDelay = 4, 10*time.Second
-	return makeStorage(state)
+	return MakeStorage(state)
 }
 
-func makeStorage(state *enginetest.Disk) Storage { return Storage{Log: state.Log, State: state} }
+func MakeStorage(state *enginetest.Disk) Storage { return Storage{Log: state.Log, State: state} }
 
-// openCopy implements offline.Source.Open.
-func (s Storage) openCopy() (disk.FS, engine.Engine, func(), error) {
+// OpenCopy implements offline.Source.Open.
+func (s Storage) OpenCopy() (disk.FS, engine.Engine, func(), error) {
 	copied := s.State.Clone()
 	state, err := copied.OpenReadOnly()
 	return copied.Log, state, func() {}, err
 }
 
-func (p *Process) replaceStorage(storage Storage) {
-	if p.cluster.observeDiskLoss != nil && p.Spec.Role == topology.RoleStorage && p.Storage.Log != nil {
-		p.cluster.observeDiskLoss(p)
+func (p *Process) ReplaceStorage(storage Storage) {
+	if p.Cluster.observeDiskLoss != nil && p.Spec.Role == topology.RoleStorage && p.Storage.Log != nil {
+		p.Cluster.observeDiskLoss(p)
 	}
 	p.Storage, p.image, p.hasFlippedBit = storage, nil, false
 }
 
 // IsRunning reports whether the process is up, even if paused.
-func (p *Process) IsRunning() bool { return p.run != nil }
+func (p *Process) IsRunning() bool { return p.Run != nil }
 
 // GetNode returns the machine of a running storage node, or nil. Change its state only inside Call.
 func (p *Process) GetNode() *node.Node {
-	if p.run == nil {
+	if p.Run == nil {
 		return nil
 	}
-	machine, _ := p.run.machine.(*node.Node)
+	machine, _ := p.Run.machine.(*node.Node)
 	return machine
 }
 
 // Call runs input on the machine's thread: at once, or when a pause ends. It does nothing if the process is down.
 func (p *Process) Call(input func()) {
-	if p.run != nil {
-		p.run.deliverInput(input)
+	if p.Run != nil {
+		p.Run.deliverInput(input)
 	}
 }
 
 // Start opens the process's directory, unless the process is running.
 func (p *Process) Start() {
-	if p.run != nil || p.isHeldDown {
+	if p.Run != nil || p.IsHeldDown {
 		return
 	}
-	c := p.cluster
+	c := p.Cluster
 	c.Logf("start %s", p)
 	c.observeTransition(transitionStart, p)
 	r := newRun(p)
-	p.run, p.isImageStale, p.isPowerOff = r, true, false
+	p.Run, p.isImageStale, p.isPowerOff = r, true, false
 	file := r.loadFile()
 	var err error
 	if p.Spec.Role == topology.RoleStorage {
@@ -186,14 +186,14 @@ func (r *run) openNode(file clusterFile) (*node.Node, error) {
 			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames,
 			ShardCount: c.Options.ShardCount, Versions: p.Versions, Logger: p.makeLogger(),
 		},
-		Watermark:           p.watermark,
-		HasQuarantinedStore: p.Storage.hasQuarantinedStore,
+		Watermark:           p.Watermark,
+		HasQuarantinedStore: p.Storage.HasQuarantinedStore,
 		Basis:               p.makeBasis(),
 		GetDiskUsage:        func() space.Usage { return p.DiskUsage },
 		ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		RemovalStepSize: removalStepSize,
 		RecordAdmission: func(admission datadir.Admission) error {
-			p.admissions = append(p.admissions, admission)
+			p.Admissions = append(p.Admissions, admission)
 			return nil
 		},
 	})
@@ -201,30 +201,30 @@ func (r *run) openNode(file clusterFile) (*node.Node, error) {
 
 // makeBasis returns the stores that the process has quarantined, unless their volume has been replaced.
 func (p *Process) makeBasis() *offline.Basis {
-	if !p.Storage.hasQuarantinedStore {
+	if !p.Storage.HasQuarantinedStore {
 		return nil
 	}
-	return offline.NewBasis(p.listQuarantinedSources(), p.makeLogger())
+	return offline.NewBasis(p.ListQuarantinedSources(), p.makeLogger())
 }
 
-func (p *Process) listQuarantinedSources() (sources []offline.Source) {
+func (p *Process) ListQuarantinedSources() (sources []offline.Source) {
 	for _, storage := range p.Quarantined {
-		sources = append(sources, p.makeSource(storage))
+		sources = append(sources, p.MakeSource(storage))
 	}
 	return sources
 }
 
 // handleStop does what the daemon and its supervisor do when a machine stops itself.
 func (p *Process) handleStop(cause error) {
-	c := p.cluster
+	c := p.Cluster
 	c.Logf("%s stopped: %v", p, cause)
 	p.endRun()
 	switch {
 	case errors.Is(cause, node.ErrRebuildRequired) || errors.Is(cause, controller.ErrRebuildRequired):
 		c.checkRebuild(p, cause)
 		p.Quarantined = append(p.Quarantined, p.Storage)
-		p.replaceStorage(p.makeEmptyStorage())
-		p.Storage.hasQuarantinedStore = true
+		p.ReplaceStorage(p.MakeEmptyStorage())
+		p.Storage.HasQuarantinedStore = true
 		p.Start()
 	case errors.Is(cause, drift.ErrSiteOrder):
 		p.isSiteOrderCorrected = true
@@ -232,7 +232,7 @@ func (p *Process) handleStop(cause error) {
 	case errors.Is(cause, version.ErrUnsupported) && p.Versions != (version.Range{}):
 		p.VersionError = cause
 	case errors.Is(cause, errInjected):
-		c.counts["stop on I/O error"]++
+		c.Counts["stop on I/O error"]++
 		c.Schedule(c.DrawDuration(100*time.Millisecond, 3*time.Second), p.Start)
 	default:
 		c.Failf("%s stopped: %v", p, cause)
@@ -241,11 +241,11 @@ func (p *Process) handleStop(cause error) {
 
 // endRun discards the process's memory, which includes the applied state that was not flushed.
 func (p *Process) endRun() {
-	if p.run == nil {
+	if p.Run == nil {
 		return
 	}
-	p.run.interruptTasks()
-	p.run.isStopped, p.run, p.isImageStale = true, nil, true
+	p.Run.interruptTasks()
+	p.Run.isStopped, p.Run, p.isImageStale = true, nil, true
 	p.Storage.State.CloseEngine()
 }
 
@@ -253,12 +253,12 @@ func (p *Process) endRun() {
 type logWriter struct{ process *Process }
 
 func (w logWriter) Write(line []byte) (int, error) {
-	w.process.cluster.Logf("  %s %s", w.process, strings.TrimSpace(string(line)))
+	w.process.Cluster.Logf("  %s %s", w.process, strings.TrimSpace(string(line)))
 	return len(line), nil
 }
 
 func (p *Process) makeLogger() *slog.Logger {
-	if p.cluster.Options.Log == nil {
+	if p.Cluster.Options.Log == nil {
 		return slog.New(slog.DiscardHandler)
 	}
 	return slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{
@@ -278,5 +278,5 @@ func (p *Process) describeProcess() string {
 	}
 	identity := p.GetNode().GetIdentity()
 	return fmt.Sprintf("%s: paused=%t serving=%t store=%s generation=%d stateID=%d",
-		p, p.run.isPaused, p.GetNode().IsServing(), identity.Store, identity.Generation, identity.StateID)
+		p, p.Run.IsPaused, p.GetNode().IsServing(), identity.Store, identity.Generation, identity.StateID)
 }

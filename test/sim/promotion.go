@@ -16,30 +16,30 @@ import (
 )
 
 var (
-	errNoReply       = errors.New("the node did not answer")
-	errCommandKilled = errors.New("the command was killed")
+	ErrNoReply       = errors.New("the node did not answer")
+	ErrCommandKilled = errors.New("the command was killed")
 )
 
-// recoveryCaller is the operator's process. It reaches every running node, whatever the partitions.
-type recoveryCaller struct {
-	cluster *Cluster
-	// beforeStep, if set, runs before each fan-out. If it returns true, the command dies during that one:
+// RecoveryCaller is the operator's process. It reaches every running node, whatever the partitions.
+type RecoveryCaller struct {
+	Cluster *Cluster
+	// BeforeStep, if set, runs before each fan-out. If it returns true, the command dies during that one:
 	// only some of its requests arrive, possibly much later.
-	beforeStep func(*failoverpb.Request) (isKilled bool)
-	isKilled   bool
+	BeforeStep func(*failoverpb.Request) (isKilled bool)
+	IsKilled   bool
 }
 
 // CallNodes implements failover.Caller.
-func (r *recoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failover.Reply {
-	c, replies := r.cluster, slices.Repeat([]failover.Reply{{Err: errNoReply}}, len(nodes))
-	if r.isKilled || r.beforeStep != nil && r.beforeStep(request) {
+func (r *RecoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failover.Reply {
+	c, replies := r.Cluster, slices.Repeat([]failover.Reply{{Err: ErrNoReply}}, len(nodes))
+	if r.IsKilled || r.BeforeStep != nil && r.BeforeStep(request) {
 		for _, node := range nodes {
-			if !r.isKilled && c.DrawChance(0.5) {
+			if !r.IsKilled && c.DrawChance(0.5) {
 				r.sendRequest(node.ID, request, DrawItem(c, []time.Duration{time.Millisecond, 300 * time.Millisecond}), func(failover.Reply) {})
 			}
 		}
-		r.isKilled = true
-		return slices.Repeat([]failover.Reply{{Err: errCommandKilled}}, len(nodes))
+		r.IsKilled = true
+		return slices.Repeat([]failover.Reply{{Err: ErrCommandKilled}}, len(nodes))
 	}
 	isAnswered := make([]bool, len(nodes))
 	for i, node := range nodes {
@@ -62,11 +62,11 @@ func (r *recoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Re
 	return slices.Clone(replies)
 }
 
-func (r *recoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request, maxDelay time.Duration, done func(failover.Reply)) {
-	p, request := r.cluster.GetProcess(to), proto.CloneOf(request)
-	r.cluster.Schedule(r.cluster.DrawDuration(0, maxDelay), func() {
+func (r *RecoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request, maxDelay time.Duration, done func(failover.Reply)) {
+	p, request := r.Cluster.GetProcess(to), proto.CloneOf(request)
+	r.Cluster.Schedule(r.Cluster.DrawDuration(0, maxDelay), func() {
 		p.Call(func() {
-			if p.store != nil && base.Generation(request.GetActivate().GetGeneration()) > p.GetNode().GetIdentity().Generation {
+			if p.Store != nil && base.Generation(request.GetActivate().GetGeneration()) > p.GetNode().GetIdentity().Generation {
 				p.adoptDisk(request.GetActivate())
 			}
 			p.GetNode().SubmitRecovery(request, done)
@@ -79,31 +79,31 @@ func (r *recoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request
 func (p *Process) adoptDisk(proposal *failoverpb.Proposal) {
 	plan, err := proposal.UnpackPlan()
 	if err != nil {
-		p.cluster.Failf("unpack the plan: %v", err)
+		p.Cluster.Failf("unpack the plan: %v", err)
 	}
 	if !slices.Contains(plan.Stores, uint32(p.GetNode().GetIdentity().Store)) {
 		return
 	}
-	hasLostBatch := slices.AppendSeq(slices.Collect(maps.Values(p.store.witnessRuns)), maps.Values(p.store.witnessDisks))
+	hasLostBatch := slices.AppendSeq(slices.Collect(maps.Values(p.Store.witnessRuns)), maps.Values(p.Store.witnessDisks))
 	isNamed := slices.Contains(slices.Concat(plan.Report.RolledBackNodes, plan.Report.RestartedNodes), p.Spec.Name)
 	if slices.Contains(hasLostBatch, true) && !isNamed {
-		for _, lost := range p.store.lostImages {
-			if err := p.checkRecovered(lost); err != nil {
-				p.cluster.Failf("I9: the promotion counts the rolled-back disk of %s as current, but %v: %v", p, err, plan.Report)
+		for _, lost := range p.Store.LostImages {
+			if err := p.CheckRecovered(lost); err != nil {
+				p.Cluster.Failf("I9: the promotion counts the rolled-back disk of %s as current, but %v: %v", p, err, plan.Report)
 			}
 		}
-		p.cluster.counts["promotion of a recovered disk"]++
+		p.Cluster.Counts["promotion of a recovered disk"]++
 	}
-	p.store.witnessRuns, p.store.witnessDisks, p.store.lostImages = nil, nil, nil
+	p.Store.witnessRuns, p.Store.witnessDisks, p.Store.LostImages = nil, nil, nil
 }
 
 // GetWallTime returns the true wall time.
 func (c *Cluster) GetWallTime() time.Time { return StartTime.Add(c.now) }
 
 // NewCoordinator returns the production coordinator for one run of an operator's command. beforeStep may
-// be nil; see recoveryCaller.
+// be nil; see RecoveryCaller.
 func (c *Cluster) NewCoordinator(beforeStep func(*failoverpb.Request) bool) *failover.Coordinator {
-	coordinator := &failover.Coordinator{Caller: &recoveryCaller{cluster: c, beforeStep: beforeStep}, Operator: "simulation", GetWallTime: c.GetWallTime}
+	coordinator := &failover.Coordinator{Caller: &RecoveryCaller{Cluster: c, BeforeStep: beforeStep}, Operator: "simulation", GetWallTime: c.GetWallTime}
 	coordinator.CallArbiter, coordinator.ConfirmNoPromotion = c.Arbiter.awaitReply, ClusterName
 	for _, p := range c.GetNodes() {
 		coordinator.Seeds = append(coordinator.Seeds, p.Spec)
@@ -111,16 +111,16 @@ func (c *Cluster) NewCoordinator(beforeStep func(*failoverpb.Request) bool) *fai
 	return coordinator
 }
 
-// holdDown cuts the power of the process until RestoreSite.
-func (p *Process) holdDown() {
+// HoldDown cuts the power of the process until RestoreSite.
+func (p *Process) HoldDown() {
 	p.CutPower()
-	p.isHeldDown = true
+	p.IsHeldDown = true
 }
 
 // DestroySite cuts the power of a site until RestoreSite, and returns that time as fencing evidence.
 func (c *Cluster) DestroySite(site base.SiteID) failover.FenceOptions {
 	for _, p := range c.GetSite(site) {
-		p.holdDown()
+		p.HoldDown()
 	}
 	return failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 }
@@ -128,7 +128,7 @@ func (c *Cluster) DestroySite(site base.SiteID) failover.FenceOptions {
 // RestoreSite starts every process of a site.
 func (c *Cluster) RestoreSite(site base.SiteID) {
 	for _, p := range c.GetSite(site) {
-		p.isHeldDown = false
+		p.IsHeldDown = false
 		p.Start()
 	}
 }

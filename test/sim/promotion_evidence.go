@@ -52,17 +52,17 @@ func (c *Cluster) drawOperatorInput(stoppedAt time.Time, highestAcked base.State
 	return input
 }
 
-// skewSiteClocks gives all wall clocks of site the same error, as a wrong time server does.
-func (c *Cluster) skewSiteClocks(site base.SiteID, offset time.Duration) {
-	c.recordFault("site clock skew", []any{SiteNames[site], offset})
+// SkewSiteClocks gives all wall clocks of site the same error, as a wrong time server does.
+func (c *Cluster) SkewSiteClocks(site base.SiteID, offset time.Duration) {
+	c.RecordFault("site clock skew", []any{SiteNames[site], offset})
 	for _, p := range c.GetSite(site) {
 		p.WallOffset = offset
 	}
 }
 
-// scheduleRollback copies the disks of both secondary members of shard 0 after delay. The returned function
+// ScheduleRollback copies the disks of both secondary members of shard 0 after delay. The returned function
 // restarts those that are in site and still have the same store from their copies.
-func (c *Cluster) scheduleRollback(delay time.Duration) (rollBack func(site base.SiteID)) {
+func (c *Cluster) ScheduleRollback(delay time.Duration) (rollBack func(site base.SiteID)) {
 	layout := c.GetLayout(0)
 	partners := slices.Clone(layout[2:])
 	var backups []Backup
@@ -73,7 +73,7 @@ func (c *Cluster) scheduleRollback(delay time.Duration) (rollBack func(site base
 	})
 	return func(site base.SiteID) {
 		for i, backup := range backups {
-			if p := partners[i]; p.Spec.Site == site && !p.isDamaged && p.store == backup.store {
+			if p := partners[i]; p.Spec.Site == site && !p.IsDamaged && p.Store == backup.store {
 				p.RestoreDisk(backup)
 				p.Start()
 			}
@@ -97,7 +97,7 @@ func (c *Cluster) amendByClients(report *twinkvv1.PromotionReport, highestAcked 
 	if err != nil || len(plan.Report.Amendments) == 0 {
 		c.Failf("I8: a client reported stateID=%d, but the report is not amended: error=%v report={%v}", highestAcked, err, plan.GetReport())
 	}
-	c.counts["promotion amended by a client"]++
+	c.Counts["promotion amended by a client"]++
 	return plan.Report
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// availabilityTimeout is how long after the last fault a shard may still refuse writes.
-const availabilityTimeout = 12 * time.Second
+// AvailabilityTimeout is how long after the last fault a shard may still refuse writes.
+const AvailabilityTimeout = 12 * time.Second
 
 // DrawOptions returns a small cluster whose size and settings depend on seed.
 func DrawOptions(seed uint64) Options {
@@ -38,12 +38,12 @@ func RunRandomScenario(c *Cluster) {
 	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
 	c.StartSnapshotClient(time.Second)
 	c.StartExpiryClient(200 * time.Millisecond)
-	c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
+	c.InjectFaults(c.ListFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
 	if c.DrawChance(0.2) {
-		c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
+		c.InjectFaults(c.ListFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
 	}
-	c.confirmNoPromotion()
-	c.scheduleRequiredAsync()
+	c.ConfirmNoPromotion()
+	c.ScheduleRequiredAsync()
 	if c.DrawChance(0.7) { // An idle cluster must recover too.
 		c.StopClients()
 	}
@@ -52,23 +52,23 @@ func RunRandomScenario(c *Cluster) {
 			c.checkAvailability(shard)
 		}
 	}
-	c.convergeWithSalvage()
+	c.ConvergeWithSalvage()
 	c.CheckSnapshotProgress()
 }
 
 // checkAvailability requires a write to succeed, unless the shard lacks an intact copy. That is known only once every
 // node runs, which may be a moment after the end of the faults.
 func (c *Cluster) checkAvailability(shard base.ShardID) {
-	if c.lacksIntactCopy(shard) {
+	if c.LacksIntactCopy(shard) {
 		return
 	}
-	isAwaited, isDone, deadline := true, false, c.now+availabilityTimeout
-	c.newClient().retryOperation(c.NewPut(shard, 0), func() bool { return isAwaited }, func() { isDone = true })
+	isAwaited, isDone, deadline := true, false, c.now+AvailabilityTimeout
+	c.NewClient().RetryOperation(c.NewPut(shard, 0), func() bool { return isAwaited }, func() { isDone = true })
 	isStopped := func(p *Process) bool { return !p.IsRunning() }
-	c.RunUntil(availabilityTimeout, func() bool { return isDone || !slices.ContainsFunc(c.GetNodes(), isStopped) })
+	c.RunUntil(AvailabilityTimeout, func() bool { return isDone || !slices.ContainsFunc(c.GetNodes(), isStopped) })
 	// A copy that the nodes make unusable from here on is no excuse.
-	if !c.lacksIntactCopy(shard) && !c.RunUntil(deadline-c.now, func() bool { return isDone }) {
-		c.Failf("liveness: waited %s for a write to shard=%d", availabilityTimeout, shard)
+	if !c.LacksIntactCopy(shard) && !c.RunUntil(deadline-c.now, func() bool { return isDone }) {
+		c.Failf("liveness: waited %s for a write to shard=%d", AvailabilityTimeout, shard)
 	}
 	isAwaited = false
 }
@@ -85,9 +85,9 @@ var faults = []fault{
 
 // InjectRandomFaults overlaps random faults for duration, and then ends them. Each call enables only some
 // kinds of faults, so that rare combinations of those become likely.
-func (c *Cluster) InjectRandomFaults(duration time.Duration) { c.injectFaults(faults, duration) }
+func (c *Cluster) InjectRandomFaults(duration time.Duration) { c.InjectFaults(faults, duration) }
 
-func (c *Cluster) injectFaults(candidates []fault, duration time.Duration) {
+func (c *Cluster) InjectFaults(candidates []fault, duration time.Duration) {
 	enabled := c.listGuardFaults()
 	for range 2 + c.Random.IntN(10) {
 		enabled = append(enabled, DrawItem(c, candidates))
@@ -139,7 +139,7 @@ func (c *Cluster) drawVictim() *Process {
 	return DrawItem(c, c.GetNodes())
 }
 
-func (c *Cluster) crash(p *Process) (end func()) {
+func (c *Cluster) Crash(p *Process) (end func()) {
 	if c.DrawChance(0.7) {
 		p.CutPower()
 	} else {
@@ -148,18 +148,18 @@ func (c *Cluster) crash(p *Process) (end func()) {
 	return p.Start
 }
 
-func crashProcess(c *Cluster) func() { return c.crash(c.drawVictim()) }
+func crashProcess(c *Cluster) func() { return c.Crash(c.drawVictim()) }
 
 func crashDuringWrite(c *Cluster) func() {
 	p, queue := c.drawVictim(), DrawItem(c, diskQueues[:3])
-	c.RunUntil(time.Second, func() bool { return p.run != nil && len(p.run.queues[queue]) > 0 })
+	c.RunUntil(time.Second, func() bool { return p.Run != nil && len(p.Run.Queues[queue]) > 0 })
 	c.RunFor(c.DrawDuration(0, 500*time.Microsecond))
-	return c.crash(p)
+	return c.Crash(p)
 }
 
 func crashControllerLeader(c *Cluster) func() {
 	if leader := c.GetControllerLeader(); leader != nil {
-		return c.crash(leader)
+		return c.Crash(leader)
 	}
 	return crashProcess(c)
 }
@@ -167,7 +167,7 @@ func crashControllerLeader(c *Cluster) func() {
 func crashGroup(c *Cluster) func() {
 	group := DrawItem(c, [][]*Process{c.Processes, c.GetSite(0), c.GetSite(1), c.GetControllers()})
 	for _, p := range group {
-		c.crash(p)
+		c.Crash(p)
 	}
 	return func() {
 		for _, p := range group {
@@ -189,18 +189,18 @@ func stopGracefully(c *Cluster) func() {
 }
 
 func cutLink(c *Cluster) func() {
-	c.recordFault("link cut", "both directions")
+	c.RecordFault("link cut", "both directions")
 	return c.Network.CutLink()
 }
 
 func cutLinkOneWay(c *Cluster) func() {
 	site := base.SiteID(c.Random.IntN(base.SiteCount))
-	c.recordFault("one-way link cut", SiteNames[site])
+	c.RecordFault("one-way link cut", SiteNames[site])
 	return c.Network.BlockOneWay(c.GetSite(site), c.GetSite(site.GetOther()))
 }
 
 func flapLink(c *Cluster) func() {
-	c.recordFault("link flap", "both directions")
+	c.RecordFault("link flap", "both directions")
 	heal, isOver, period := func() {}, false, c.DrawDuration(200*time.Millisecond, 3*time.Second)
 	var flap func()
 	flap = func() {
@@ -217,13 +217,13 @@ func flapLink(c *Cluster) func() {
 func degradeLink(c *Cluster) func() {
 	c.Network.LinkJitter = DrawItem(c, []time.Duration{0, 40 * time.Millisecond, 700 * time.Millisecond})
 	c.Network.LinkBytesPerSecond = DrawItem(c, []int{0, 30 << 10, 200 << 10})
-	c.recordFault("gray link", []any{c.Network.LinkJitter, c.Network.LinkBytesPerSecond})
+	c.RecordFault("gray link", []any{c.Network.LinkJitter, c.Network.LinkBytesPerSecond})
 	return func() { c.Network.LinkJitter, c.Network.LinkBytesPerSecond = 0, 0 }
 }
 
 func isolateProcess(c *Cluster) func() {
 	p := c.drawVictim()
-	c.recordFault("isolation", p)
+	c.RecordFault("isolation", p)
 	others := DrawItem(c, [][]*Process{c.Processes, c.GetSite(0), c.GetSite(1), c.GetNodes(), c.GetControllers()})
 	switch c.Random.IntN(4) {
 	case 0:
@@ -235,40 +235,40 @@ func isolateProcess(c *Cluster) func() {
 	}
 }
 
-func (c *Cluster) drawSubset() []*Process {
+func (c *Cluster) DrawSubset() []*Process {
 	return c.SelectProcesses(func(*Process) bool { return c.DrawChance(0.4) })
 }
 
 func splitRandomly(c *Cluster) func() {
-	side := c.drawSubset()
-	c.recordFault("partition", side)
+	side := c.DrawSubset()
+	c.RecordFault("partition", side)
 	return c.Network.Block(side, c.SelectProcesses(func(p *Process) bool { return !slices.Contains(side, p) }))
 }
 
 func blockRandomRoutes(c *Cluster) func() {
-	c.recordFault("partial partition", "random routes")
-	return c.Network.BlockOneWay(c.drawSubset(), c.drawSubset())
+	c.RecordFault("partial partition", "random routes")
+	return c.Network.BlockOneWay(c.DrawSubset(), c.DrawSubset())
 }
 
 func dropFrames(c *Cluster) func() {
 	c.Network.LossRate = DrawItem(c, []float64{0.01, 0.05, 0.3})
-	c.recordFault("frame loss", c.Network.LossRate)
+	c.RecordFault("frame loss", c.Network.LossRate)
 	return func() { c.Network.LossRate = 0 }
 }
 
 func hangDisk(c *Cluster) func() {
 	p, includesAll := c.drawVictim(), c.DrawChance(0.4)
-	for queue := range queueCount {
+	for queue := range QueueCount {
 		p.HungQueues[queue] = includesAll || c.DrawChance(0.3)
 	}
-	c.recordFault("disk hang", []any{p, p.HungQueues})
+	c.RecordFault("disk hang", []any{p, p.HungQueues})
 	return func() { clear(p.HungQueues) }
 }
 
 func slowDownDisk(c *Cluster) func() {
 	p := c.drawVictim()
 	p.DiskLatency = DrawItem(c, []time.Duration{10 * time.Millisecond, 80 * time.Millisecond, 500 * time.Millisecond})
-	c.recordFault("slow disk", []any{p, p.DiskLatency})
+	c.RecordFault("slow disk", []any{p, p.DiskLatency})
 	return func() { p.DiskLatency = 0 }
 }
 
@@ -284,6 +284,6 @@ func failDisk(c *Cluster) func() {
 func jumpClock(c *Cluster) func() {
 	p := c.drawVictim()
 	p.WallOffset = c.DrawDuration(-time.Minute, time.Minute)
-	c.recordFault("clock jump", []any{p, p.WallOffset})
+	c.RecordFault("clock jump", []any{p, p.WallOffset})
 	return func() {}
 }

@@ -27,11 +27,11 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 			return false
 		}
 		if faultCount--; c.DrawChance(0.5) {
-			c.recordFault("command kill", "operator")
+			c.RecordFault("command kill", "operator")
 			return true
 		}
 		p := DrawItem(c, c.GetSite(site))
-		c.Schedule(c.DrawDuration(0, 4*time.Millisecond), func() { c.Schedule(c.DrawDuration(0, time.Second), c.crash(p)) })
+		c.Schedule(c.DrawDuration(0, 4*time.Millisecond), func() { c.Schedule(c.DrawDuration(0, time.Second), c.Crash(p)) })
 		return false
 	}
 	newCoordinator := func() *failover.Coordinator {
@@ -39,10 +39,10 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		coordinator.GetWallTime = func() time.Time { return c.GetWallTime().Add(input.clockOffset) }
 		return coordinator
 	}
-	removals := removalRecorder{}
-	options := c.makePartOptions(removals, 512<<(c.Options.Seed%8))
+	removals := RemovalRecorder{}
+	options := c.MakePartOptions(removals, 512<<(c.Options.Seed%8))
 	if c.DrawChance(0.6) {
-		options.CreateExport, options.HoldWrites = removals.createExport, c.DrawChance(0.5)
+		options.CreateExport, options.HoldWrites = removals.CreateExport, c.DrawChance(0.5)
 	}
 	var reports []*twinkvv1.PromotionReport
 	// A true statement about the clients is amended too, once a process shows a later state in which none got a response.
@@ -68,7 +68,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 			}
 			reports = append(reports, report)
 		case errors.Is(err, failover.ErrEvidenceRefused):
-			c.counts["evidence refused"]++
+			c.Counts["evidence refused"]++
 			evidence, isFenced = failover.FenceOptions{ClusterName: ClusterName}, false
 		case errors.Is(err, failover.ErrInconsistentPlan) && mayBeAmended:
 			options.CreateExport, requiresAmendment = nil, true
@@ -77,7 +77,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 			options.CreateExport = nil
 		case attemptCount > 20 && errors.Is(err, failover.ErrRemovalIncomplete) && c.hasUnreadableRemoval(site):
 			if c.RepairSite(site) {
-				c.counts["salvage of a large shard"]++
+				c.Counts["salvage of a large shard"]++
 				options.CreateExport = nil
 			}
 		case errors.Is(err, failover.ErrShardsUncovered):
@@ -92,9 +92,9 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 	c.checkRerunReport(reports[0], reports[1], requiresAmendment)
 	c.RunFor(1100 * time.Millisecond) // The last crash ends.
 	if options.CreateExport != nil {
-		c.counts[fmt.Sprintf("consistent promotion: snapshot=%t, end of sync=%t", reports[0].Snapshot != "", reports[0].ConsistentBeforeStateId != 0)]++
+		c.Counts[fmt.Sprintf("consistent promotion: snapshot=%t, end of sync=%t", reports[0].Snapshot != "", reports[0].ConsistentBeforeStateId != 0)]++
 	}
-	removals.checkExport(c, reports[0])
+	removals.CheckExport(c, reports[0])
 	if reports[0].HoldWrites {
 		c.ResumeWrites()
 	}
@@ -131,7 +131,7 @@ func (c *Cluster) hasUnreadableRemoval(site base.SiteID) bool {
 			state, _ := p.GetNode().GetStore().GetShardState(choice.Log.Shard)
 			removals, _ := p.GetNode().GetStore().GetRemovalState(choice.Log.Shard)
 			isRunning := removals.IsRunning() || slices.ContainsFunc(group.GetUnappliedEntries(math.MaxInt64), kv.NeedsHistory)
-			return !isRunning || state.HistoryStart <= choice.Undo.Target && state.Fault == kv.FaultNone && !p.hasUnreadableRecords(choice.Log.Shard, "cdru")
+			return !isRunning || state.HistoryStart <= choice.Undo.Target && state.Fault == kv.FaultNone && !p.HasUnreadableRecords(choice.Log.Shard, "cdru")
 		})
 	})
 }
@@ -157,7 +157,7 @@ func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
 		for _, affected := range earlier.Shards {
 			amended := proto.CloneOf(affected)
 			amended.PossiblyMissingStateIds = addAmendedIDs(affected.PossiblyMissingStateIds)
-			if !proto.Equal(amended, findAffectedShard(later.Shards, base.ShardID(affected.Shard))) {
+			if !proto.Equal(amended, FindAffectedShard(later.Shards, base.ShardID(affected.Shard))) {
 				return false
 			}
 		}
@@ -179,7 +179,7 @@ func (c *Cluster) hasIntactMajority(site base.SiteID) bool {
 	set := findNewestNodeSet(c.GetSiteNodes(site))
 	intact := slices.DeleteFunc(slices.Clone(set.GetNodes()), func(id uint32) bool {
 		p := c.GetProcess(base.NodeID(id))
-		return p.isDamaged || p.isHeldDown || p.InspectDisk().Identity.ClusterID == 0
+		return p.IsDamaged || p.IsHeldDown || p.InspectDisk().Identity.ClusterID == 0
 	})
 	return 2*len(intact) > len(set.GetNodes())
 }
@@ -199,7 +199,7 @@ func RunRandomPromotion(c *Cluster) {
 		if slices.ContainsFunc(c.GetNodes(), func(p *Process) bool {
 			return p.IsRunning() && p.GetNode().CollectMeasurements().Storage.ReusedSize > 0
 		}) {
-			c.counts["rejoin that reused a quarantined store"]++
+			c.Counts["rejoin that reused a quarantined store"]++
 		}
 	}
 	c.Converge()
@@ -213,18 +213,18 @@ func (c *Cluster) runDisaster() bool {
 	secondary := c.findPrimarySite().GetOther()
 	if c.DrawChance(0.4) {
 		duration = c.DrawDuration(time.Second, 5*time.Second)
-		c.Schedule(duration+time.Second, c.startUnevenReplication(secondary))
+		c.Schedule(duration+time.Second, c.StartUnevenReplication(secondary))
 	}
 	hasLongDownNode := c.Options.NodeCount > 2 && c.DrawChance(0.25)
 	if hasLongDownNode {
-		DrawItem(c, c.GetSiteNodes(secondary)).holdDown()
+		DrawItem(c, c.GetSiteNodes(secondary)).HoldDown()
 	}
 	if c.DrawChance(0.25) {
-		c.skewSiteClocks(secondary, c.DrawDuration(-10*time.Second, 10*time.Second))
+		c.SkewSiteClocks(secondary, c.DrawDuration(-10*time.Second, 10*time.Second))
 	}
 	rollBack := func(base.SiteID) {}
 	if c.DrawChance(0.15) {
-		rollBack = c.scheduleRollback(c.DrawDuration(0, duration))
+		rollBack = c.ScheduleRollback(c.DrawDuration(0, duration))
 	}
 	healLink := func() {}
 	if c.DrawChance(0.15) { // Only then can false evidence hide a state from every survivor.
@@ -234,47 +234,47 @@ func (c *Cluster) runDisaster() bool {
 		primary = c.findPrimarySite()
 		evidence = c.DestroySite(primary)
 	})
-	c.injectFaults(c.listFaults(), duration+time.Second)
+	c.InjectFaults(c.ListFaults(), duration+time.Second)
 	rollBack(primary.GetOther())
 	c.RunFor(c.DrawDuration(time.Second, 5*time.Second))
 	healLink()
 	survivors := c.GetSiteNodes(primary.GetOther())
 	if c.Options.NodeCount > 2 && !hasLongDownNode && c.DrawChance(0.3) {
-		DrawItem(c, survivors).holdDown()
+		DrawItem(c, survivors).HoldDown()
 	}
 	if c.DrawChance(0.1) {
-		c.skewSiteClocks(primary.GetOther(), 0)
+		c.SkewSiteClocks(primary.GetOther(), 0)
 	}
 	highestAcked := c.MakeClientEvidence().HighestAckedStateID
 	input := c.drawOperatorInput(evidence.PrimaryStoppedAt, highestAcked, survivors)
 	haveClientsReported := c.DrawChance(0.4)
 	if haveClientsReported {
-		c.ReportState(primary.GetOther(), c.generation, highestAcked)
+		c.ReportState(primary.GetOther(), c.Generation, highestAcked)
 	}
 	report := c.promoteUnderFaults(primary.GetOther(), input)
 	if report == nil {
-		c.counts["promotion without a majority"]++
+		c.Counts["promotion without a majority"]++
 		return false
 	}
-	c.counts[fmt.Sprintf("promotion in %s: %s", report.LastMode, report.Verdict)]++
+	c.Counts[fmt.Sprintf("promotion in %s: %s", report.LastMode, report.Verdict)]++
 	if hasLongDownNode && len(report.MissingNodes) > 0 {
-		c.counts["promotion with a long-down node: "+report.Verdict]++
+		c.Counts["promotion with a long-down node: "+report.Verdict]++
 	}
-	c.counts["promotion with a rolled-back node"] += min(1, len(report.RolledBackNodes))
+	c.Counts["promotion with a rolled-back node"] += min(1, len(report.RolledBackNodes))
 	report = c.amendByClients(report, highestAcked, input.mayBeFalse && !haveClientsReported)
 	report = c.amendByFencedDisks(report, primary, input.mayBeFalse)
-	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.isDamaged }) {
+	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.IsDamaged }) {
 		report = c.restoreShards(primary.GetOther())
 	}
 	hasSalvaged := c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther()) || len(c.confirmedLosses) > 0
 	c.CheckExport(primary, c.CheckConsistentPromotion(report))
 	if report.UnavailableShardCount > 0 {
-		c.counts["promotion with an unavailable shard"]++
+		c.Counts["promotion with an unavailable shard"]++
 		return false
 	}
 	if hasSalvaged {
-		c.checkSalvagedShards(primary.GetOther())
-		c.restartHistory()
+		c.CheckSalvagedShards(primary.GetOther())
+		c.RestartHistory()
 	}
 	c.RestoreSite(primary.GetOther())
 	if c.DrawChance(0.5) {

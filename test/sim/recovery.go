@@ -24,19 +24,19 @@ import (
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
-// recordDelay covers the exchange of a promotion's record between the controllers and the nodes.
-const recordDelay = 4 * time.Second
+// RecordDelay covers the exchange of a promotion's record between the controllers and the nodes.
+const RecordDelay = 4 * time.Second
 
-func (p *Process) makeSource(storage Storage) offline.Source {
-	return offline.Source{Name: p.String(), Open: storage.openCopy}
+func (p *Process) MakeSource(storage Storage) offline.Source {
+	return offline.Source{Name: p.String(), Open: storage.OpenCopy}
 }
 
-// listFormerStores returns the quarantined stores, and the stores that take no part in the newest generation.
-func (c *Cluster) listFormerStores() (sources []offline.Source) {
+// ListFormerStores returns the quarantined stores, and the stores that take no part in the newest generation.
+func (c *Cluster) ListFormerStores() (sources []offline.Source) {
 	for _, p := range c.GetNodes() {
-		sources = append(sources, p.listQuarantinedSources()...)
-		if !p.IsRunning() || p.GetNode().GetIdentity().Generation < c.generation {
-			sources = append(sources, p.makeSource(p.Storage))
+		sources = append(sources, p.ListQuarantinedSources()...)
+		if !p.IsRunning() || p.GetNode().GetIdentity().Generation < c.Generation {
+			sources = append(sources, p.MakeSource(p.Storage))
 		}
 	}
 	return sources
@@ -57,7 +57,7 @@ func (c *Cluster) ExportDroppedWrites() { c.exportDroppedWrites() }
 // exportDroppedWrites reports whether an unreadable record or a missing disk has left the export incomplete.
 func (c *Cluster) exportDroppedWrites() (isIncomplete bool) {
 	plan := c.ReadPlan()
-	summary := c.repeatExport(plan, c.listFormerStores()).Summary
+	summary := c.RepeatExport(plan, c.ListFormerStores()).Summary
 	if _, err := reconcile.RecordExport(c.NewCoordinator(nil), plan, summary); err != nil {
 		c.Failf("record the export: %v", err)
 	}
@@ -65,21 +65,21 @@ func (c *Cluster) exportDroppedWrites() (isIncomplete bool) {
 		partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure)
 		if isPartial {
 			c.checkPartialShard(partial)
-			c.counts["rejoin after a partial export"]++
+			c.Counts["rejoin after a partial export"]++
 		}
 		isIncomplete = isIncomplete || isPartial || errors.Is(failure, engine.ErrCorrupt)
 	}
 	return isIncomplete
 }
 
-// waitForLeaders is the waitForRetry of failover.Coordinator.NewReapplier.
-func (c *Cluster) waitForLeaders(failureCount int) bool {
+// WaitForLeaders is the waitForRetry of failover.Coordinator.NewReapplier.
+func (c *Cluster) WaitForLeaders(failureCount int) bool {
 	c.RunFor(250 * time.Millisecond)
 	return failureCount < 100
 }
 
-func (c *Cluster) newReapplier(plan *failoverpb.Plan) *failover.Reapplier {
-	reapplier, err := c.NewCoordinator(nil).NewReapplier(plan.Report.Generation, c.waitForLeaders)
+func (c *Cluster) NewReapplier(plan *failoverpb.Plan) *failover.Reapplier {
+	reapplier, err := c.NewCoordinator(nil).NewReapplier(plan.Report.Generation, c.WaitForLeaders)
 	if err != nil {
 		c.Failf("probe the promoted site: %v", err)
 	}
@@ -89,19 +89,19 @@ func (c *Cluster) newReapplier(plan *failoverpb.Plan) *failover.Reapplier {
 // CallAdmin sends one request through the node, and waits for the result.
 func (p *Process) CallAdmin(request proto.Message) (proto.Message, error) {
 	var response proto.Message
-	err, isDone := status.Error(codes.Unavailable, errNoReply.Error()), false
+	err, isDone := status.Error(codes.Unavailable, ErrNoReply.Error()), false
 	p.SubmitAdmin(request, func(result proto.Message, cause error) { response, err, isDone = result, cause, true })
-	p.cluster.RunUntil(10*time.Second, func() bool { return isDone || !p.IsRunning() })
+	p.Cluster.RunUntil(10*time.Second, func() bool { return isDone || !p.IsRunning() })
 	return response, err
 }
 
 // TryAdmin returns the first answer of a controller leader to request, through a serving node of the newest generation.
 func (c *Cluster) TryAdmin(request proto.Message) error {
-	_, err := c.callLeader(request)
+	_, err := c.CallLeader(request)
 	return err
 }
 
-func (c *Cluster) callLeader(request proto.Message) (response proto.Message, err error) {
+func (c *Cluster) CallLeader(request proto.Message) (response proto.Message, err error) {
 	err = status.Error(codes.Unavailable, "no node serves")
 	for _, p := range c.GetNodes() {
 		if status.Code(err) == codes.Unavailable && c.isServingNewest(p) {
@@ -113,14 +113,14 @@ func (c *Cluster) callLeader(request proto.Message) (response proto.Message, err
 }
 
 func (c *Cluster) isServingNewest(p *Process) bool {
-	return p.IsRunning() && p.GetNode().IsServing() && p.GetNode().GetIdentity().Generation == c.generation
+	return p.IsRunning() && p.GetNode().IsServing() && p.GetNode().GetIdentity().Generation == c.Generation
 }
 
-func (p *Process) newResumer(beforeStep func(*failoverpb.Request) bool) *reconcile.Resumer {
-	caller := &recoveryCaller{cluster: p.cluster, beforeStep: beforeStep}
+func (p *Process) NewResumer(beforeStep func(*failoverpb.Request) bool) *reconcile.Resumer {
+	caller := &RecoveryCaller{Cluster: p.Cluster, BeforeStep: beforeStep}
 	return &reconcile.Resumer{
-		Sources:        p.listQuarantinedSources(),
-		ListAdmissions: func() ([]datadir.Admission, error) { return p.admissions, nil },
+		Sources:        p.ListQuarantinedSources(),
+		ListAdmissions: func() ([]datadir.Admission, error) { return p.Admissions, nil },
 		CallNode: func(request *failoverpb.Request) failover.Reply {
 			return caller.CallNodes([]topology.Node{p.Spec}, request, time.Minute)[0]
 		},
@@ -133,14 +133,14 @@ func (p *Process) newResumer(beforeStep func(*failoverpb.Request) bool) *reconci
 }
 
 // RunResumers does for duration what the daemon of each serving node does with its quarantined stores.
-// beforeStep may be nil; see recoveryCaller.
+// beforeStep may be nil; see RecoveryCaller.
 func (c *Cluster) RunResumers(duration time.Duration, beforeStep func(*failoverpb.Request) bool) {
 	for deadline := c.now + duration; c.now < deadline; c.RunFor(500 * time.Millisecond) {
 		for _, p := range c.GetNodes() {
 			if len(p.Quarantined) == 0 || !c.isServingNewest(p) {
 				continue
 			}
-			isFinished, err := p.newResumer(beforeStep).RunRound(p.GetNode().GetTopology())
+			isFinished, err := p.NewResumer(beforeStep).RunRound(p.GetNode().GetTopology())
 			c.Logf("RESUMER %s finished=%t error=%v", p, isFinished, err)
 		}
 	}
@@ -152,7 +152,7 @@ func (c *Cluster) MakeRecoverOptions(deadNodes ...string) failover.RecoverOption
 		ClusterName: ClusterName, DeadNodes: deadNodes,
 		RetireNodes: func(request *twinkvv1.RetireNodesRequest) error { return c.TryAdmin(request) },
 		PlaceShards: func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
-			response, err := c.callLeader(request)
+			response, err := c.CallLeader(request)
 			placed, _ := response.(*twinkvv1.OperationResponse)
 			return placed, err
 		},
@@ -164,7 +164,7 @@ func (c *Cluster) MakeImportOptions() failover.ImportOptions {
 	options := failover.ImportOptions{
 		RecoverOptions: c.MakeRecoverOptions(),
 		SurveyReplica: func(node *topology.Node, shard base.ShardID) (*kv.SalvageSource, error) {
-			return salvage.SurveySource(salvageNode{c.GetProcess(node.ID)}, shard)
+			return salvage.SurveySource(SalvageNode{c.GetProcess(node.ID)}, shard)
 		},
 	}
 	current := c.GetTopology()
@@ -174,7 +174,7 @@ func (c *Cluster) MakeImportOptions() failover.ImportOptions {
 			options.DeadNodes = append(options.DeadNodes, p.Spec.Name)
 		}
 	}
-	for _, source := range c.listFormerStores() {
+	for _, source := range c.ListFormerStores() {
 		if store, err := reconcile.ReadStoppedStore(source); err == nil {
 			options.Stores = append(options.Stores, store)
 		}
@@ -191,7 +191,7 @@ func (c *Cluster) restoreShards(site base.SiteID) *twinkvv1.PromotionReport {
 		if request.GetImport() != nil && faultCount > 0 {
 			faultCount--
 			p := DrawItem(c, c.GetSiteNodes(site))
-			c.Schedule(c.DrawDuration(0, 20*time.Millisecond), func() { c.Schedule(time.Millisecond, c.crash(p)) })
+			c.Schedule(c.DrawDuration(0, 20*time.Millisecond), func() { c.Schedule(time.Millisecond, c.Crash(p)) })
 		}
 		return false
 	}
@@ -199,28 +199,28 @@ func (c *Cluster) restoreShards(site base.SiteID) *twinkvv1.PromotionReport {
 		before := c.ReadPlan().Report.UnavailableShardCount
 		c.RestoreSite(site)
 		c.RunResumers(20*time.Second, injectFault)
-		c.counts["resumed shard"] += int(before - c.ReadPlan().Report.UnavailableShardCount)
+		c.Counts["resumed shard"] += int(before - c.ReadPlan().Report.UnavailableShardCount)
 	}
 	c.PollUntil("the import of every shard", 2*time.Minute, func() bool {
 		c.RunFor(time.Second)
 		report, err := c.NewCoordinator(injectFault).ImportShards(c.MakeImportOptions())
 		c.Logf("IMPORT report={%v} error=%v", report, err)
 		if unconfirmed, found := errors.AsType[*failover.UnconfirmedLossError](err); found {
-			report, err = c.confirmImportLoss(unconfirmed)
+			report, err = c.ConfirmImportLoss(unconfirmed)
 		}
 		if errors.Is(err, failover.ErrCopiesIncomplete) || report.GetUnavailableShardCount() > 0 {
 			c.Failf("I11: the intact disks of the old primary site do not restore every shard: {%v} %v", report, err)
 		}
-		c.counts["imported shard"] += len(report.GetShards())
+		c.Counts["imported shard"] += len(report.GetShards())
 		return err == nil
 	})
 	c.RestoreSite(site)
-	c.RunFor(recordDelay)
+	c.RunFor(RecordDelay)
 	return c.ReadPlan().Report
 }
 
-// confirmImportLoss repeats an import with the token of unconfirmed.
-func (c *Cluster) confirmImportLoss(unconfirmed *failover.UnconfirmedLossError) (*twinkvv1.ShardRecoveryReport, error) {
+// ConfirmImportLoss repeats an import with the token of unconfirmed.
+func (c *Cluster) ConfirmImportLoss(unconfirmed *failover.UnconfirmedLossError) (*twinkvv1.ShardRecoveryReport, error) {
 	shards := slices.Sorted(maps.Keys(unconfirmed.Losses))
 	for _, shard := range shards {
 		if !c.hasDamagedRecord(shard) {
@@ -228,9 +228,9 @@ func (c *Cluster) confirmImportLoss(unconfirmed *failover.UnconfirmedLossError) 
 		}
 	}
 	c.StopClients()
-	c.RunFor(attemptTimeout)
+	c.RunFor(AttemptTimeout)
 	for _, shard := range shards {
-		c.recordFault("salvage by an import", []any{shard, unconfirmed.Losses[shard].DescribeRanges()})
+		c.RecordFault("salvage by an import", []any{shard, unconfirmed.Losses[shard].DescribeRanges()})
 		c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard: shard, Loss: unconfirmed.Losses[shard]})
 	}
 	options := c.MakeImportOptions()
@@ -238,8 +238,8 @@ func (c *Cluster) confirmImportLoss(unconfirmed *failover.UnconfirmedLossError) 
 	return c.NewCoordinator(nil).ImportShards(options)
 }
 
-// countUncoveredShards counts the shards of which no running node of site holds any state.
-func (c *Cluster) countUncoveredShards(site base.SiteID) (count int) {
+// CountUncoveredShards counts the shards of which no running node of site holds any state.
+func (c *Cluster) CountUncoveredShards(site base.SiteID) (count int) {
 	for shard := range base.ShardID(c.Options.ShardCount) {
 		holdsState := func(p *Process) bool {
 			return p.GetGroup(shard) != nil && p.GetGroup(shard).GetAppliedMeta().Config != nil

@@ -15,11 +15,11 @@ import (
 // removalStepSize makes nearly every removal take several steps.
 const removalStepSize = 512
 
-// removalRecorder holds the committed exports of consistent promotions by path.
-type removalRecorder map[string][]reconcile.Transaction
+// RemovalRecorder holds the committed exports of consistent promotions by path.
+type RemovalRecorder map[string][]reconcile.Transaction
 
-// makePartOptions returns options that defer the export if a shard's removed writes exceed pageSize.
-func (c *Cluster) makePartOptions(recorder removalRecorder, pageSize int) failover.PromoteOptions {
+// MakePartOptions returns options that defer the export if a shard's removed writes exceed pageSize.
+func (c *Cluster) MakePartOptions(recorder RemovalRecorder, pageSize int) failover.PromoteOptions {
 	c.removalExports = recorder
 	return failover.PromoteOptions{Exports: recorder, RemovalPageSize: pageSize, WaitForRetry: c.waitForRemoval}
 }
@@ -29,17 +29,17 @@ func (c *Cluster) waitForRemoval(failureCount int) bool {
 	return failureCount < 20
 }
 
-func (r removalRecorder) createExport(name string, _ *topology.Topology) (failover.RemovalExport, error) {
+func (r RemovalRecorder) CreateExport(name string, _ *topology.Topology) (failover.RemovalExport, error) {
 	return &recordedExport{recorder: r, path: name}, nil
 }
 
-// exportRemovedWrites is `dr reconcile removed`.
-func (c *Cluster) exportRemovedWrites(generation base.Generation) ([]reconcile.Transaction, *failover.RemovedWritesSummary, error) {
-	recorder := removalRecorder{}
+// ExportRemovedWrites is `dr reconcile removed`.
+func (c *Cluster) ExportRemovedWrites(generation base.Generation) ([]reconcile.Transaction, *failover.RemovedWritesSummary, error) {
+	recorder := RemovalRecorder{}
 	summary, err := c.NewCoordinator(nil).ExportRemovedWrites(failover.RemovedWritesOptions{
 		Generation: generation, WaitForRetry: c.waitForRemoval,
 		CreateExport: func(base.ClusterID, base.Generation) (failover.RemovalExport, error) {
-			return recorder.createExport("copy", nil)
+			return recorder.CreateExport("copy", nil)
 		},
 	})
 	if summary == nil {
@@ -49,19 +49,19 @@ func (c *Cluster) exportRemovedWrites(generation base.Generation) ([]reconcile.T
 }
 
 // HasExport implements failover.ExportLocation.
-func (r removalRecorder) HasExport(plan *failoverpb.Plan) bool {
+func (r RemovalRecorder) HasExport(plan *failoverpb.Plan) bool {
 	_, exists := r[plan.Report.Removal.ExportPath]
 	return exists
 }
 
 // RecreateExport implements failover.ExportLocation.
-func (r removalRecorder) RecreateExport(plan *failoverpb.Plan) (failover.RemovalExport, error) {
-	return r.createExport(plan.Report.Removal.ExportPath, nil)
+func (r RemovalRecorder) RecreateExport(plan *failoverpb.Plan) (failover.RemovalExport, error) {
+	return r.CreateExport(plan.Report.Removal.ExportPath, nil)
 }
 
 // recordedExport implements failover.RemovalExport.
 type recordedExport struct {
-	recorder     removalRecorder
+	recorder     RemovalRecorder
 	path         string
 	transactions []reconcile.Transaction
 }

@@ -9,17 +9,17 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// scheduleRequiredAsync does the operator's part after the faults have ended: it forces a blocked switch to async, but
+// ScheduleRequiredAsync does the operator's part after the faults have ended: it forces a blocked switch to async, but
 // only while a shard can never again commit under the two-site rule. Every other block must end by itself.
-func (c *Cluster) scheduleRequiredAsync() {
+func (c *Cluster) ScheduleRequiredAsync() {
 	for shard := range base.ShardID(c.Options.ShardCount) {
 		if c.hasLostEveryRemoteVoter(shard) && c.GetSummary().GetAsyncBlocked() {
-			c.counts["async forced by lost disks"]++
-			c.submitForce(c.FindLeader(shard))
+			c.Counts["async forced by lost disks"]++
+			c.SubmitForce(c.FindLeader(shard))
 			break
 		}
 	}
-	c.Schedule(time.Second, c.scheduleRequiredAsync)
+	c.Schedule(time.Second, c.ScheduleRequiredAsync)
 }
 
 // hasLostEveryRemoteVoter reports whether faults have destroyed the disk of each member in the leader's other site that
@@ -29,7 +29,7 @@ func (c *Cluster) hasLostEveryRemoteVoter(shard base.ShardID) bool {
 	leader := c.FindLeader(shard)
 	return leader != nil && !slices.ContainsFunc(leader.GetGroup(shard).GetCommittedConfig().Members, func(m raft.Member) bool {
 		store := c.stores[m.ID.GetStore()]
-		isDestroyed := store != nil && store.isDamaged && !store.wasRetiredIntact &&
+		isDestroyed := store != nil && store.IsDamaged && !store.wasRetiredIntact &&
 			(store.isBanned || store.isRetired || !c.GetProcess(m.ID.GetNode()).IsRunning())
 		isSuspended := m.Suspended || c.hasCommittedSuspension(leader, shard, m.ID)
 		return m.Site != leader.Spec.Site && !m.LogOnly && !isDestroyed && (!isSuspended || !c.mayLackRetirement(m.Site))
@@ -40,7 +40,7 @@ func (c *Cluster) hasLostEveryRemoteVoter(shard base.ShardID) bool {
 func (c *Cluster) mayLackRetirement(site base.SiteID) bool {
 	nodes := map[base.NodeID]bool{}
 	for id, store := range c.stores {
-		if spec := c.GetProcess(id.GetNode()).Spec; store.isDamaged && spec.Site == site && spec.Role == topology.RoleStorage {
+		if spec := c.GetProcess(id.GetNode()).Spec; store.IsDamaged && spec.Site == site && spec.Role == topology.RoleStorage {
 			nodes[spec.ID] = true
 		}
 	}

@@ -10,14 +10,14 @@ import (
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
-// maxRefreshDelay bounds the time that a routedClient takes to fetch the topology.
+// maxRefreshDelay bounds the time that a RoutedClient takes to fetch the topology.
 const maxRefreshDelay = 250 * time.Millisecond
 
-// routedClient runs operations through the production client's router, and checks each outcome against the
+// RoutedClient runs operations through the production client's router, and checks each outcome against the
 // attempts that the nodes received. It is the router's Environment.
-type routedClient struct {
+type RoutedClient struct {
 	cluster *Cluster
-	router  *router.Router
+	Router  *router.Router
 	// pending is the latest call. The client runs one at a time.
 	pending *routedCall
 	// delivering is the attempt whose response the router is handling, or nil.
@@ -26,21 +26,21 @@ type routedClient struct {
 	generation   base.Generation
 	isRefreshing bool
 	isStopped    bool
-	// lossRate is the probability that a message from a node breaks its connection.
-	lossRate float64
+	// LossRate is the probability that a message from a node breaks its connection.
+	LossRate float64
 }
 
-func (c *Cluster) newRoutedClient() *routedClient {
-	r := &routedClient{cluster: c, lossRate: responseLossRate}
-	r.router = router.New(router.Options{
-		Environment: r, RequestRefresh: r.requestRefresh, ConnectionsPerNode: 1 + c.Random.IntN(2), MaxPendingSize: math.MaxInt64,
+func (c *Cluster) NewRoutedClient() *RoutedClient {
+	r := &RoutedClient{cluster: c, LossRate: responseLossRate}
+	r.Router = router.New(router.Options{
+		Environment: r, RequestRefresh: r.RequestRefresh, ConnectionsPerNode: 1 + c.Random.IntN(2), MaxPendingSize: math.MaxInt64,
 	})
-	r.requestRefresh(0)
+	r.RequestRefresh(0)
 	return r
 }
 
-// requestRefresh fetches the topology of source, or of a random node, which may be outdated or stopped.
-func (r *routedClient) requestRefresh(source base.NodeID) {
+// RequestRefresh fetches the topology of source, or of a random node, which may be outdated or stopped.
+func (r *RoutedClient) RequestRefresh(source base.NodeID) {
 	if r.isRefreshing {
 		return
 	}
@@ -53,33 +53,33 @@ func (r *routedClient) requestRefresh(source base.NodeID) {
 			p = c.GetProcess(source)
 		}
 		if node := p.GetNode(); node != nil && node.GetTopology() != nil {
-			r.router.SetTopology(node.GetTopology(), c.Options.Settings.MaxWriteStall)
+			r.Router.SetTopology(node.GetTopology(), c.Options.Settings.MaxWriteStall)
 		}
 	})
 }
 
-// stopRouter cancels the pending call. No request reaches a node afterwards.
-func (r *routedClient) stopRouter() {
+// StopRouter cancels the pending call. No request reaches a node afterwards.
+func (r *RoutedClient) StopRouter() {
 	r.isStopped = true
 	if r.pending != nil {
 		r.pending.Cancel(context.Canceled)
 	}
-	r.router.Close()
+	r.Router.Close()
 }
 
-// submitOperation calls done once the router has finished operation, successfully or not.
-func (r *routedClient) submitOperation(operation *Operation, done func()) {
+// SubmitOperation calls done once the router has finished operation, successfully or not.
+func (r *RoutedClient) SubmitOperation(operation *Operation, done func()) {
 	c := r.cluster
-	if r.router.GetTopology() == nil {
-		r.requestRefresh(0)
+	if r.Router.GetTopology() == nil {
+		r.RequestRefresh(0)
 		done()
 		return
 	}
 	call := &routedCall{client: r, operation: operation, done: done}
-	call.Request, call.Handler = operation.request, call
+	call.Request, call.Handler = operation.Request, call
 	call.Request.Responder = call
 	r.pending = call
-	r.router.Submit(&call.Call)
+	r.Router.Submit(&call.Call)
 	c.Schedule(c.Options.Settings.MaxWriteStall, func() {
 		if !call.isFinished {
 			c.Failf("I10: the router did not finish within MaxWriteStall: %s", operation)
@@ -92,7 +92,7 @@ type routedCall struct {
 	router.Call
 	// Responder is never called. It lets Call.Request, of which a connection gets copies, refer to the routedCall.
 	command.Responder
-	client     *routedClient
+	client     *RoutedClient
 	operation  *Operation
 	done       func()
 	isFinished bool
@@ -124,13 +124,13 @@ func (call *routedCall) Finish(outcome router.Outcome) {
 	case isSuccess:
 		r.generation = outcome.Response.Generation
 		c.CompleteOperation(r.delivering)
-		c.counts["routed success"]++
-	case call.operation.request.Timeout > 0:
-		c.counts["routed failure with a short timeout"]++
+		c.Counts["routed success"]++
+	case call.operation.Request.Timeout > 0:
+		c.Counts["routed failure with a short timeout"]++
 	case outcome.MayBeAppended:
-		c.counts["routed outcome-unknown"]++
+		c.Counts["routed outcome-unknown"]++
 	default:
-		c.counts["routed not-applied"]++
+		c.Counts["routed not-applied"]++
 	}
 	call.done()
 }

@@ -13,18 +13,18 @@ import (
 var errConnectionReset = errors.New("connection reset")
 
 // GetTime implements router.Environment.
-func (r *routedClient) GetTime() time.Duration { return r.cluster.now }
+func (r *RoutedClient) GetTime() time.Duration { return r.cluster.now }
 
 // DrawDuration implements router.Environment.
-func (r *routedClient) DrawDuration(limit time.Duration) time.Duration {
+func (r *RoutedClient) DrawDuration(limit time.Duration) time.Duration {
 	return r.cluster.DrawDuration(0, limit-1)
 }
 
 // WaitForConnections implements router.Environment. Aborted connections end at their next event.
-func (*routedClient) WaitForConnections() {}
+func (*RoutedClient) WaitForConnections() {}
 
 // StartTimer implements router.Environment.
-func (r *routedClient) StartTimer(delay time.Duration, action func()) router.Timer {
+func (r *RoutedClient) StartTimer(delay time.Duration, action func()) router.Timer {
 	timer := &routerTimer{cluster: r.cluster, action: action}
 	timer.Reset(delay)
 	return timer
@@ -62,7 +62,7 @@ func (t *routerTimer) Stop() bool {
 // streamConnection implements router.Connection. Messages arrive in order, whatever the partitions. At random
 // it is reset, or silently loses all further responses.
 type streamConnection struct {
-	client  *routedClient
+	client  *RoutedClient
 	handler router.ConnectionHandler
 	process *Process
 	// run accepted the connection. It is nil if the process was stopped.
@@ -79,9 +79,9 @@ type streamConnection struct {
 }
 
 // OpenConnection implements router.Environment.
-func (r *routedClient) OpenConnection(target topology.Node, _ base.ClusterID, handler router.ConnectionHandler) router.Connection {
+func (r *RoutedClient) OpenConnection(target topology.Node, _ base.ClusterID, handler router.ConnectionHandler) router.Connection {
 	p := r.cluster.GetProcess(target.ID)
-	s := &streamConnection{client: r, handler: handler, process: p, run: p.run}
+	s := &streamConnection{client: r, handler: handler, process: p, run: p.Run}
 	s.sendToNode(func() { s.sendToClient(s.finishHandshake) })
 	return s
 }
@@ -104,7 +104,7 @@ func (s *streamConnection) scheduleInOrder(lastArrival *time.Duration, receive f
 // sendToNode runs receive on the node, even if the client closes the connection meanwhile.
 func (s *streamConnection) sendToNode(receive func()) {
 	s.scheduleInOrder(&s.requestArrival, func() {
-		if s.run != nil && s.run == s.process.run {
+		if s.run != nil && s.run == s.process.Run {
 			s.process.Call(receive)
 		} else if !s.process.isPowerOff {
 			s.Abort(errConnectionReset)
@@ -117,7 +117,7 @@ func (s *streamConnection) sendToClient(receive func()) {
 	s.scheduleInOrder(&s.responseArrival, func() {
 		switch {
 		case s.isClosed || s.isLosingResponses:
-		case !c.DrawChance(s.client.lossRate):
+		case !c.DrawChance(s.client.LossRate):
 			s.hasReceived = true
 			receive()
 		case c.DrawChance(0.5):

@@ -20,7 +20,7 @@ const (
 	maxSpinCount = 1000
 	// hangPollInterval is how often a hung task checks whether it may continue.
 	hangPollInterval = 20 * time.Millisecond
-	queueCount       = env.QueueApply + 2
+	QueueCount       = env.QueueApply + 2
 )
 
 // diskQueues have the tasks that write files.
@@ -47,14 +47,14 @@ type run struct {
 	isStopped   bool
 	startedAt   time.Duration
 
-	isPaused       bool
+	IsPaused       bool
 	pausedAt       time.Duration
 	pausedDuration time.Duration
 	deferred       []func()
 
-	// queues[q][0] is the task in progress; hasRun[q] is set between its Run and its Finish.
-	queues [queueCount][]env.Task
-	hasRun [queueCount]bool
+	// Queues[q][0] is the task in progress; hasRun[q] is set between its Run and its Finish.
+	Queues [QueueCount][]env.Task
+	hasRun [QueueCount]bool
 	shards []shardObservation
 	// intactCommitIndexes has the commit index of each undamaged replica after the previous input.
 	intactCommitIndexes []base.LogIndex
@@ -63,7 +63,7 @@ type run struct {
 }
 
 func newRun(p *Process) *run {
-	c := p.cluster
+	c := p.Cluster
 	return &run{
 		process: p, cluster: c, startedAt: c.now, advanceAt: never, shards: make([]shardObservation, c.Options.ShardCount),
 		clockOffset:       DrawItem(c, []time.Duration{time.Nanosecond, time.Second, time.Hour}) - c.now,
@@ -92,7 +92,7 @@ func (r *run) Stop(cause error) {
 	}
 	r.isStopped = true
 	r.cluster.Schedule(0, func() {
-		if r.process.run == r {
+		if r.process.Run == r {
 			r.process.handleStop(cause)
 		}
 	})
@@ -100,7 +100,7 @@ func (r *run) Stop(cause error) {
 
 // execute runs action now, or after a pause.
 func (r *run) execute(action func()) {
-	if r.isPaused {
+	if r.IsPaused {
 		r.deferred = append(r.deferred, action)
 	} else if !r.isStopped {
 		action()
@@ -109,7 +109,7 @@ func (r *run) execute(action func()) {
 
 // resume runs the timer either before or after the inputs that arrived during the pause.
 func (r *run) resume() {
-	r.isPaused, r.pausedDuration = false, r.pausedDuration+r.cluster.now-r.pausedAt
+	r.IsPaused, r.pausedDuration = false, r.pausedDuration+r.cluster.now-r.pausedAt
 	deferred := r.deferred
 	r.deferred = nil
 	if r.cluster.DrawChance(0.5) {
@@ -136,7 +136,7 @@ func (r *run) scheduleAdvance(at time.Duration) {
 	}
 	r.advanceAt = at
 	r.cluster.Schedule(at-r.cluster.now, func() {
-		if r.advanceAt == at && !r.isPaused && !r.isStopped {
+		if r.advanceAt == at && !r.IsPaused && !r.isStopped {
 			r.advance()
 		}
 	})
@@ -158,7 +158,7 @@ func (r *run) advance() {
 
 func (r *run) SubmitTask(queue env.Queue, task env.Task) {
 	r.assertSerial()
-	if r.queues[queue] = append(r.queues[queue], task); len(r.queues[queue]) == 1 {
+	if r.Queues[queue] = append(r.Queues[queue], task); len(r.Queues[queue]) == 1 {
 		r.startTask(queue)
 	}
 }
@@ -185,16 +185,16 @@ func (r *run) scheduleTaskStep(queue env.Queue, delay time.Duration, step func()
 
 func (r *run) startTask(queue env.Queue) {
 	finish := func() {
-		task := r.queues[queue][0]
-		r.queues[queue], r.hasRun[queue] = r.queues[queue][1:], false
-		if len(r.queues[queue]) > 0 {
+		task := r.Queues[queue][0]
+		r.Queues[queue], r.hasRun[queue] = r.Queues[queue][1:], false
+		if len(r.Queues[queue]) > 0 {
 			r.startTask(queue)
 		}
 		task.Finish()
 	}
 	r.scheduleTaskStep(queue, r.drawTaskDelay(queue), func() {
 		r.execute(func() {
-			r.queues[queue][0].Run()
+			r.Queues[queue][0].Run()
 			r.hasRun[queue] = true
 			r.process.isImageStale = r.process.isImageStale || slices.Contains(diskQueues, queue)
 			r.scheduleTaskStep(queue, r.drawTaskDelay(queue), func() { r.deliverInput(finish) })
@@ -205,12 +205,12 @@ func (r *run) startTask(queue env.Queue) {
 // interruptTasks runs the waiting disk tasks up to a random file operation, as a crash in their middle would.
 func (r *run) interruptTasks() {
 	for _, queue := range diskQueues {
-		if len(r.queues[queue]) > 0 && !r.hasRun[queue] && !r.isStopped {
-			r.cluster.counts["interrupted write"]++
+		if len(r.Queues[queue]) > 0 && !r.hasRun[queue] && !r.isStopped {
+			r.cluster.Counts["interrupted write"]++
 			r.process.failOperations(r.cluster.Random.IntN(1+4*min(int(queue), 1)), func(operation disk.Operation) bool {
 				return queue != env.QueueLog || operation == disk.OperationSync
 			})
-			r.queues[queue][0].Run()
+			r.Queues[queue][0].Run()
 		}
 	}
 }

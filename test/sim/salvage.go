@@ -15,14 +15,14 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// repairRoundDuration is the time that the operator gives repairs before each look at the losses.
-const repairRoundDuration = 10 * time.Second
+// RepairRoundDuration is the time that the operator gives repairs before each look at the losses.
+const RepairRoundDuration = 10 * time.Second
 
 // FindLosses returns what `twinkv salvage` lists for a running node.
 func (p *Process) FindLosses() []salvage.ShardLoss {
-	losses, err := p.cluster.NewSalvageCoordinator().FindLosses(p.Spec.ID)
+	losses, err := p.Cluster.NewSalvageCoordinator().FindLosses(p.Spec.ID)
 	if err != nil {
-		p.cluster.Failf("find the losses of %s: %v", p, err)
+		p.Cluster.Failf("find the losses of %s: %v", p, err)
 	}
 	return losses
 }
@@ -30,8 +30,8 @@ func (p *Process) FindLosses() []salvage.ShardLoss {
 // SalvageShard confirms a loss while no client writes. checkSalvage waits for the result, and verifies that each key is
 // either in the loss and absent, or has the value that it would have without the damage.
 func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
-	c, group := p.cluster, p.GetGroup(loss.Shard)
-	c.recordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
+	c, group := p.Cluster, p.GetGroup(loss.Shard)
+	c.RecordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
 	lossIndex := len(c.confirmedLosses)
 	c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard: loss.Shard, Loss: loss.Plan.Loss})
 	state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
@@ -75,7 +75,7 @@ func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 func (p *Process) applyLogToIntactCopy(shard base.ShardID, skipsUndo bool) (*kv.Store, error) {
 	intact, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
 	if err != nil {
-		p.cluster.Failf("open the intact copy of %s: %v", p, err)
+		p.Cluster.Failf("open the intact copy of %s: %v", p, err)
 	}
 	state, _ := intact.GetShardState(shard)
 	batch, group := intact.NewBatch(), p.GetGroup(shard)
@@ -100,7 +100,7 @@ var endOfRemoval = command.AppendRemovalStep(nil, &command.RemovalStep{Phase: co
 // compareSalvagedKeys returns an error for the first key that is unreadable, or differs from intact outside the loss.
 func (p *Process) compareSalvagedKeys(loss *salvage.ShardLoss, intact *kv.Store, isComparable bool) error {
 	for index := range KeyCount {
-		query := &command.Query{Kind: command.QueryGet, Key: p.cluster.GetKey(loss.Shard, index)}
+		query := &command.Query{Kind: command.QueryGet, Key: p.Cluster.GetKey(loss.Shard, index)}
 		expected, _ := intact.Query(loss.Shard, query)
 		actual, err := p.GetNode().GetStore().Query(loss.Shard, query)
 		if err != nil {
@@ -127,7 +127,7 @@ func (c *Cluster) RepairSite(sites ...base.SiteID) (hasSalvaged bool) {
 		for _, p := range nodes {
 			p.Storage.State.StartScrub()
 		}
-		c.RunFor(repairRoundDuration)
+		c.RunFor(RepairRoundDuration)
 		damaged := slices.DeleteFunc(slices.Clone(nodes), func(p *Process) bool { return !isDamaged(p) })
 		if len(damaged) == 0 && !slices.ContainsFunc(nodes, (*Process).servesFromDamagedFile) {
 			return hasSalvaged
@@ -139,7 +139,7 @@ func (c *Cluster) RepairSite(sites ...base.SiteID) (hasSalvaged bool) {
 			continue
 		}
 		c.StopClients()
-		c.RunFor(attemptTimeout)
+		c.RunFor(AttemptTimeout)
 		// Shards that share an unreadable range wait until the loss of each is confirmed.
 		var checks []func()
 		for _, p := range damaged {
@@ -159,8 +159,8 @@ func (c *Cluster) RepairSite(sites ...base.SiteID) (hasSalvaged bool) {
 	return hasSalvaged
 }
 
-// checkSalvagedShards verifies that every shard serves, and has two equal replicas with data in site.
-func (c *Cluster) checkSalvagedShards(site base.SiteID) {
+// CheckSalvagedShards verifies that every shard serves, and has two equal replicas with data in site.
+func (c *Cluster) CheckSalvagedShards(site base.SiteID) {
 	for shard := range base.ShardID(c.Options.ShardCount) {
 		c.RunOperations(time.Minute, c.NewScan(shard), c.NewPut(shard, 0))
 		c.PollUntil("two equal replicas", convergenceTimeout, func() bool {
@@ -170,7 +170,7 @@ func (c *Cluster) checkSalvagedShards(site base.SiteID) {
 					return false
 				}
 				_, exists := p.GetNode().GetStore().GetShardState(shard)
-				return exists && p.computeChecksum(shard) == leader.computeChecksum(shard)
+				return exists && p.ComputeChecksum(shard) == leader.ComputeChecksum(shard)
 			})
 		})
 	}

@@ -15,8 +15,8 @@ import (
 
 var errNodeStopped = errors.New("the node has stopped or does not answer")
 
-// salvageNode implements salvage.Node. Its values pass through their encodings, as they do with gRPC.
-type salvageNode struct{ *Process }
+// SalvageNode implements salvage.Node. Its values pass through their encodings, as they do with gRPC.
+type SalvageNode struct{ *Process }
 
 // NewSalvageCoordinator returns the coordinator of `twinkv salvage`, for the nodes that are running.
 func (c *Cluster) NewSalvageCoordinator() *salvage.Coordinator {
@@ -27,23 +27,23 @@ func (c *Cluster) NewSalvageCoordinator() *salvage.Coordinator {
 	coordinator.RecordSkippedRemoval = c.NewCoordinator(nil).RecordSkippedRemoval
 	for _, p := range c.GetNodes() {
 		if p.GetNode() != nil {
-			coordinator.Nodes[p.Spec.ID] = salvageNode{p}
+			coordinator.Nodes[p.Spec.ID] = SalvageNode{p}
 		}
 	}
 	return coordinator
 }
 
 // awaitCall runs start on the node's thread, and the simulation until that has called done.
-func (n salvageNode) awaitCall(start func(running *node.Node, done func(error))) error {
+func (n SalvageNode) awaitCall(start func(running *node.Node, done func(error))) error {
 	running, isDone, result := n.GetNode(), false, errNodeStopped
 	if running != nil {
 		n.Call(func() { start(running, func(err error) { isDone, result = true, err }) })
-		n.cluster.RunUntil(time.Minute, func() bool { return isDone || n.GetNode() != running })
+		n.Cluster.RunUntil(time.Minute, func() bool { return isDone || n.GetNode() != running })
 	}
 	return result
 }
 
-func (n salvageNode) ListDamagedShards() (shards []repair.DamagedShard, err error) {
+func (n SalvageNode) ListDamagedShards() (shards []repair.DamagedShard, err error) {
 	err = n.awaitCall(func(running *node.Node, done func(error)) {
 		shards = running.GetRepairManager().ListDamagedShards()
 		done(nil)
@@ -51,7 +51,7 @@ func (n salvageNode) ListDamagedShards() (shards []repair.DamagedShard, err erro
 	return shards, err
 }
 
-func (n salvageNode) SurveyReplica(shard base.ShardID) (survey *kv.Survey, err error) {
+func (n SalvageNode) SurveyReplica(shard base.ShardID) (survey *kv.Survey, err error) {
 	err = n.awaitCall(func(running *node.Node, done func(error)) {
 		running.GetRepairManager().SurveyReplica(shard, func(result *kv.Survey, err error) {
 			survey = result
@@ -64,11 +64,11 @@ func (n salvageNode) SurveyReplica(shard base.ShardID) (survey *kv.Survey, err e
 	return kv.DecodeSurvey(survey.Encode())
 }
 
-func (n salvageNode) OpenReplica(shard base.ShardID) kv.ReplicaReader {
+func (n SalvageNode) OpenReplica(shard base.ShardID) kv.ReplicaReader {
 	return salvageReplica{n, shard}
 }
 
-func (n salvageNode) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (planID raft.EntryID, err error) {
+func (n SalvageNode) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (planID raft.EntryID, err error) {
 	err = n.awaitCall(func(running *node.Node, done func(error)) {
 		var refusal error
 		planID, refusal = running.GetRepairManager().ProposeSalvage(shard, plan)
@@ -77,7 +77,7 @@ func (n salvageNode) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (p
 	return planID, err
 }
 
-func (n salvageNode) StageSalvage(shard base.ShardID, patch *kv.SalvagePatch) error {
+func (n SalvageNode) StageSalvage(shard base.ShardID, patch *kv.SalvagePatch) error {
 	decoded, err := kv.DecodeSalvagePatch(patch.Encode())
 	if err != nil {
 		return err
@@ -89,7 +89,7 @@ func (n salvageNode) StageSalvage(shard base.ShardID, patch *kv.SalvagePatch) er
 
 // salvageReplica implements kv.ReplicaReader.
 type salvageReplica struct {
-	salvageNode
+	SalvageNode
 	shard base.ShardID
 }
 

@@ -13,20 +13,20 @@ import (
 // chainLength is the number of dependent writes around each snapshot that the workload requests.
 const chainLength = 4
 
-// responderFunc adapts a function to command.Responder.
-type responderFunc func(*command.Response)
+// ResponderFunc adapts a function to command.Responder.
+type ResponderFunc func(*command.Response)
 
 // Respond implements command.Responder.
-func (f responderFunc) Respond(_ uint64, response *command.Response) { f(response) }
+func (f ResponderFunc) Respond(_ uint64, response *command.Response) { f(response) }
 
-// submitQuery gives a query that is not part of the linearizable history to the node, if that is running.
-func (p *Process) submitQuery(shard base.ShardID, query command.Query, done func(*command.Response)) {
-	p.submitRequest(command.Request{Shard: shard, Query: query}, done)
+// SubmitQuery gives a query that is not part of the linearizable history to the node, if that is running.
+func (p *Process) SubmitQuery(shard base.ShardID, query command.Query, done func(*command.Response)) {
+	p.SubmitRequest(command.Request{Shard: shard, Query: query}, done)
 }
 
-func (p *Process) submitRequest(request command.Request, done func(*command.Response)) {
-	r := p.run
-	request.Responder = responderFunc(func(response *command.Response) {
+func (p *Process) SubmitRequest(request command.Request, done func(*command.Response)) {
+	r := p.Run
+	request.Responder = ResponderFunc(func(response *command.Response) {
 		if !r.isStopped {
 			done(response)
 		}
@@ -41,7 +41,7 @@ func (c *Cluster) RequestSnapshot(done func(base.Snapshot)) {
 		return
 	}
 	exposed := c.getSnapshotRecord(coordinator.GetNode().GetIdentity().Generation).exposed
-	coordinator.submitQuery(command.CoordinatorShard, command.Query{Kind: command.QueryCreateSnapshot}, func(response *command.Response) {
+	coordinator.SubmitQuery(command.CoordinatorShard, command.Query{Kind: command.QueryCreateSnapshot}, func(response *command.Response) {
 		snapshot, err := command.DecodeSnapshotPage(response.Page)
 		if err != nil {
 			return
@@ -49,7 +49,7 @@ func (c *Cluster) RequestSnapshot(done func(base.Snapshot)) {
 		if exposed != nil && exposed.epoch >= snapshot.Epoch {
 			c.Failf("I12: the new snapshot of epoch=%d lacks the earlier %s", snapshot.Epoch, exposed.Operation)
 		}
-		c.counts["snapshot in "+response.StateID.GetMode().String()]++
+		c.Counts["snapshot in "+response.StateID.GetMode().String()]++
 		done(snapshot)
 	})
 }
@@ -58,7 +58,7 @@ func (c *Cluster) RequestSnapshot(done func(base.Snapshot)) {
 func (c *Cluster) CreateSnapshot(timeout time.Duration) (snapshot base.Snapshot) {
 	c.PollUntil("a snapshot", timeout, func() bool {
 		c.RequestSnapshot(func(created base.Snapshot) { snapshot = created })
-		return c.RunUntil(pollInterval, func() bool { return !snapshot.IsZero() })
+		return c.RunUntil(PollInterval, func() bool { return !snapshot.IsZero() })
 	})
 	return snapshot
 }
@@ -66,14 +66,14 @@ func (c *Cluster) CreateSnapshot(timeout time.Duration) (snapshot base.Snapshot)
 // ScanSnapshot asks the node once for all keys of shard at snapshot, verifies a successful answer, and calls done with
 // the code.
 func (p *Process) ScanSnapshot(snapshot base.Snapshot, shard base.ShardID, done func(command.Code)) {
-	c := p.cluster
+	c := p.Cluster
 	var recoveryNumber uint32
 	if group := p.GetGroup(shard); group != nil {
 		recoveryNumber = group.GetAppliedMeta().Term.GetRecoveryNumber()
 	}
 	query := command.Query{Kind: command.QueryScan, Key: c.GetKeyPrefix(shard), Limit: KeyCount, Snapshot: &snapshot}
-	p.submitQuery(shard, query, func(response *command.Response) {
-		c.counts["snapshot read "+response.Code.String()]++
+	p.SubmitQuery(shard, query, func(response *command.Response) {
+		c.Counts["snapshot read "+response.Code.String()]++
 		if response.Code == command.CodeOK {
 			c.checkSnapshotPage(snapshot, shard, recoveryNumber, response.Page.Items)
 		}
@@ -85,31 +85,31 @@ func (p *Process) ScanSnapshot(snapshot base.Snapshot, shard base.ShardID, done 
 func (p *Process) WaitForSnapshotCode(snapshot base.Snapshot, shard base.ShardID, expected command.Code) {
 	hasAnswered := false
 	description := fmt.Sprintf("%s to answer %s for shard=%d at epoch=%d", p, expected, shard, snapshot.Epoch)
-	p.cluster.PollUntil(description, convergenceTimeout, func() bool {
+	p.Cluster.PollUntil(description, convergenceTimeout, func() bool {
 		p.ScanSnapshot(snapshot, shard, func(code command.Code) { hasAnswered = hasAnswered || code == expected })
-		return p.cluster.RunUntil(pollInterval, func() bool { return hasAnswered })
+		return p.Cluster.RunUntil(PollInterval, func() bool { return hasAnswered })
 	})
 }
 
 // StartSnapshotClient starts a client that, on average once per interval, requests a snapshot in the middle of a chain of
 // dependent writes, and reads snapshots of any age from any node.
 func (c *Cluster) StartSnapshotClient(interval time.Duration) {
-	worker := c.newClient()
-	worker.isActive, c.clients = true, append(c.clients, worker)
+	worker := c.NewClient()
+	worker.IsActive, c.Clients = true, append(c.Clients, worker)
 	isChainRunning := false
 	var runStep func()
 	runStep = func() {
-		if !worker.isActive {
+		if !worker.IsActive {
 			return
 		}
 		// Many overlapping writes would make the linearizability check exponential.
 		if !isChainRunning {
 			isChainRunning = true
-			worker.writeChain(chainLength, func() { isChainRunning = false })
+			worker.WriteChain(chainLength, func() { isChainRunning = false })
 		}
-		c.Schedule(c.DrawDuration(0, 10*time.Millisecond), func() { c.RequestSnapshot(c.scanOnRandomNodes) })
+		c.Schedule(c.DrawDuration(0, 10*time.Millisecond), func() { c.RequestSnapshot(c.ScanOnRandomNodes) })
 		if node := DrawItem(c, c.GetNodes()).GetNode(); node != nil {
-			c.scanOnRandomNodes(c.drawSnapshot(node.GetSnapshotCatalog()))
+			c.ScanOnRandomNodes(c.drawSnapshot(node.GetSnapshotCatalog()))
 		}
 		c.Schedule(c.DrawDuration(0, 2*interval), runStep)
 	}
@@ -125,18 +125,18 @@ func (c *Cluster) drawSnapshot(catalog *epoch.Catalog) base.Snapshot {
 	return DrawItem(c, snapshots)
 }
 
-// writeChain sends each of count writes once the previous one is acknowledged, and then calls done.
-func (w *client) writeChain(count int, done func()) {
+// WriteChain sends each of count writes once the previous one is acknowledged, and then calls done.
+func (w *client) WriteChain(count int, done func()) {
 	c := w.cluster
-	if count == 0 || !w.isActive {
+	if count == 0 || !w.IsActive {
 		done()
 		return
 	}
 	put := c.NewPut(base.ShardID(c.Random.IntN(c.Options.ShardCount)), c.Random.IntN(KeyCount))
-	w.retryOperation(put, func() bool { return w.isActive }, func() { w.writeChain(count-1, done) })
+	w.RetryOperation(put, func() bool { return w.IsActive }, func() { w.WriteChain(count-1, done) })
 }
 
-func (c *Cluster) scanOnRandomNodes(snapshot base.Snapshot) {
+func (c *Cluster) ScanOnRandomNodes(snapshot base.Snapshot) {
 	for index := 0; index < 3*c.Options.ShardCount && !snapshot.IsZero(); index++ {
 		delay := c.DrawDuration(0, DrawItem(c, []time.Duration{time.Millisecond, time.Second}))
 		c.Schedule(delay, func() {

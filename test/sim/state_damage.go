@@ -20,7 +20,7 @@ var stateDamageFaults = []fault{
 	isolateProcess, splitRandomly, dropFrames, hangDisk, slowDownDisk, failDisk,
 }
 
-func (c *Cluster) listFaults() []fault {
+func (c *Cluster) ListFaults() []fault {
 	if c.Options.Seed%stateDamagePeriod == 0 {
 		return stateDamageFaults
 	}
@@ -32,29 +32,29 @@ func damageState(c *Cluster) func() {
 	p := c.GetSiteNodes(base.SiteID(c.Random.IntN(base.SiteCount)))[0]
 	const kinds = "acdddenrru" // The kinds of package kv, except those that a node reads to open its store.
 	if c.DrawChance(0.3) && p.Storage.State.FlipStoredBit(c.Random, kinds) {
-		c.recordFault("bit flip in the applied state", p)
+		c.RecordFault("bit flip in the applied state", p)
 	}
-	keys := p.listStateKeys([]byte{DrawItem(c, []byte(kinds))})
+	keys := p.ListStateKeys([]byte{DrawItem(c, []byte(kinds))})
 	if len(keys) == 0 {
 		return func() {}
 	}
 	first := c.Random.IntN(len(keys))
 	keys = keys[first : first+1+c.Random.IntN(min(len(keys)-first, 20))]
-	p.recordDamagedKeys(keys[0], keys[len(keys)-1])
+	p.RecordDamagedKeys(keys[0], keys[len(keys)-1])
 	if c.DrawChance(0.3) {
-		c.recordFault("unreadable key range", p)
+		c.RecordFault("unreadable key range", p)
 		p.Storage.State.DamageRange(engine.KeyRange{Start: keys[0], End: engine.MakeSuccessor(keys[len(keys)-1])})
 		return func() {}
 	}
-	c.recordFault("unreadable values", p)
+	c.RecordFault("unreadable values", p)
 	for _, key := range keys {
 		p.Storage.State.DamageValue(key)
 	}
 	return p.Storage.State.StartScrub
 }
 
-// recordDamagedKeys adds the shards from the engine's key first through last to damagedShards.
-func (p *Process) recordDamagedKeys(first, last []byte) {
+// RecordDamagedKeys adds the shards from the engine's key first through last to damagedShards.
+func (p *Process) RecordDamagedKeys(first, last []byte) {
 	for shard := binary.BigEndian.Uint32(first[1:]); shard <= binary.BigEndian.Uint32(last[1:]); shard++ {
 		p.damagedShards = append(p.damagedShards, base.ShardID(shard))
 	}
@@ -65,8 +65,8 @@ func (c *Cluster) wasShardDamaged(shard base.ShardID) bool {
 	return slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return slices.Contains(p.damagedShards, shard) })
 }
 
-// listStateKeys returns the engine's keys with prefix, up to the first that is unreadable.
-func (p *Process) listStateKeys(prefix []byte) (keys [][]byte) {
+// ListStateKeys returns the engine's keys with prefix, up to the first that is unreadable.
+func (p *Process) ListStateKeys(prefix []byte) (keys [][]byte) {
 	_ = engine.ScanValues(p.Storage.State.GetEngine(), prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) (bool, error) {
 		keys = append(keys, bytes.Clone(key))
 		return true, nil
@@ -76,18 +76,18 @@ func (p *Process) listStateKeys(prefix []byte) (keys [][]byte) {
 
 // DamageValue makes the stored value of a user's key unreadable. Only a read finds that, until StartScrub.
 func (p *Process) DamageValue(shard base.ShardID, keyIndex int) {
-	p.cluster.recordFault("unreadable values", p)
-	keys := p.listStateKeys(binary.BigEndian.AppendUint32([]byte{'d'}, uint32(shard)))
-	index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.HasSuffix(key, p.cluster.GetKey(shard, keyIndex)) })
-	p.recordDamagedKeys(keys[index], keys[index])
+	p.Cluster.RecordFault("unreadable values", p)
+	keys := p.ListStateKeys(binary.BigEndian.AppendUint32([]byte{'d'}, uint32(shard)))
+	index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.HasSuffix(key, p.Cluster.GetKey(shard, keyIndex)) })
+	p.RecordDamagedKeys(keys[index], keys[index])
 	p.Storage.State.DamageValue(keys[index])
 }
 
 func fillDisk(c *Cluster) func() {
 	p := DrawItem(c, c.GetNodes())
 	p.DiskUsage.Level = DrawItem(c, []space.Level{space.LevelLow, space.LevelFull, space.LevelExhausted})
-	p.hasLackedSpace = true
-	c.recordFault("low disk space", []any{p, p.DiskUsage.Level})
+	p.HasLackedSpace = true
+	c.RecordFault("low disk space", []any{p, p.DiskUsage.Level})
 	return func() { p.DiskUsage.Level = space.LevelNormal }
 }
 

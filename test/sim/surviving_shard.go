@@ -16,7 +16,7 @@ import (
 // be retired. A retirement that none of them has received cannot exclude a store from a promotion.
 func (c *Cluster) listSurvivors(site base.SiteID, startedAt time.Duration) []*Process {
 	running := slices.DeleteFunc(c.GetSiteNodes(site), func(p *Process) bool {
-		return p.GetNode() == nil || p.run.startedAt >= startedAt || p.run.isPaused || p.GetNode().GetIdentity().Generation != c.generation
+		return p.GetNode() == nil || p.Run.startedAt >= startedAt || p.Run.IsPaused || p.GetNode().GetIdentity().Generation != c.Generation
 	})
 	return slices.DeleteFunc(slices.Clone(running), func(p *Process) bool {
 		return slices.ContainsFunc(running, func(other *Process) bool { return other.knowsRetirement(p.GetNode().GetIdentity().Store) })
@@ -104,7 +104,7 @@ func (s survivingShard) mayLackSyncWrite(asyncID base.StateID, survivors []*Proc
 			}
 		}
 		return state.Marker+2 < asyncID || slices.ContainsFunc(members, func(member raft.Member) bool {
-			p := holder.cluster.GetProcess(member.ID.GetNode())
+			p := holder.Cluster.GetProcess(member.ID.GetNode())
 			hasAnswered := p.hasCurrentDisk(survivors) && p.GetGroup(s.shard) != nil && p.GetGroup(s.shard).GetID() == member.ID
 			return member.Site == holder.Spec.Site && !member.Suspended && !hasAnswered
 		})
@@ -115,6 +115,6 @@ func (s survivingShard) mayLackSyncWrite(asyncID base.StateID, survivors []*Proc
 func (s survivingShard) lacksHistory(epoch base.Epoch) bool {
 	return !slices.ContainsFunc(s.holders, func(p *Process) bool {
 		state, _ := p.GetNode().GetStore().GetShardState(s.shard)
-		return state.HistoryStart <= epoch && state.Fault == kv.FaultNone && !p.hasUnreadableRecords(s.shard, "cdru")
+		return state.HistoryStart <= epoch && state.Fault == kv.FaultNone && !p.HasUnreadableRecords(s.shard, "cdru")
 	})
 }

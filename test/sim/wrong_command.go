@@ -18,7 +18,7 @@ func runWrongCommand(c *Cluster) func() {
 	if c.GetTopology() == nil {
 		return func() {}
 	}
-	c.recordFault("wrong command", "operator")
+	c.RecordFault("wrong command", "operator")
 	return DrawItem(c, []fault{removeIntactNode, removeIntactNode, promoteWithoutFence, recoverWithoutDeadNodes})(c)
 }
 
@@ -26,14 +26,14 @@ func runWrongCommand(c *Cluster) func() {
 // later time, so the node counts as the simulation's damaged one. Its store does not, which keeps checkRetirements on.
 func removeIntactNode(c *Cluster) func() {
 	c.forgetRepairedDamage()
-	if slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.isDamaged }) {
+	if slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.IsDamaged }) {
 		return func() {}
 	}
 	p := DrawItem(c, c.GetNodes())
-	p.isDamaged, c.HasChangedNodes, c.hasDiscardedProcess = true, true, true
+	p.IsDamaged, c.HasChangedNodes, c.hasDiscardedProcess = true, true, true
 	end := c.Network.Block([]*Process{p}, DrawItem(c, [][]*Process{nil, c.GetControllers(), c.Processes}))
 	c.RunFor(c.DrawDuration(0, 2*time.Second))
-	c.submitRequest(DrawItem(c, []proto.Message{
+	c.SubmitRequest(DrawItem(c, []proto.Message{
 		&twinkvv1.RemoveNodeRequest{Name: p.Spec.Name}, &twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}},
 	}))
 	return end
@@ -41,7 +41,7 @@ func removeIntactNode(c *Cluster) func() {
 
 func promoteWithoutFence(c *Cluster) func() {
 	// After a promotion, the command repeats its report until a node of the other site has rejoined.
-	generation := c.generation
+	generation := c.Generation
 	report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
 	if err == nil && base.Generation(report.Generation) > generation {
 		c.Failf("I11: a promotion without a fence reported {%v}", report)
@@ -51,7 +51,7 @@ func promoteWithoutFence(c *Cluster) func() {
 
 // recoverWithoutDeadNodes runs `dr recover` and `dr import`. While every disk is intact, neither may change a shard.
 func recoverWithoutDeadNodes(c *Cluster) func() {
-	if slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.isDamaged }) {
+	if slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.IsDamaged }) {
 		return func() {}
 	}
 	coordinator := c.NewCoordinator(func(request *failoverpb.Request) bool {

@@ -1,0 +1,164 @@
+package availability
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// A node reports no store serial until its first admission is durable, so after a retirement the controller admits the
+// same process again. The disk then completes the first admission, whose store serial is retired.
+func TestRetirementDuringFirstAdmission(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{ShardCount: 1}, func(c *sim.Cluster) {
+		p := c.GetSiteNodes(simtest.West)[1]
+		for queue := range sim.QueueCount {
+			p.HungQueues[queue] = true
+		}
+		c.RunFor(5 * time.Second)
+		c.AllowsRebuilds, c.HasChangedNodes = true, true
+		c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}})
+		c.RunFor(time.Second)
+		clear(p.HungQueues)
+		c.Converge()
+		require.EqualValues(t, 3, c.GetTopology().FindNode(p.Spec.ID).StoreSerial)
+	})
+}
+
+// L hears no controller, so it replicates after its removal. It stops as soon as it learns of that.
+func TestRemovedLearnerTakesNoVote(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"leader knows the survey": 0, "leader knows the removal": 300 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+				a, s, l := layout[0], layout[2], layout[3]
+				c.HasChangedNodes = true
+				defer simtest.BlockSpareNodes(c, layout)()
+				defer c.Network.Block([]*sim.Process{l}, c.GetControllers())()
+				c.RunFor(2 * time.Second)
+				require.NoError(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: l.Spec.Name}))
+				c.RunFor(delay)
+				defer c.Network.Block([]*sim.Process{a}, c.GetControllers())()
+				s.Kill()
+				defer s.Start()
+				require.False(t, c.RunUntil(time.Second, func() bool { return simtest.IsVoterIn(a.GetGroup(0), l) }))
+			})
+		})
+	}
+}
+
+// B still runs after its removal, but A and B are no majority that outlasts the removal of S.
+func TestRemovedVoterDoesNotJustifyNextRemoval(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		b, s := layout[1], layout[2]
+		c.HasChangedNodes = true
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		simtest.WaitForState(c, 2)
+		defer c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+		defer simtest.BlockSpareNodes(c, layout)()
+		defer c.Network.Block([]*sim.Process{b}, c.GetControllers())()
+		c.RunFor(2 * time.Second)
+		require.NoError(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: b.Spec.Name}))
+		defer c.Network.Block([]*sim.Process{s}, c.GetControllers())()
+		c.RunFor(2 * time.Second)
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: s.Spec.Name}), "no majority without")
+	})
+}
+
+// B hears no controller, and succeeds A after the removal of L. Only its peers' heartbeats can tell it of that.
+func TestUninformedLeaderDoesNotPromoteRemovedLearner(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		a, b, s, l := layout[0], layout[1], layout[2], layout[3]
+		c.HasChangedNodes = true
+		defer simtest.BlockSpareNodes(c, layout)()
+		defer c.Network.Block([]*sim.Process{l}, c.GetControllers())()
+		c.RunFor(2 * time.Second)
+		defer c.Network.Block([]*sim.Process{b}, c.GetControllers())()
+		// A learns of the removal only after its restart. As the leader, it would remove L from the configuration.
+		reconnectA := c.Network.Block([]*sim.Process{a}, c.GetControllers())
+		members := slices.Clone(a.GetGroup(0).GetConfig().Members)
+		defer c.Network.Block([]*sim.Process{a, s}, []*sim.Process{l})() // They would tell L of its removal.
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: l.Spec.Name, ConfirmDataLoss: sim.ClusterName})
+		a.Kill()
+		reconnectA()
+		c.Network.Filter = func(frame *sim.Frame) bool { // B receives no vote request before its own campaign.
+			return frame.Header.Kind != wire.KindShardMessages || frame.From != s || b.GetGroup(0).GetRole() != raft.RoleFollower
+		}
+		c.PollUntil("B to lead", 2*time.Second, func() bool { return b.GetGroup(0).HasCommittedInTerm() })
+		c.Network.Filter = nil
+		a.Start()
+		c.RunFor(time.Second)
+		require.Equal(t, members, b.GetGroup(0).GetConfig().Members)
+		s.Kill()
+		defer s.Start()
+		require.False(t, c.RunUntil(2*time.Second, func() bool { return simtest.IsVoterIn(b.GetGroup(0), l) }))
+		require.Same(t, b, c.FindLeader(0))
+	})
+}
+
+// B and S are a majority that could elect a leader, and neither could tell it of the removal.
+func TestRemovalNeedsInformedMajority(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		c.HasChangedNodes = true
+		removal := &twinkvv1.RemoveNodeRequest{Name: layout[3].Spec.Name}
+		defer simtest.BlockSpareNodes(c, layout)()
+		defer c.Network.Block(layout[2:], c.GetControllers())()
+		heal := c.Network.Block(layout[1:2], c.GetControllers())
+		c.RunFor(2 * time.Second)
+		require.ErrorContains(t, c.TryAdmin(removal), "no majority without")
+		heal()
+		c.RunFor(2 * time.Second)
+		require.NoError(t, c.TryAdmin(removal))
+	})
+}
+
+// Both primary replicas hang in async, and resume after `dr recover` has retired them. They are still a majority of their configuration.
+func TestResumedRetiredNodesServeNothing(t *testing.T) {
+	for _, reachesControllers := range []bool{true, false} {
+		t.Run(fmt.Sprint("reachesControllers=", reachesControllers), func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				c.AllowsRebuilds = true
+				c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+				simtest.WaitForState(c, 2)
+				simtest.RunPuts(c, 1)
+				layout := c.GetLayout(0)
+				retired := layout[:topology.SlotSecondaryVoter]
+				for _, p := range retired {
+					p.Pause()
+				}
+				c.RunFor(3 * time.Second)
+				_, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(retired[0].Spec.Name, retired[1].Spec.Name))
+				require.NoError(t, err)
+				c.RunFor(time.Minute)
+				simtest.RunPuts(c, 1)
+				if !reachesControllers {
+					defer c.Network.Block(c.GetControllers(), retired)()
+				}
+				for _, p := range retired {
+					p.Resume()
+				}
+				var attempts []*sim.Attempt
+				for delay := 100 * time.Microsecond; delay < 2*time.Second && retired[0].IsRunning(); delay += delay / 2 {
+					attempts = append(attempts, c.StartAttempt(retired[0], c.NewPut(0, 1), nil), c.StartAttempt(retired[0], c.NewGet(0, 0), nil))
+					c.RunFor(delay)
+				}
+				require.NotEmpty(t, attempts)
+				for _, attempt := range attempts {
+					require.False(t, attempt.Response != nil && attempt.Response.Code == command.CodeOK, "operation=%s", attempt.Operation)
+				}
+			})
+		})
+	}
+}

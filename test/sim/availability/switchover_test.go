@@ -1,0 +1,270 @@
+package availability
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+func TestSwitchoverMovesMajorityDespiteDeadNode(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		defer simtest.StartAllExcept(c)
+		simtest.StartSwitchoverToWest(c)
+		layout[topology.SlotLearner].Kill()
+		simtest.WaitForSwitchoverEnd(c, simtest.West)
+		c.PollUntil("protection", simtest.ProtectionTimeout, func() bool { return c.GetSummary().UnprotectedShardCount == 0 })
+		for _, p := range c.GetSite(simtest.East) {
+			p.Kill()
+		}
+		c.RunOperations(10*time.Second, c.NewPut(0, 0))
+	})
+}
+
+func TestFinishedSwitchoverSurvivesLossOfOldSite(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		defer simtest.StartAllExcept(c)
+		simtest.StartSwitchoverToWest(c)
+		layout[topology.SlotLearner].Kill()
+		simtest.WaitForSwitchoverEnd(c, simtest.West)
+		for _, p := range c.GetSite(simtest.East) {
+			p.Kill()
+		}
+		layout[topology.SlotLearner].Start()
+		c.RunOperations(10*time.Second, c.NewPut(0, 0))
+	})
+}
+
+// A site of two nodes has no host for a third voter, so the shard's majority stays in east.
+func TestSwitchoverWithoutMajorityInNewSitePermitsPromotion(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		simtest.RunPuts(c, 1)
+		learner := c.GetLayout(0)[topology.SlotLearner]
+		simtest.StartSwitchoverToWest(c)
+		learner.Kill()
+		c.RunFor(30 * time.Second)
+		require.True(t, c.GetSummary().SwitchoverRunning)
+		evidence := c.DestroySite(simtest.East)
+		learner.Start()
+		c.RunFor(2 * time.Second)
+		require.Empty(t, c.CheckPromotion(c.PromoteAfterRefusal(simtest.West, evidence)))
+		simtest.RunPuts(c, 1)
+	})
+}
+
+// West can be promoted until the switchover ends, so its node set must prepare the return to sync.
+func TestKnownIssueStalledSwitchoverStaysInAsync(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		learner := c.GetLayout(0)[topology.SlotLearner]
+		simtest.StartSwitchoverToWest(c)
+		learner.Kill()
+		c.RunFor(10 * time.Second)
+		heal := c.Network.CutLink()
+		c.RunFor(10 * time.Second)
+		heal()
+		c.RunFor(time.Minute)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, base.ModeSync.String(), c.GetSummary().Mode) })
+		require.Contains(t, c.GetSummary().WaitingFor, "a majority of each site's storage nodes")
+		learner.Start()
+		simtest.WaitForSwitchoverEnd(c, simtest.West)
+		c.WaitUntilSettled()
+	})
+}
+
+func TestSwitchoverFinishesWithSlowNode(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		slowNode := layout[topology.SlotSecondaryVoter]
+		c.Network.GetExtraDelay = func(frame *sim.Frame) time.Duration {
+			if (frame.From == slowNode || frame.To == slowNode) && frame.From.Spec.Site != frame.To.Spec.Site {
+				return 50 * time.Millisecond
+			}
+			return 0
+		}
+		c.RunFor(6 * time.Second)
+		simtest.StartSwitchoverToWest(c)
+		simtest.WaitForSwitchoverEnd(c, simtest.West)
+		require.Equal(t, simtest.West, c.FindLeader(0).Spec.Site)
+		require.Zero(t, c.GetSummary().UnprotectedShardCount)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		c.Network.GetExtraDelay = nil
+	})
+}
+
+func TestSwitchoverContinuesWithOneOfTwoPrimaryNodes(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{NodeCount: 2}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		defer simtest.StartAllExcept(c)
+		simtest.StartSwitchoverToWest(c)
+		layout[topology.SlotPrimaryVoter].Kill()
+		simtest.WaitForSwitchoverEnd(c, simtest.West)
+		simtest.RunPuts(c, 1)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+	})
+}
+
+func TestSwitchoverIsCanceledWithoutLeases(t *testing.T) {
+	options := sim.Options{NodeCount: 5, Settings: topology.MakeDefaultSettings()}
+	options.Settings.AsyncPolicy = topology.AsyncManual // Otherwise a switch to async cancels the switchover.
+	simtest.RunThirdVoterTest(t, options, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		defer simtest.StartAllExcept(c)
+		simtest.StartSwitchoverToWest(c)
+		for _, p := range c.GetSiteNodes(simtest.East) {
+			if !slices.Contains(layout[:], p) {
+				p.Kill()
+			}
+		}
+		c.PollUntil("a summary with the switchover", 10*time.Second, func() bool { return c.GetSummary().SwitchoverRunning })
+		simtest.WaitForSwitchoverEnd(c, simtest.East)
+		simtest.RunPuts(c, 1)
+	})
+}
+
+func TestSwitchoverRepairsLostPartnerNodes(t *testing.T) {
+	options := sim.Options{NodeCount: 5, Settings: topology.MakeDefaultSettings()}
+	options.Settings.RepairAfter = 10 * time.Second
+	simtest.RunThirdVoterTest(t, options, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		defer simtest.StartAllExcept(c)
+		simtest.StartSwitchoverToWest(c)
+		layout[topology.SlotSecondaryVoter].Kill()
+		layout[topology.SlotLearner].Kill()
+		c.WaitUntil("the new primary site", time.Second, func() bool { return c.GetTopology().PrimarySite == simtest.West })
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		simtest.WaitForSwitchoverEnd(c, simtest.West)
+		simtest.WaitForState(c, 4)
+		require.Equal(t, simtest.West, c.FindLeader(0).Spec.Site)
+	})
+}
+
+func TestSwitchoverFinishesAfterForcedRecovery(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 5, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		simtest.RunPuts(c, 1)
+		layout := c.GetLayout(0)
+		voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+		simtest.StartSwitchoverToWest(c)
+		c.WaitUntil("a leader in west", time.Minute, voter.GetGroup(0).HasCommittedInTerm)
+		voter.HoldDown()
+		learner.HoldDown()
+		c.RunFor(15 * time.Second)
+		require.True(t, c.GetSummary().SwitchoverRunning)
+		_, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(voter.Spec.Name, learner.Spec.Name))
+		require.NoError(t, err)
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		simtest.WaitForSwitchoverEnd(c, simtest.West)
+	})
+}
+
+// The controllers' majority has moved to west, and the shard's is still in east.
+func TestKnownIssueLinkCutDuringSwitchoverFailsWrites(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		simtest.StartSwitchoverToWest(c)
+		c.WaitUntil("the exchange of the layout", time.Minute, func() bool { return c.GetLayout(0) != layout })
+		defer c.Network.CutLink()()
+		c.RunFor(15 * time.Second)
+		isServed := isServedByAnyNode(c, func() *sim.Operation { return c.NewPut(0, 0) })
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServed, "writes must continue in async") })
+	})
+}
+
+// The cuts span the handovers of the controllers and of the shard. Whichever majorities a cut separates, either site
+// continues by itself or after its promotion, which loses no write.
+func TestEitherSiteContinuesAfterLinkCutDuringSwitchover(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 12 * time.Millisecond {
+		for _, lostSite := range []base.SiteID{simtest.East, simtest.West} {
+			t.Run(fmt.Sprint(delay, " ", sim.SiteNames[lostSite]), func(t *testing.T) {
+				simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
+					c.WaitUntilSettled()
+					simtest.RunPuts(c, 1)
+					simtest.StartSwitchoverToWest(c)
+					c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
+					c.RunFor(delay)
+					c.Network.CutLink()
+					c.RunFor(10 * time.Second)
+					evidence := c.DestroySite(lostSite)
+					if !isServedByAnyNode(c, func() *sim.Operation { return c.NewPut(0, 0) }) {
+						require.Empty(t, c.CheckPromotion(c.PromoteAfterRefusal(lostSite.GetOther(), evidence)))
+					}
+					simtest.RunPuts(c, 1)
+				})
+			})
+		}
+	}
+}
+
+func TestMarkerWaitsForLearnerDuringSwitchover(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(2 * time.Second)
+		simtest.StartSwitchoverWithoutWestControllers(c)
+		heal := simtest.CutLinkUntilAsync(c)
+		simtest.DropReplicationTo(c, c.GetLayout(0)[topology.SlotLearner])
+		heal()
+		simtest.WaitForState(c, 3)
+		c.RunFor(15 * time.Second)
+		require.EqualValues(t, 3, c.GetStateID())
+		c.Network.Filter = nil
+		simtest.WaitForState(c, 4)
+	})
+}
+
+// Both west replicas fail during a switchover to west. A promotion of west would discard the entries of a log-only voter
+// there, so both east replicas must keep their votes.
+func TestStalledSwitchoverKeepsTwoVotersWithData(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		heal := c.Network.Block(layout[topology.SlotLearner:], c.GetSiteNodes(simtest.East)) // The learner then gets no vote.
+		c.RunFor(500 * time.Millisecond)
+		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
+		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
+		simtest.HoldDownNodes(layout[topology.SlotSecondaryVoter:]...)
+		heal()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		c.RunFor(20 * time.Second)
+		for _, p := range layout[:topology.SlotSecondaryVoter] {
+			require.True(t, c.FindLeader(0).GetGroup(0).GetConfig().FindNode(p.Spec.ID).Voter, "node=%s", p)
+		}
+		c.RestoreSite(simtest.West)
+		c.Converge()
+	})
+}
+
+// One controller of the new primary site lags while a switchover moves the voters. If the other two became the only
+// voters, the group could elect no leader after the loss of either disk.
+func TestControllersTolerateDiskLossAfterSwitchoverWithLaggingLearner(t *testing.T) {
+	simtest.RunSchedule(t, func(c *sim.Cluster, _, _, _, _ *sim.Process) {
+		controllers := c.GetControllers()
+		lagging := controllers[slices.IndexFunc(controllers, func(p *sim.Process) bool { return p.Spec.Site != simtest.East })]
+		healPartition := c.Network.Block(controllers, []*sim.Process{lagging})
+		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: "west"})
+		c.RunFor(5 * time.Second)
+		leader := c.GetControllerLeader()
+		require.Equal(t, lagging.Spec.Site, leader.Spec.Site)
+
+		leader.WipeDisk()
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		healPartition()
+		leader.Start()
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		simtest.WaitForState(c, 2)
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+		c.WaitUntilSettled()
+	})
+}

@@ -1,0 +1,250 @@
+package disks
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+func TestImportRefusesLogThatChangedAfterPlanning(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 5, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		simtest.RunPuts(c, 1)
+		layout := c.GetLayout(0)
+		earlierCopies := []sim.Storage{{State: layout[0].Storage.State.Clone()}, {State: layout[1].Storage.State.Clone()}}
+		simtest.RunPuts(c, 2)
+		simtest.HoldDownNodes(layout[2:]...)
+		c.PromoteAfterRefusal(simtest.West, c.DestroySite(simtest.East))
+
+		var stores []failover.StoppedStore
+		for index, earlierCopy := range earlierCopies {
+			copies := []sim.Storage{layout[index].Storage, earlierCopy}
+			stopped, err := reconcile.ReadStoppedStore(offline.Source{
+				Open: func() (disk.FS, engine.Engine, func(), error) { return copies[0].OpenCopy() },
+			})
+			require.NoError(t, err)
+			stores, copies = append(stores, stopped), copies[1:]
+		}
+		options := c.MakeImportOptions()
+		options.Stores = stores
+		_, err := c.NewCoordinator(nil).ImportShards(options)
+		require.ErrorContains(t, err, "does not have the log that was chosen")
+
+		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+		c.RunFor(sim.RecordDelay)
+		require.Empty(t, c.CheckPromotion(c.ReadPlan().Report))
+	})
+}
+
+// requireDrainWaitsForImport drains target, which has yet to import shard 0.
+func requireDrainWaitsForImport(t *testing.T, c *sim.Cluster, target *sim.Process) {
+	c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: target.Spec.Name})
+	c.RunFor(5 * time.Second)
+	require.ErrorContains(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: target.Spec.Name}), "unfinished import")
+	require.ErrorContains(t, c.TryAdmin(&twinkvv1.RetireNodesRequest{Names: []string{target.Spec.Name}}), "unfinished import")
+	require.Contains(t, c.GetTopology().Layouts[0], target.Spec.ID)
+}
+
+func TestLateNodeIsNotRemovedDuringItsImport(t *testing.T) {
+	simtest.RunLateNodeTest(t, func(c *sim.Cluster, voter, learner *sim.Process) {
+		simtest.Release(voter)
+		c.RunResumers(10*time.Second, nil)
+		simtest.Release(learner)
+		c.RunFor(10 * time.Second)
+		for range 3 { // The learner offers its store, imports its own shards, and reports that.
+			require.NoError(t, runResumerRound(learner, learner.NewResumer(nil)))
+		}
+		requireDrainWaitsForImport(t, c, voter)
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.RetireNodesRequest{Names: []string{learner.Spec.Name}}), "missed the promotion")
+		c.RunResumers(20*time.Second, nil)
+		require.NotContains(t, c.GetTopology().Layouts[0], voter.Spec.ID)
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: voter.Spec.Name, Cancel: true})
+	}, 0)
+}
+
+// runLostShardTest stops all replicas of the only shard.
+func runLostShardTest(t *testing.T, script func(*sim.Cluster, failover.ImportOptions)) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 6, ShardCount: 1}, func(c *sim.Cluster) {
+		c.HasChangedNodes = true
+		c.WaitUntilSettled()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		layout := c.GetLayout(0)
+		script(c, simtest.MakeImportOptionsWithout(c, layout[:]...))
+		c.RunOperations(time.Minute, c.NewGet(0, 0))
+	})
+}
+
+func TestImportTargetIsNotRemoved(t *testing.T) {
+	runLostShardTest(t, func(c *sim.Cluster, options failover.ImportOptions) {
+		var target *sim.Process
+		_, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetImport() != nil && target == nil {
+				target = c.GetLayout(0)[0]
+				requireDrainWaitsForImport(t, c, target)
+			}
+			return false
+		}).ImportShards(options)
+		require.NoError(t, err)
+		c.PollUntil("the removal", time.Minute, func() bool { return c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: target.Spec.Name}) == nil })
+	})
+}
+
+func TestImportRefusesRemovedTarget(t *testing.T) {
+	runLostShardTest(t, func(c *sim.Cluster, options failover.ImportOptions) {
+		delayed := options
+		delayed.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+			if slices.Contains(request.Shards, 0) {
+				c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: c.GetProcess(base.NodeID(request.Nodes[0])).Spec.Name})
+				c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: c.GetProcess(base.NodeID(request.Nodes[0])).Spec.Name})
+			}
+			return options.PlaceShards(request)
+		}
+		_, err := c.NewCoordinator(nil).ImportShards(delayed)
+		require.ErrorContains(t, err, "none is imported yet")
+		_, err = c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+	})
+}
+
+// runImportOverVoter passes script the options of an import whose target has a lagging replica. That is one of the two voters
+// which prove the store of the dead leader complete.
+func runImportOverVoter(t *testing.T, script func(c *sim.Cluster, leader, target *sim.Process, options failover.ImportOptions)) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.AllowsRebuilds = true
+		c.WaitUntilSettled()
+		layout, heal := c.GetLayout(0), c.Network.CutLink()
+		thirdVoter, target := simtest.WaitForThirdVoter(c), layout[1]
+		simtest.DropEntriesTo(c, target)
+		simtest.RunPuts(c, 3)
+		options := simtest.MakeImportOptionsWithout(c, layout[0], thirdVoter)
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		c.Network.Filter = nil
+		heal()
+		c.RunFor(3 * time.Second)
+		require.NotNil(t, target.GetGroup(0))
+		script(c, layout[0], target, options)
+		c.RestoreSite(simtest.East)
+		c.Converge() // Checks that no acknowledged write is lost.
+	})
+}
+
+func TestInterruptedImportNeedsNoConfirmation(t *testing.T) {
+	runImportOverVoter(t, func(c *sim.Cluster, leader, target *sim.Process, options failover.ImportOptions) {
+		interrupted := simtest.SelectStores(c.MakeImportOptions(), leader)
+		sendShards := interrupted.Stores[0].SendShards
+		interrupted.Stores[0].SendShards = func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
+			return sendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
+				chunk.Last = false // The image takes two chunks, and the target stops between them.
+				require.NoError(t, send(shard, chunk))
+				target.Kill()
+				return send(shard, &failoverpb.ImportChunk{Log: chunk.Log, Last: true})
+			})
+		}
+		_, err := c.NewCoordinator(nil).ImportShards(interrupted)
+		require.ErrorContains(t, err, "not imported yet")
+		target.Start()
+		c.RunFor(3 * time.Second)
+
+		_, err = c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+	})
+}
+
+func TestRestartCompletesImportWhoseImageIsDurable(t *testing.T) {
+	runImportOverVoter(t, func(c *sim.Cluster, _, target *sim.Process, options failover.ImportOptions) {
+		id, index := target.GetGroup(0).GetID(), target.GetGroup(0).GetLastID().Index
+		var pollDisk func()
+		pollDisk = func() {
+			if target.GetGroup(0).GetID() == id && !cutPowerAfterImageFlush(target, id, index+1) {
+				c.Schedule(10*time.Microsecond, pollDisk)
+			}
+		}
+		pollDisk()
+		_, err := c.NewCoordinator(nil).ImportShards(options)
+		require.ErrorContains(t, err, "not imported yet")
+		target.Start()
+		require.EqualValues(t, 1, target.GetGroup(0).GetLastID().Term.GetRecoveryNumber())
+	})
+}
+
+// The only replica that can read key 0 lacks the last write, which is to key 1.
+func TestImportCombinesCorruptStoreWithShorterLog(t *testing.T) {
+	flushStates := func(c *sim.Cluster) { // The power cut could otherwise leave key 0 only in the logs.
+		for _, p := range c.GetLayout(0) {
+			require.NoError(t, p.Storage.State.GetEngine().Flush())
+		}
+	}
+	simtest.RunPreparedLateNodeTest(t, flushStates, func(c *sim.Cluster, _, learner *sim.Process) {
+		for _, store := range c.MakeImportOptions().Stores {
+			hasShard := slices.ContainsFunc(store.Logs, func(log failover.ReplicaLog) bool { return log.Shard == 0 })
+			if p := c.GetProcess(store.ID.GetNode()); hasShard && p != learner {
+				p.DamageValue(0, 0)
+			}
+		}
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+	}, 0)
+}
+
+// Both primary voters stop in async. No replica can read key 0, only the running ones key 1, and only the stopped ones have key 2.
+func TestImportSalvagesShardWithoutIntactReplica(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		layout, lostWrite := c.GetLayout(0), c.NewPut(0, 0)
+		c.RunOperations(5*time.Second, lostWrite, c.NewPut(0, 1))
+		c.RunFor(time.Second)
+		heal, before := c.Network.CutLink(), c.NewScan(0)
+		simtest.WaitForState(c, 2)
+		c.RunOperations(5*time.Second, c.NewPut(0, 2))
+		c.RunOperations(5*time.Second, before)
+		for index, p := range layout {
+			if index < 2 {
+				p.DamageValue(0, 1)
+			}
+			p.DamageValue(0, 0)
+		}
+		layout[0].HoldDown()
+		layout[1].HoldDown()
+		heal()
+		c.RunFor(5 * time.Second)
+		c.HasChangedNodes, c.AllowsRebuilds = true, true
+
+		options := c.MakeImportOptions()
+		options.ConfirmLoss = "0123"
+		report, err := c.NewCoordinator(nil).ImportShards(options)
+		var unconfirmed *failover.UnconfirmedLossError
+		require.ErrorAs(t, err, &unconfirmed)
+		require.Equal(t, []string{`key "` + string(c.GetKey(0, 0)) + `"`}, report.Shards[0].LostRecords)
+		c.RunFor(sim.RecordDelay)
+		require.Nil(t, c.FindLeader(0))
+		require.Contains(t, c.GetSummary().WaitingFor, "dr import")
+
+		_, err = c.ConfirmImportLoss(unconfirmed)
+		require.NoError(t, err)
+		after := c.NewScan(0)
+		c.RunOperations(time.Minute, after)
+		require.Equal(t, before.Response.Page.Items[1:], after.Response.Page.Items)
+		retry := c.StartAttempt(c.FindLeader(0), lostWrite, nil)
+		c.WaitUntil("the response", time.Minute, func() bool { return retry.Response != nil })
+		require.Equal(t, command.StatusPartlyReverted, retry.Response.Result.Status)
+	})
+}

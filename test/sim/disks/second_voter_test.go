@@ -1,0 +1,207 @@
+package disks
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/storage/space"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// blockPrimaryCopies keeps every new primary replica empty.
+func blockPrimaryCopies(c *sim.Cluster) {
+	c.Network.Filter = func(frame *sim.Frame) bool { return frame.Lane != env.LaneBulk || frame.To.Spec.Site != simtest.East }
+}
+
+// requireWriteOnTwoPrimaryDisks runs a put in shard 0.
+func requireWriteOnTwoPrimaryDisks(c *sim.Cluster, t *testing.T) *sim.Operation {
+	put := c.NewPut(0, 0)
+	c.RunOperations(20*time.Second, put)
+	entry := put.Attempts[len(put.Attempts)-1].Entry
+	holders := slices.DeleteFunc(c.GetSiteNodes(simtest.East), func(p *sim.Process) bool { return !p.IsRunning() || !p.HoldsEntry(0, entry) })
+	require.GreaterOrEqual(t, len(holders), 2)
+	return put
+}
+
+// findSecondVoter returns the running node with a log-only replica of shard 0, or nil.
+func findSecondVoter(c *sim.Cluster) *sim.Process {
+	for _, p := range c.GetNodes() {
+		if p.GetGroup(0) != nil && p.GetGroup(0).IsLogOnly() {
+			return p
+		}
+	}
+	return nil
+}
+
+func TestRecoveredShardKeepsMajorityAfterLinkCut(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		deadNodes := simtest.HoldDownNodes(layout[1:topology.SlotLearner]...)
+		c.RunFor(2 * time.Second)
+		simtest.RecoverShards(c, t, deadNodes)
+		heal := c.Network.CutLink()
+		requireWriteOnTwoPrimaryDisks(c, t)
+		heal()
+		c.RestoreSite(simtest.East)
+		c.RestoreSite(simtest.West)
+		c.Converge()
+		require.Nil(t, findSecondVoter(c))
+	})
+}
+
+func TestRecoveredShardWithVoterInEachSiteStaysInSync(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		deadNodes := simtest.HoldDownNodes(layout[1:topology.SlotLearner]...)
+		c.RunFor(time.Second)
+		simtest.RecoverShards(c, t, deadNodes)
+		put := c.NewPut(0, 0)
+		c.RunOperations(2*time.Second, put)
+		require.Equal(t, base.InitialStateID, put.Response.StateID)
+	})
+}
+
+func TestRecoveryBehindCutLinkResumesShard(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		simtest.CutLinkUntilAsync(c)
+		thirdVoter := simtest.WaitForThirdVoter(c)
+		simtest.RunPuts(c, 1)
+		deadNodes := simtest.HoldDownNodes(layout[topology.SlotPrimaryVoter], thirdVoter)
+		c.RunFor(5 * time.Second)
+		simtest.RecoverShards(c, t, deadNodes)
+		requireWriteOnTwoPrimaryDisks(c, t)
+	})
+}
+
+// No other primary node is left, so the survivor must be the only voter.
+func TestRecoveryBehindCutLinkResumesShardOnLastNode(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		partner := c.GetLayout(0)[topology.SlotPrimaryVoter]
+		simtest.CutLinkUntilAsync(c)
+		thirdVoter := simtest.WaitForThirdVoter(c)
+		simtest.RunPuts(c, 1)
+		deadNodes := simtest.HoldDownNodes(partner, thirdVoter)
+		c.RunFor(5 * time.Second)
+		simtest.RecoverShards(c, t, deadNodes)
+		c.RunOperations(20*time.Second, c.NewPut(0, 0))
+	})
+}
+
+func TestImportedShardKeepsMajorityAfterLinkCut(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		options := simtest.MakeImportOptionsWithout(c, layout[:topology.SlotSecondaryVoter]...)
+		blockPrimaryCopies(c)
+		_, err := c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+		c.RunFor(10 * time.Second)
+		c.Network.CutLink()
+		requireWriteOnTwoPrimaryDisks(c, t)
+	})
+}
+
+func TestOnlySurvivorAcknowledgesNoWriteAlone(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		deadNodes := simtest.HoldDownNodes(layout[1:]...)
+		c.RunFor(2 * time.Second)
+		blockPrimaryCopies(c)
+		simtest.RecoverShards(c, t, deadNodes)
+		requireWriteOnTwoPrimaryDisks(c, t)
+	})
+}
+
+func TestSecondVoterAvoidsUnfitHost(t *testing.T) {
+	fillDisk := func(p *sim.Process) {
+		p.DiskUsage.Level = space.LevelLow
+		p.Cluster.RunFor(2 * time.Second)
+	}
+	for name, impairHost := range map[string]func(*sim.Process){"hung": (*sim.Process).Pause, "full": fillDisk} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+				deadNodes := simtest.HoldDownNodes(layout[1:topology.SlotLearner]...)
+				spares := slices.DeleteFunc(c.GetSiteNodes(simtest.East), func(p *sim.Process) bool { return slices.Contains(layout[:], p) })
+				if spares[0].Spec.Rack == layout[0].Spec.Rack {
+					slices.Reverse(spares)
+				}
+				c.RunFor(2 * time.Second)
+				requestCount := 0
+				_, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+					if request.GetSecondVoters() != nil {
+						if requestCount++; requestCount == 1 {
+							impairHost(spares[0])
+						}
+					}
+					return false
+				}).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+				require.Equal(t, name == "hung", err != nil, "every node must confirm the last step: %v", err)
+				require.Equal(t, 2, requestCount)
+				require.True(t, layout[0].GetGroup(0).GetConfig().FindNode(spares[1].Spec.ID).Voter)
+			})
+		})
+	}
+}
+
+// The second voter of the interrupted import starts after the end of the secondary replicas' logs, but holds no entry.
+func TestUnusedSecondVoterNeedsNoConfirmation(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.Lane != env.LaneForeground || frame.To.Spec.Site == simtest.East
+		}
+		layout[0].SubmitRequest(c.NewPut(0, 0).Request, func(*command.Response) {})
+		c.RunFor(100 * time.Millisecond)
+		options := simtest.MakeImportOptionsWithout(c, layout[:topology.SlotSecondaryVoter]...)
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		c.Network.Filter = nil
+		for index := range options.Stores {
+			options.Stores[index].SendShards = func([]base.ShardID, failover.ChunkSender) ([]uint32, error) { return nil, sim.ErrCommandKilled }
+		}
+		_, err := c.NewCoordinator(nil).ImportShards(options)
+		require.ErrorIs(t, err, sim.ErrCommandKilled)
+		require.True(t, layout[topology.SlotSecondaryVoter].GetGroup(0).GetLastID().IsBehind(findSecondVoter(c).GetGroup(0).GetLastID()))
+		simtest.RecoverShards(c, t, options.DeadNodes)
+		c.RestoreSite(simtest.East)
+		c.Converge()
+		require.Nil(t, findSecondVoter(c))
+	})
+}
+
+// The command succeeds before the primary site has any copy of the shard.
+func TestKnownIssueRecoveryFromSecondaryReplicasNeedsLink(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		deadNodes := simtest.HoldDownNodes(layout[:topology.SlotSecondaryVoter]...)
+		c.RunFor(2 * time.Second)
+		simtest.RecoverShards(c, t, deadNodes)
+		heal := c.Network.CutLink()
+		c.RunFor(time.Minute)
+		leader := c.FindLeader(0)
+		isServing := leader != nil && leader.GetGroup(0).HasCommittedInTerm()
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServing) })
+		heal()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+	})
+}
+
+func TestSnapshotsContinueAfterRecoveryOfAllPrimaryNodes(t *testing.T) {
+	t.Parallel()
+	// With so few shards, some leader shares none with the coordinator.
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 12, ShardCount: 3}, func(c *sim.Cluster) {
+		c.AllowsRebuilds = true
+		c.WaitUntilSettled()
+		deadNodes := simtest.HoldDownNodes(c.GetSiteNodes(simtest.East)...)
+		c.RunFor(3 * time.Second)
+		_, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+		require.NoError(t, err)
+		c.CreateSnapshot(20 * time.Second)
+	})
+}

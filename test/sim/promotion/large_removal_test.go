@@ -1,0 +1,224 @@
+package promotion
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+func TestSalvageAbandonsRemoval(t *testing.T) {
+	simtest.RunUnevenScenario(t, func(u *simtest.UnevenCluster) {
+		l := simtest.PrepareLargeRemoval(u)
+		_, phase := l.FlushAfterSteps(1)
+		require.Equal(t, command.RemovalStoring, phase)
+		restartSite(l.UnevenCluster, func(p *sim.Process) { // The next leader opens a view after the damage.
+			require.NoError(t, p.Storage.State.GetEngine().Flush())
+			p.Kill()
+		})
+		for _, p := range l.ListReplicas() {
+			p.DamageValue(u.CurrentShard, 0)
+		}
+		_, err := u.NewCoordinator(nil).PromoteSecondary(l.Options)
+		require.ErrorIs(t, err, failover.ErrRemovalIncomplete)
+		u.RunFor(3 * sim.RepairRoundDuration)
+		leader := u.FindLeader(u.CurrentShard)
+		losses := leader.FindLosses()
+		require.Len(t, losses, 1)
+		require.NoError(t, losses[0].Refusal)
+		require.True(t, losses[0].Plan.Loss.SkipsUndo())
+		leader.SalvageShard(losses[0])()
+		isLost := func(item command.Item) bool { return losses[0].Plan.Loss.ContainsKey(item.Key) }
+		require.Equal(t, slices.DeleteFunc(l.Latest, isLost), l.ScanItems())
+		l.Options.CreateExport = nil
+		report, err := u.NewCoordinator(nil).PromoteSecondary(l.Options)
+		require.NoError(t, err)
+		require.False(t, report.Consistent)
+		// The shard accepts a dropped write only after the position of its removed ones.
+		next := base.Version(sim.FindAffectedShard(report.Shards, u.CurrentShard).RemovedVersions.Last + 1)
+		dropped := reconcile.Transaction{Shard: u.CurrentShard, Reapplication: command.Reapplication{
+			Version: next, Writes: []command.ExportedWrite{{Write: command.Write{Key: u.GetKey(u.CurrentShard, 2)}, Version: next}},
+		}}
+		_, err = u.ApplyTransactions(append(u.Removals[report.Removal.ExportPath], dropped), false)
+		require.NoError(t, err)
+		require.Equal(t, next, u.GetVersion(2))
+	})
+}
+
+// The first page of the removed writes is readable.
+func TestKnownDamageOfLargeShardRefusesPromotion(t *testing.T) {
+	simtest.RunUnevenScenario(t, func(u *simtest.UnevenCluster) {
+		l := simtest.PrepareLargeRemoval(u)
+		l.Options.RemovalPageSize = 1
+		connected := u.GetSiteNodes(simtest.West)[2]
+		connected.DamageValue(u.CurrentShard, sim.KeyCount-1)
+		connected.Storage.State.StartScrub()
+		u.RunFor(sim.RepairRoundDuration)
+		_, err := u.NewCoordinator(nil).PromoteSecondary(l.Options)
+		require.ErrorIs(t, err, failover.ErrIncompleteShard)
+		require.EqualValues(t, 1, u.Generation)
+	})
+}
+
+func TestRemovalExportRestartsAtPartnerAfterFirstPage(t *testing.T) {
+	simtest.RunUnevenScenario(t, func(u *simtest.UnevenCluster) {
+		u.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		u.RunFor(4 * time.Second)
+		u.CreateSnapshot(time.Minute)
+		for index := range 3 {
+			u.RunOperation(u.NewPut(u.CurrentShard, index))
+		}
+		u.RunFor(200 * time.Millisecond)
+		u.Network.CutLink()
+		u.FencePrimary()
+		isDamaged := false
+		report, err := u.NewCoordinator(func(request *failoverpb.Request) bool {
+			if cursors := request.GetReadChanges().GetCursors(); len(cursors) == 1 && cursors[0].PageIndex == 1 && !isDamaged {
+				isDamaged = true
+				u.GetProcess(base.StoreID(cursors[0].Store).GetNode()).DamageValue(u.CurrentShard, 2)
+			}
+			return false
+		}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.Removals.CreateExport, RemovalPageSize: 1})
+		require.NoError(t, err)
+		require.True(t, isDamaged)
+		require.EqualValues(t, 3, report.Removal.KeyCount)
+		require.Len(t, u.Removals[report.Removal.ExportPath], 3)
+	})
+}
+
+func TestLargeRemovalResumesAfterEachRequest(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"command", "site"} {
+		// The loop ends with the first promotion that needs fewer requests than faultIndex.
+		for faultIndex, requestCount := 0, 1; faultIndex < requestCount; faultIndex++ {
+			requestCount = 0
+			t.Run(fmt.Sprint(victim, "/", faultIndex), func(t *testing.T) {
+				simtest.RunSerialUnevenScenario(t, sim.Options{}, func(u *simtest.UnevenCluster) {
+					l := simtest.PrepareLargeRemoval(u)
+					_, _ = u.NewCoordinator(func(request *failoverpb.Request) bool {
+						if request.Step == nil {
+							return false
+						}
+						requestCount++
+						if requestCount == faultIndex+1 && victim == "site" {
+							restartSite(l.UnevenCluster, func(p *sim.Process) { p.Kill() })
+						}
+						return requestCount == faultIndex+1 && victim == "command"
+					}).PromoteSecondary(l.Options)
+					l.CheckResult()
+				})
+			})
+		}
+	}
+}
+
+func restartSite(u *simtest.UnevenCluster, stop func(*sim.Process)) {
+	for _, p := range u.GetSiteNodes(simtest.West) {
+		stop(p)
+		p.Start()
+	}
+}
+
+// stopReplicas stops the nodes of the large shard other than survivor.
+func stopReplicas(l *simtest.LargeRemoval, survivor *sim.Process) {
+	l.AllowsRebuilds, l.HasChangedNodes = true, true
+	for _, p := range l.ListReplicas() {
+		if p != survivor {
+			p.HoldDown()
+		}
+	}
+	l.RunFor(5 * time.Second)
+}
+
+func recoverShards(l *simtest.LargeRemoval) {
+	_, err := l.NewCoordinator(nil).RecoverShards(l.MakeImportOptions().RecoverOptions)
+	require.NoError(l.T, err)
+}
+
+func TestRemovalResumesInEachPhase(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(l *simtest.LargeRemoval, leader *sim.Process){
+		"power loss": func(l *simtest.LargeRemoval, _ *sim.Process) {
+			restartSite(l.UnevenCluster, func(p *sim.Process) { p.CutPower() })
+		},
+		"import": func(l *simtest.LargeRemoval, _ *sim.Process) {
+			stopReplicas(l, nil)
+			options := l.MakeImportOptions()
+			options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.Generation == 1 })
+			options.ConfirmDataLoss = sim.ClusterName // The replicas that were being added have no copy yet.
+			_, err := l.NewCoordinator(nil).ImportShards(options)
+			require.NoError(l.T, err)
+			recoverShards(l)
+		},
+		"forced recovery": func(l *simtest.LargeRemoval, leader *sim.Process) {
+			stopReplicas(l, leader)
+			recoverShards(l)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCounts := map[command.RemovalPhase]int{}
+			for stepCount := 0; runCounts[command.RemovalDone] == 0; stepCount += 2 {
+				simtest.RunSerialUnevenScenario(t, sim.Options{NodeCount: 4}, func(u *simtest.UnevenCluster) {
+					l := simtest.PrepareLargeRemoval(u)
+					leader, phase := l.FlushAfterSteps(stepCount)
+					runCounts[phase]++
+					interrupt(l, leader)
+					l.CheckStoredWrites()
+				})
+			}
+			require.Greater(t, min(runCounts[command.RemovalStoring], runCounts[command.RemovalUndoing]), 2)
+		})
+	}
+}
+
+// Within one epoch, the second transaction deletes a key of the first, so they are one unit.
+func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
+	t.Parallel()
+	simtest.RunSerialUnevenScenario(t, sim.Options{CheckpointSize: 1 << 20}, func(u *simtest.UnevenCluster) {
+		shard := u.CurrentShard
+		u.StartUnevenReplication(simtest.West)
+		u.RunOperation(u.NewPut(u.CutShard, 0))
+		u.CreateSnapshot(time.Minute)
+		first := u.RunOperation(u.NewWrite(shard, command.Command{Writes: []command.Write{
+			{Key: u.GetKey(shard, 0), Value: []byte("0")}, {Key: u.GetKey(shard, 1), Value: []byte("1")},
+		}}))
+		independent := u.RunOperation(u.NewPut(shard, 2))
+		u.RunOperation(u.NewWrite(shard, command.Command{Writes: []command.Write{{Key: u.GetKey(shard, 1), Delete: true}}}))
+		u.CreateSnapshot(time.Minute)
+		u.RunOperation(u.NewPut(shard, 0))
+		u.RunFor(500 * time.Millisecond)
+		u.DestroySite(simtest.East)
+		restartSite(u, func(p *sim.Process) {
+			p.Storage.State.Crash() // The node loses unflushed state, and applies it again without a topology.
+			p.Kill()
+		})
+		u.FencePrimary()
+		report, err := u.PromoteConsistently(failover.PromoteOptions{})
+		require.NoError(t, err)
+		changed := u.RunOperation(u.NewPut(shard, 1))
+		summary, err := u.ApplyTransactions(u.Removals[report.Removal.ExportPath], false)
+		require.NoError(t, err)
+		require.Equal(t, 1, summary.AppliedCount)
+		require.Len(t, summary.Conflicts, 2)
+		require.Equal(t, reconcile.ReasonKeyChanged, summary.Conflicts[0].Reason)
+		require.Equal(t, reconcile.ReasonEarlierConflict, summary.Conflicts[1].Reason)
+		require.Equal(t, []base.Version{0, changed.Response.Result.Version, independent.Response.Result.Version},
+			[]base.Version{u.GetVersion(0), u.GetVersion(1), u.GetVersion(2)})
+		for _, write := range []*sim.Operation{independent, first} {
+			retry := u.RunOperation(&sim.Operation{Shard: shard, Command: write.Command, Request: write.Request})
+			require.Equal(t, write == independent, retry.Response.Result.Replayed)
+		}
+	})
+}

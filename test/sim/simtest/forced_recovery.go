@@ -1,0 +1,95 @@
+package simtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+// RunLateNodeTest promotes without the two secondary nodes of shard 0. Only the voter has its last write.
+func RunLateNodeTest(t *testing.T, script func(c *sim.Cluster, voter, learner *sim.Process), expectedLostCount int) {
+	RunPreparedLateNodeTest(t, func(*sim.Cluster) {}, script, expectedLostCount)
+}
+
+// RunPreparedLateNodeTest is RunLateNodeTest that calls prepareNodes before the first fault.
+func RunPreparedLateNodeTest(t *testing.T, prepareNodes func(*sim.Cluster), script func(c *sim.Cluster, voter, learner *sim.Process), expectedLostCount int) {
+	t.Parallel()
+	RunScenario(t, sim.Options{Seed: 1, NodeCount: 5, ShardCount: 8}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.RunFor(time.Second)
+		prepareNodes(c)
+		layout[3].HoldDown()
+		c.RunOperations(time.Second, c.NewPut(0, 1))
+		layout[2].HoldDown()
+		evidence := c.DestroySite(East)
+		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		require.ErrorIs(t, err, failover.ErrShardsUncovered)
+		require.False(t, slices.ContainsFunc(c.GetNodes(), func(p *sim.Process) bool { return p.InspectDisk().Identity.Fenced }))
+		require.True(t, sim.FindAffectedShard(c.PromoteAfterRefusal(West, evidence).Shards, 0).Unavailable)
+		c.RunFor(sim.RecordDelay)
+		require.Contains(t, c.GetSummary().WaitingFor, "the return of")
+
+		c.AllowsRebuilds = true
+		script(c, layout[2], layout[3])
+		c.RunFor(sim.RecordDelay)
+		report := c.ReadPlan().Report
+		require.Zero(t, report.UnavailableShardCount)
+		lost := c.CheckPromotion(report)
+		require.Len(t, lost, expectedLostCount)
+		c.CheckExport(East, lost)
+		c.RestoreSite(West)
+		c.Rejoin(East)
+		c.Converge()
+	})
+}
+
+func ReadmitNode(c *sim.Cluster, node *sim.Process) error {
+	runningNodes, err := c.NewCoordinator(nil).CheckLateNodes()
+	if err != nil {
+		return err
+	}
+	_, err = node.CallAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{node.Spec.Name}, RunningNodes: runningNodes})
+	return err
+}
+
+// SelectStores returns options with only the stores of p.
+func SelectStores(options failover.ImportOptions, p *sim.Process) failover.ImportOptions {
+	options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.ID.GetNode() != p.Spec.ID })
+	return options
+}
+
+// RunRecoveryTest runs script on one settled shard that has a write.
+func RunRecoveryTest(t *testing.T, script func(c *sim.Cluster, layout ShardLayout)) {
+	t.Parallel()
+	RunScenario(t, sim.Options{Seed: *FirstSeed, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
+		c.AllowsRebuilds = true
+		c.WaitUntilSettled()
+		RunPuts(c, 1)
+		c.RunFor(time.Second)
+		script(c, c.GetLayout(0))
+	})
+}
+
+// RecoverShards runs `dr recover`, which must list shard 0.
+func RecoverShards(c *sim.Cluster, t *testing.T, deadNodes []string) *twinkvv1.AffectedShard {
+	report, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+	require.NoError(t, err)
+	require.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict)
+	require.Len(t, report.Shards, 1)
+	return report.Shards[0]
+}
+
+// MakeImportOptionsWithout stops nodes before it calls MakeImportOptions.
+func MakeImportOptionsWithout(c *sim.Cluster, nodes ...*sim.Process) failover.ImportOptions {
+	HoldDownNodes(nodes...)
+	c.RunFor(2 * time.Second)
+	return c.MakeImportOptions()
+}

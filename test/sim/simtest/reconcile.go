@@ -1,0 +1,194 @@
+package simtest
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/exportfile"
+	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+// ReconciledShard runs transactions on the only shard of a cluster, and exports and applies them through real files.
+type ReconciledShard struct {
+	*sim.Cluster
+	T *testing.T
+	// States has the keys after each acknowledged transaction of CommitTransaction. Only these states are whole.
+	States []ShardContents
+	// BeforeStep is passed to NewCoordinator by TryApply.
+	BeforeStep func(*failoverpb.Request) bool
+}
+
+// ShardContents maps each key to its value and version.
+type ShardContents map[string]string
+
+func describeValue(value []byte, version base.Version) string {
+	return fmt.Sprintf("%s@%d", bytes.TrimSpace(value), version)
+}
+
+func NewReconciledShard(t *testing.T, c *sim.Cluster) *ReconciledShard {
+	c.AllowsRebuilds = true
+	c.WaitUntilSettled()
+	return &ReconciledShard{Cluster: c, T: t, States: []ShardContents{{}}}
+}
+
+func RunReconcileTest(t *testing.T, options sim.Options, script func(*ReconciledShard)) {
+	t.Parallel()
+	options.Seed, options.ShardCount = *FirstSeed, 1
+	RunScenario(t, options, func(c *sim.Cluster) { script(NewReconciledShard(t, c)) })
+}
+
+func (s *ReconciledShard) MakeKey(name string) []byte { return append(s.GetKeyPrefix(0), name...) }
+
+func (s *ReconciledShard) MakePut(name string, size int) command.Write {
+	return command.Write{Key: s.MakeKey(name), Value: append(fmt.Append(nil, len(s.Operations)), bytes.Repeat([]byte{' '}, size)...)}
+}
+
+func (s *ReconciledShard) MakeAddition(name string, amount int64) command.Write {
+	return command.Write{Key: s.MakeKey(name), Add: &command.Addition{Amount: amount, Max: 1 << 40}}
+}
+
+func (s *ReconciledShard) GetLastState() ShardContents { return s.States[len(s.States)-1] }
+
+func (s *ReconciledShard) CommitTransaction(writes ...command.Write) *sim.Operation {
+	operation := s.NewWrite(0, command.Command{Writes: writes})
+	s.RunOperations(time.Minute, operation)
+	if result := operation.Response.Result; result.Status == command.StatusApplied {
+		state := maps.Clone(s.GetLastState())
+		for _, write := range sim.ListEffectiveWrites(operation.Command, result) {
+			if state[string(write.Key)] = describeValue(write.Value, result.Version); write.Delete {
+				delete(state, string(write.Key))
+			}
+		}
+		s.States = append(s.States, state)
+	}
+	return operation
+}
+
+// holdCount is the number of keys that CommitPayments deletes and creates.
+const holdCount = 40
+
+// CreateHolds writes the keys that later payments delete.
+func (s *ReconciledShard) CreateHolds() {
+	s.CreateSnapshot(time.Minute) // Entries have no epoch, and so no history, before the first snapshot.
+	writes := []command.Write{s.MakeAddition("balance0", 20)}
+	for index := range holdCount {
+		writes = append(writes, s.MakePut(fmt.Sprintf("hold%d/0", index), 0))
+	}
+	s.CommitTransaction(writes...)
+	s.RunFor(time.Second)
+}
+
+// CommitPayments runs transactions with a delete, a put and an addition. Some fail, because the sum would be negative.
+func (s *ReconciledShard) CommitPayments(count int) {
+	for range count {
+		s.CommitTransaction(
+			command.Write{Key: s.MakeKey(fmt.Sprintf("hold%d/0", s.Random.IntN(2*holdCount))), Delete: true},
+			s.MakePut(fmt.Sprintf("hold%d/0", holdCount+s.Random.IntN(holdCount)), 500),
+			s.MakeAddition("balance0", s.Random.Int64N(40)-22),
+		)
+	}
+}
+
+func (s *ReconciledShard) RetryTransaction(original *sim.Operation) command.Result {
+	retry := &sim.Operation{Command: original.Command, Request: command.Request{Command: original.Request.Command}}
+	s.RunOperations(time.Minute, retry)
+	return retry.Response.Result
+}
+
+func (s *ReconciledShard) ReadContents() ShardContents {
+	contents := ShardContents{}
+	for query := (command.Query{Kind: command.QueryScan}); ; {
+		scan := s.NewRead(0, query)
+		s.RunOperations(time.Minute, scan)
+		for _, item := range scan.Response.Page.Items {
+			contents[string(item.Key)], query.After = describeValue(item.Value, item.Version), item.Key
+		}
+		if !scan.Response.Page.HasMore {
+			return contents
+		}
+	}
+}
+
+func (s *ReconciledShard) PromoteAfterLoss(site base.SiteID, options failover.PromoteOptions) {
+	_, err := s.NewCoordinator(nil).FencePrimary(s.DestroySite(site))
+	require.NoError(s.T, err)
+	_, err = s.NewCoordinator(nil).PromoteSecondary(options)
+	require.NoError(s.T, err)
+}
+
+// ExportDisks does what `dr reconcile` does with the directories of nodes, but does not record the export.
+func (s *ReconciledShard) ExportDisks(nodes ...*sim.Process) ([]byte, *reconcile.Summary) {
+	var sources []offline.Source
+	for _, p := range nodes {
+		sources = append(sources, p.MakeSource(p.Storage))
+	}
+	return s.ExportSources(sources)
+}
+
+func (s *ReconciledShard) ExportSources(sources []offline.Source) ([]byte, *reconcile.Summary) {
+	var file bytes.Buffer
+	plan := s.ReadPlan()
+	writer := exportfile.NewWriter(&file, exportfile.MakeOrigin(plan))
+	summary, err := reconcile.ExportWrites(plan, sources, s.NewReapplier(plan), writer.WriteDropped)
+	require.NoError(s.T, err)
+	require.NoError(s.T, writer.Flush())
+	return file.Bytes(), summary
+}
+
+func (s *ReconciledShard) TryApply(file []byte, isDryRun bool) (*reconcile.ApplySummary, error) {
+	plan, err := s.NewCoordinator(nil).ReadPlanOrOutline()
+	require.NoError(s.T, err)
+	index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
+	require.NoError(s.T, index.AddFile("export", bytes.NewReader(file)))
+	options := reconcile.ApplyOptions{DryRun: isDryRun, WaitForRetry: s.WaitForLeaders}
+	return reconcile.ApplyTransactions(s.NewCoordinator(s.BeforeStep), plan, index.IterateTransactions, options)
+}
+
+// ApplyExport returns the reasons of the conflicts. A dry run before, and a rerun after, must list the same transactions.
+func (s *ReconciledShard) ApplyExport(file []byte) (reasons []reconcile.Reason) {
+	var versions [3][]base.Version
+	for run := range versions {
+		summary, err := s.TryApply(file, run == 0)
+		require.NoError(s.T, err)
+		for _, conflict := range summary.Conflicts {
+			if versions[run] = append(versions[run], conflict.Version); run == 1 {
+				reasons = append(reasons, conflict.Reason)
+			}
+		}
+		require.Equal(s.T, versions[0], versions[run], "run=%d", run)
+		require.True(s.T, run < 2 || summary.AppliedCount == 0, "a rerun applied %d transactions", summary.AppliedCount)
+	}
+	return reasons
+}
+
+// RequireFullRecovery exports nodes and applies the file. Every transaction must then be back.
+func (s *ReconciledShard) RequireFullRecovery(nodes ...*sim.Process) *reconcile.Summary {
+	file, summary := s.ExportDisks(nodes...)
+	require.Empty(s.T, summary.Unreadable)
+	require.Empty(s.T, summary.UncoveredShards)
+	require.Len(s.T, summary.ExportedStores, len(nodes))
+	require.Empty(s.T, s.ApplyExport(file))
+	require.Equal(s.T, s.GetLastState(), s.ReadContents())
+	return summary
+}
+
+var HeldPromotion = failover.PromoteOptions{HoldWrites: true}
+
+// MakeForgetfulOptions returns a cluster that soon trims its archives and expires its history.
+func MakeForgetfulOptions() sim.Options {
+	settings := topology.MakeDefaultSettings()
+	settings.HistoryRetention, settings.RecoverAfter = 10*time.Second, 2*time.Second
+	return sim.Options{Settings: settings, CheckpointSize: 8 << 10, MaxArchiveSize: 8 << 10}
+}
