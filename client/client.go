@@ -23,6 +23,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/dial"
+	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/router/streamdriver"
 	"github.com/puvela/twinkv/internal/net/rpc"
@@ -95,7 +96,8 @@ func NewEmbedded(requestRouter *router.Router) *Client {
 	}
 }
 
-// Connect fetches the shard map from any endpoint. It retries until ctx ends, for at most Options.ConnectTimeout.
+// Connect fetches the shard map from any endpoint. It retries until ctx ends, for at most Options.ConnectTimeout
+// after it has looked up the names of the endpoints.
 func Connect(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, newError(CodeInvalid, "Options.Endpoints is empty")
@@ -118,6 +120,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		MaxPendingSize:      int64(cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)),
 		AdoptsMaxWriteStall: true,
 	})
+	resolve.Default.Preload(ctx, endpoints.Addresses)
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(options.ConnectTimeout, connectTimeout))
 	defer cancel()
 	if err := refresher.start(ctx); err != nil {

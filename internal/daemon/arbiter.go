@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 
 	"google.golang.org/grpc"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/controller/arbiterclient"
 	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/arbiterrpc"
 	"github.com/puvela/twinkv/internal/server/metrics"
@@ -44,7 +44,7 @@ func RunArbiter(ctx context.Context, p *Process) error {
 		return err
 	}
 	defer stopMonitoring()
-	listener, err := net.Listen("tcp", p.Self.Addresses.GRPC)
+	listener, err := resolve.Default.Listen(p.Self.Addresses.GRPC)
 	if err != nil {
 		return fmt.Errorf("grpc_address: %w", err)
 	}

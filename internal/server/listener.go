@@ -11,14 +11,15 @@ import (
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/inputage"
+	"github.com/puvela/twinkv/internal/net/resolve"
 )
 
 func listenTCP(name, address string, limiter *connlimit.Limiter) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := resolve.Default.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", name, err)
 	}
-	return limiter.WrapListener(socketListener{listener.(*net.TCPListener), inputage.MaxAge}), nil
+	return limiter.WrapListener(socketListener{listener, inputage.MaxAge}), nil
 }
 
 // socketListener returns each connection as a dial.Socket, whose reads and writes do not involve the Go scheduler,

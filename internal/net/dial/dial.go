@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/resolve"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// wait 1 s, then 2 s, to repeat a lost SYN.
 	connectInterval = 100 * time.Millisecond
 	connectTimeout  = time.Second
+	// fallbackDelay is how long one IP address of a host may be silent before the next is tried too.
+	fallbackDelay = 300 * time.Millisecond
 	// backoffInterval replaces connectInterval in ConnectWithBackoff after backoffAfter, which outlasts a flap of a link.
 	backoffInterval = time.Second
 	backoffAfter    = 5 * time.Second
@@ -33,6 +36,55 @@ func SelectAddress(self, target *topology.Node, direct, crossSite string) string
 		return crossSite
 	}
 	return direct
+}
+
+// Connect makes one attempt at each IP address of the host of address, and returns the first connection or else the first error.
+// An attempt starts when the previous one has failed, or has had no answer for fallbackDelay.
+func Connect(ctx context.Context, address string) (net.Conn, error) {
+	resolved, err := resolve.Default.Resolve(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return connectAny(ctx, resolved)
+}
+
+func connectAny(ctx context.Context, addresses []string) (net.Conn, error) {
+	if len(addresses) == 1 {
+		return (&net.Dialer{}).DialContext(ctx, "tcp", addresses[0])
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hasFailed, otherResult := make(chan struct{}), make(chan attempt, 1)
+	go func() {
+		select {
+		case <-hasFailed:
+		case <-ctx.Done():
+		case <-time.After(fallbackDelay):
+		}
+		conn, err := connectAny(ctx, addresses[1:])
+		if err == nil {
+			cancel()
+		}
+		otherResult <- attempt{conn, err}
+	}()
+	conn, err := connectAny(ctx, addresses[:1])
+	if err == nil {
+		cancel()
+	}
+	close(hasFailed)
+	other := <-otherResult
+	switch {
+	case other.err != nil:
+		return conn, err
+	case err == nil:
+		_ = conn.Close()
+	}
+	return other.conn, nil
+}
+
+type attempt struct {
+	conn net.Conn
+	err  error
 }
 
 // ConnectTCP starts a connection attempt every connectInterval until one succeeds, one fails with an
@@ -58,17 +110,15 @@ func getBackoffInterval(silence time.Duration) time.Duration {
 func connectRepeatedly(
 	ctx context.Context, address string, reset <-chan struct{}, getInterval func(silence time.Duration) time.Duration,
 ) (*net.TCPConn, error) {
-	type attempt struct {
-		conn net.Conn
-		err  error
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan attempt)
 	for silentSince := time.Now(); ; {
 		go func() {
-			conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
-			if netError, isNetError := errors.AsType[net.Error](err); isNetError && netError.Timeout() {
+			attemptContext, cancelAttempt := context.WithTimeout(ctx, connectTimeout)
+			defer cancelAttempt()
+			conn, err := Connect(attemptContext, address)
+			if netError, isNetError := errors.AsType[net.Error](err); err != nil && (attemptContext.Err() != nil || isNetError && netError.Timeout()) {
 				return
 			}
 			select {

@@ -43,3 +43,17 @@ func TestResetEndsBackoff(t *testing.T) {
 	reset <- struct{}{}
 	require.NoError(t, <-result)
 }
+
+func TestSilentAndRefusingAddressesOfHostAreSkipped(t *testing.T) {
+	silent, refusing := listenWithFullQueue(t), listenWithFullQueue(t)
+	require.NoError(t, refusing.Close())
+	working, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer working.Close()
+	conn, err := connectAny(t.Context(), []string{silent.Addr().String(), refusing.Addr().String(), working.Addr().String()})
+	require.NoError(t, err)
+	defer conn.Close()
+	require.Equal(t, working.Addr().String(), conn.RemoteAddr().String())
+	_, err = connectAny(t.Context(), []string{refusing.Addr().String(), refusing.Addr().String()})
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+}

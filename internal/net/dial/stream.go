@@ -57,7 +57,7 @@ func connectStream(ctx context.Context, address string, isServer bool) (*net.TCP
 	if isServer {
 		return ConnectTCP(ctx, address)
 	}
-	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	conn, err := Connect(ctx, address)
 	if err != nil {
 		return nil, err
 	}

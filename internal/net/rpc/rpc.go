@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/clientfile"
+	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -82,7 +83,7 @@ func (e Endpoints) Dial(address string) (*grpc.ClientConn, error) {
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(e.TLS.GetGRPCCredentials()),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(dial.Connect),
 		grpc.WithUserAgent(fmt.Sprintf(userAgentFormat, version.Latest)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
 	}

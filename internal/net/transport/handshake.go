@@ -25,14 +25,6 @@ import (
 // acceptRetryInterval is the pause after a failed accept, which usually means no free descriptor.
 const acceptRetryInterval = 50 * time.Millisecond
 
-func listenTCP(address string) (*net.TCPListener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return listener.(*net.TCPListener), nil
-}
-
 // acceptConnections returns when listener is closed.
 func acceptConnections(listener *net.TCPListener, handle func(*net.TCPConn)) {
 	for {

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/poller"
+	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/stream"
 )
@@ -29,7 +30,7 @@ type streamListener struct {
 func ListenStream(
 	self topology.Node, credentials *security.Credentials, limiter *connlimit.Limiter, sockets *poller.Poller,
 ) (net.Listener, error) {
-	listener, err := listenTCP(self.Addresses.Stream)
+	listener, err := resolve.Default.Listen(self.Addresses.Stream)
 	if err != nil {
 		return nil, fmt.Errorf("listen on stream_address: %w", err)
 	}

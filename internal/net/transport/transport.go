@@ -25,6 +25,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/poller"
+	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/periodic"
 )
@@ -94,7 +95,7 @@ type peer struct {
 
 // Listen accepts connections at the peer address of options.Self.
 func Listen(options Options) (*Transport, error) {
-	listener, err := listenTCP(options.Self.Addresses.Peer)
+	listener, err := resolve.Default.Listen(options.Self.Addresses.Peer)
 	if err != nil {
 		return nil, fmt.Errorf("listen on peer_address: %w", err)
 	}
@@ -114,6 +115,7 @@ func (t *Transport) GetAddress() string { return t.listener.Addr().String() }
 
 // SetPeer makes a process addressable, or updates its addresses.
 func (t *Transport) SetPeer(node topology.Node) {
+	resolve.Default.StartLookup(t.getPeerAddress(&node)) // The first dial may be part of a failover.
 	target := t.ensurePeer(node.ID)
 	previous := target.node.Swap(&node)
 	if previous != nil && t.getPeerAddress(previous) != t.getPeerAddress(&node) {
