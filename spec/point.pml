@@ -49,7 +49,7 @@ hidden byte i2_holds, i12_holds, i15_holds, is_available;
 #define IS_RETAINED(write) (SURVIVES(write) && write_epoch[write] < point)
 #define IS_COMPLETE(write, below, nodes) (write_epoch[write] >= below || (holders[write] & (nodes)) != 0)
 
-/* choose_point is failover.choosePoint. The survivors may not know how complete their logs are. */
+/* choose_point is proof.choosePoint. The survivors may not know how complete their logs are. */
 inline choose_point() {
   first_epoch = (consenting_nodes & survivors -> ASYNC_EPOCH : EARLIER_EPOCH);
   is_snapshot_complete = is_closure_known && snapshot_epoch != 0 &&

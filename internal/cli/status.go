@@ -14,8 +14,8 @@ import (
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/ops/retry"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/server/pbjson"
 )
 
@@ -117,12 +117,12 @@ func fillStatusTable(t *cmdutil.Table, current *twinkvv1.Status) {
 
 // addPromotionRows omits the summary of a no-data-loss verdict, which would read as a claim about the present.
 func addPromotionRows(t *cmdutil.Table, promotion *twinkvv1.PromotionStatus) {
-	verdict := promotion.Verdict
+	verdictText := promotion.Verdict
 	if promotion.Amended {
-		verdict = "AMENDED to " + verdict
+		verdictText = "AMENDED to " + verdictText
 	}
-	t.AddRow("Last promotion", fmt.Sprintf("%s: %s, basis: %s", cmdutil.FormatTimestamp(promotion.PromotedAt), verdict, promotion.Basis))
-	if promotion.Verdict == failover.VerdictPossibleDataLoss {
+	t.AddRow("Last promotion", fmt.Sprintf("%s: %s, basis: %s", cmdutil.FormatTimestamp(promotion.PromotedAt), verdictText, promotion.Basis))
+	if promotion.Verdict == verdict.PossibleDataLoss {
 		t.AddRow("", promotion.Summary)
 	}
 }

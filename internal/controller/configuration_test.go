@@ -11,7 +11,8 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -25,13 +26,13 @@ func restartWithNewFiles(processes []*sim.Process) {
 	}
 }
 
-func promoteWithoutLoss(t *testing.T, c *sim.Cluster, evidence failover.FenceOptions) {
+func promoteWithoutLoss(t *testing.T, c *sim.Cluster, evidence promotion.FenceOptions) {
 	coordinator := c.NewCoordinator(nil)
-	_, err := coordinator.FencePrimary(evidence)
+	_, err := promotion.FencePrimary(coordinator, evidence)
 	require.NoError(t, err)
-	report, err := coordinator.PromoteSecondary(failover.PromoteOptions{})
+	report, err := promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 	require.NoError(t, err)
-	require.Equal(t, failover.VerdictNoDataLoss, report.Verdict)
+	require.Equal(t, verdict.NoDataLoss, report.Verdict)
 	waitForStatus(t, c, west, "the new controllers", 20*time.Second, func(status *twinkvv1.Status) bool {
 		return status.ServingShardCount == status.ShardCount
 	})

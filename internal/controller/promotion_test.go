@@ -9,7 +9,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -77,7 +77,7 @@ func TestSiteLossDuringSwitchover(t *testing.T) {
 					}
 					report, lostWrites := c.Promote(evidence)
 					require.Empty(t, lostWrites)
-					require.Equal(t, failover.VerdictNoDataLoss, report.Verdict, "%v", report)
+					require.Equal(t, verdict.NoDataLoss, report.Verdict, "%v", report)
 					writeEveryShard(c)
 					c.Rejoin(lost)
 					c.StopClients()

@@ -12,7 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -82,7 +82,7 @@ func TestStatusAroundPromotion(t *testing.T) {
 		lost := listSecondaryNodes(c, 0)
 		survivor := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(west)), func(p *sim.Process) bool { return slices.Contains(lost, p) })[0]
 		evidence := c.DestroySite(east)
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
 		c.RunFor(3 * time.Second)
 		fenced := fetchStatus(t, c, survivor)
@@ -102,7 +102,7 @@ func TestStatusAroundPromotion(t *testing.T) {
 		t.Run("a lost majority has its own runbook", func(t *testing.T) {
 			require.True(t, strings.HasSuffix(status.Advice, "runbook-majority-loss.md."), status.Advice)
 		})
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{DryRun: true})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true})
 		require.NoError(t, err)
 		t.Run("a dry run dates the earlier verdict", func(t *testing.T) { require.Contains(t, report.Summary, "covers no failure after that time") })
 		t.Run("unavailable shards still lag", func(t *testing.T) { require.Equal(t, status.ShardCount, status.LaggingShardCount) })

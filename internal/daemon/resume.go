@@ -11,7 +11,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/daemon/loop"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/node"
@@ -101,8 +100,8 @@ func (p *Process) newResumer(ctx context.Context, machineLoop *loop.Loop, machin
 	return &reconcile.Resumer{
 		Sources:        sources,
 		ListAdmissions: func() ([]datadir.Admission, error) { return datadir.ListAdmissions(p.Self.DataDirectory) },
-		CallNode: func(request *failoverpb.Request) failover.Reply {
-			reply, err := loop.Await(ctx, machineLoop, func(done func(failover.Reply)) { machine.SubmitRecovery(request, done) })
+		CallNode: func(request *failoverpb.Request) failoverpb.Reply {
+			reply, err := loop.Await(ctx, machineLoop, func(done func(failoverpb.Reply)) { machine.SubmitRecovery(request, done) })
 			reply.Err = cmp.Or(err, reply.Err)
 			return reply
 		},

@@ -1,19 +1,21 @@
 package failover
 
-import "errors"
+import (
+	"errors"
+)
 
-// nodeError is the failure of one node in a step.
-type nodeError struct {
-	name  string
-	cause error
+// NodeError is the failure of one node in a step.
+type NodeError struct {
+	Name  string
+	Cause error
 }
 
-func (e nodeError) Error() string { return "node " + e.name + ": " + e.cause.Error() }
+func (e NodeError) Error() string { return "node " + e.Name + ": " + e.Cause.Error() }
 
-func (e nodeError) Unwrap() error { return e.cause }
+func (e NodeError) Unwrap() error { return e.Cause }
 
-// Is matches a nodeError of the same node whose cause e wraps.
-func (e nodeError) Is(target error) bool {
-	expected, isNodeError := target.(nodeError)
-	return isNodeError && expected.name == e.name && errors.Is(e.cause, expected.cause)
+// Is matches a NodeError of the same node whose cause e wraps.
+func (e NodeError) Is(target error) bool {
+	expected, isNodeError := target.(NodeError)
+	return isNodeError && expected.Name == e.Name && errors.Is(e.Cause, expected.Cause)
 }

@@ -30,14 +30,21 @@ func selectNewestSettings(candidates []storedSettings) topology.Settings {
 	return newest.settings
 }
 
-// selectClockMargin returns the largest margin that may be the current one. Settings without a version have no order, so
+// SelectClockMargin returns the largest margin that may be the current one. Settings without a version have no order, so
 // those that selectNewestSettings has passed over may be the newer ones.
-func (v *clusterView) selectClockMargin() time.Duration {
-	margin := v.settings.ClockMargin
+func (v *ClusterView) SelectClockMargin() time.Duration {
+	margin := v.Settings.ClockMargin
 	for _, candidate := range v.storedSettings {
 		if candidate.version == 0 && candidate.generation == v.Generation && candidate.topologyVersion == v.Version {
 			margin = max(margin, candidate.settings.ClockMargin)
 		}
 	}
 	return margin
+}
+
+// AreSettingsNewer reports whether settingsVersion exceeds that of every probed node in generation.
+func (v *ClusterView) AreSettingsNewer(generation base.Generation, settingsVersion uint64) bool {
+	return !slices.ContainsFunc(v.storedSettings, func(probed storedSettings) bool {
+		return probed.generation == generation && settingsVersion <= probed.version
+	})
 }

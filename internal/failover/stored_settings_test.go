@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -29,11 +28,11 @@ func TestNewestSettingsDoNotDependOnReplyOrder(t *testing.T) {
 
 // Only a node of cluster version 2, which reports no version, has received the higher margin.
 func TestEvidenceUsesLargestMarginOfUnorderedSettings(t *testing.T) {
-	view := &clusterView{Topology: &topology.Topology{Version: 7}, storedSettings: []storedSettings{
+	view := &ClusterView{Topology: &topology.Topology{Version: 7}, storedSettings: []storedSettings{
 		{settings: topology.Settings{ClockMargin: time.Second}, version: 5, topologyVersion: 7},
 		{settings: topology.Settings{ClockMargin: 2 * time.Second}, topologyVersion: 7},
 		{settings: topology.Settings{ClockMargin: 3 * time.Second}, version: 4, topologyVersion: 7},
 	}}
-	view.settings = selectNewestSettings(view.storedSettings)
-	require.Equal(t, 2*time.Second, view.collectEvidence(&twinkvv1.Fence{Generation: 1}, nil).clockMargin)
+	view.Settings = selectNewestSettings(view.storedSettings)
+	require.Equal(t, 2*time.Second, view.SelectClockMargin())
 }

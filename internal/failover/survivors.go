@@ -2,7 +2,10 @@ package failover
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -20,19 +23,19 @@ import (
 // The logs of all three kinds enter the plan. An old log is still a valid Raft log, and may be a shard's last one.
 
 // separateRolledBackNodes has each restarted node compare its disk with the witnesses of all nodes and of the
-// controllers that it hears. It moves the nodes that fail the comparison from states to rolledBack.
-func (c *Coordinator) separateRolledBackNodes(view *clusterView) {
+// controllers that it hears. It moves the nodes that fail the comparison from states to RolledBack.
+func (c *Coordinator) separateRolledBackNodes(view *ClusterView) {
 	c.compareWithWitnesses(view, uint32(view.Generation))
 	c.compareWithWitnesses(view, uint32(view.Generation-1))
 }
 
 // compareWithWitnesses checks the nodes of generation. Witnesses of an earlier one do not apply to them, because the
 // promotion has adopted each disk as it was.
-func (c *Coordinator) compareWithWitnesses(view *clusterView, generation uint32) {
+func (c *Coordinator) compareWithWitnesses(view *ClusterView, generation uint32) {
 	var restarted []topology.Node
 	request := &failoverpb.Request{}
-	for _, node := range view.listNodes() {
-		state := view.states[node.ID]
+	for _, node := range view.ListNodes() {
+		state := view.States[node.ID]
 		if state == nil || state.Generation < generation {
 			continue
 		}
@@ -47,29 +50,29 @@ func (c *Coordinator) compareWithWitnesses(view *clusterView, generation uint32)
 	for i, reply := range c.Caller.CallNodes(restarted, request, cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
 		id := restarted[i].ID
 		if reply.Response.GetRolledBack() {
-			view.rolledBack[id] = view.states[id]
+			view.RolledBack[id] = view.States[id]
 		}
 		if reply.Err != nil || reply.Response.RolledBack {
-			delete(view.states, id)
+			delete(view.States, id)
 		}
 	}
 }
 
-// findState returns the state of a node that answered the probe with any disk, or nil.
-func (v *clusterView) findState(id base.NodeID) *failoverpb.NodeState {
-	return cmp.Or(v.states[id], v.rolledBack[id])
+// FindState returns the state of a node that answered the probe with any disk, or nil.
+func (v *ClusterView) FindState(id base.NodeID) *failoverpb.NodeState {
+	return cmp.Or(v.States[id], v.RolledBack[id])
 }
 
-// listSurvivors returns the nodes that take part in a fence or a promotion of the secondary site.
-func (v *clusterView) listSurvivors() []nodeResponse {
-	return v.listSiteSurvivors(v.getSecondarySite())
+// ListSurvivors returns the nodes that take part in a fence or a promotion of the secondary site.
+func (v *ClusterView) ListSurvivors() []NodeResponse {
+	return v.ListSiteSurvivors(v.GetSecondarySite())
 }
 
-// listSiteSurvivors is listIntact with the rolled-back nodes.
-func (v *clusterView) listSiteSurvivors(site base.SiteID) []nodeResponse {
-	survivors := v.listIntact(site)
-	for _, node := range v.listNodes() {
-		found := nodeResponse{Node: node, State: v.rolledBack[node.ID]}
+// ListSiteSurvivors is ListIntact with the rolled-back nodes.
+func (v *ClusterView) ListSiteSurvivors(site base.SiteID) []NodeResponse {
+	survivors := v.ListIntact(site)
+	for _, node := range v.ListNodes() {
+		found := NodeResponse{Node: node, State: v.RolledBack[node.ID]}
 		if node.Site == site && v.hasNewestStore(found) {
 			survivors = append(survivors, found)
 		}
@@ -78,18 +81,18 @@ func (v *clusterView) listSiteSurvivors(site base.SiteID) []nodeResponse {
 }
 
 // hasNewestStore reports whether node answered in the newest generation, from a store that was not replaced.
-func (v *clusterView) hasNewestStore(node nodeResponse) bool {
-	return node.State.GetGeneration() == uint32(v.Generation) && node.getStore().GetStoreSerial() >= node.StoreSerial
+func (v *ClusterView) hasNewestStore(node NodeResponse) bool {
+	return node.State.GetGeneration() == uint32(v.Generation) && node.GetStore().GetStoreSerial() >= node.StoreSerial
 }
 
-func (v *clusterView) isRolledBack(node nodeResponse) bool { return v.rolledBack[node.ID] != nil }
+func (v *ClusterView) IsRolledBack(node NodeResponse) bool { return v.RolledBack[node.ID] != nil }
 
-func (v *clusterView) isDiskCurrent(node nodeResponse) bool {
-	return !v.isRolledBack(node) && (node.State.DiskCurrent || v.areDisksAttested)
+func (v *ClusterView) IsDiskCurrent(node NodeResponse) bool {
+	return !v.IsRolledBack(node) && (node.State.DiskCurrent || v.AreDisksAttested)
 }
 
-// findNewestSet returns the secondary node set with the highest version that nodes know, or nil.
-func findNewestSet(nodes []nodeResponse) *controlpb.NodeSet {
+// FindNewestSet returns the secondary node set with the highest version that nodes know, or nil.
+func FindNewestSet(nodes []NodeResponse) *controlpb.NodeSet {
 	var set *controlpb.NodeSet
 	for _, node := range nodes {
 		if node.State.SiteSet.GetVersion() > set.GetVersion() {
@@ -99,42 +102,31 @@ func findNewestSet(nodes []nodeResponse) *controlpb.NodeSet {
 	return set
 }
 
-func countMembers(set *controlpb.NodeSet, nodes []nodeResponse) (count int) {
+func CountMembers(set *controlpb.NodeSet, nodes []NodeResponse) (count int) {
 	for _, id := range set.GetNodes() {
-		if containsNode(nodes, base.NodeID(id)) {
+		if ContainsNode(nodes, base.NodeID(id)) {
 			count++
 		}
 	}
 	return count
 }
 
-// hasQuorum reports whether present may decide a step. A rolled-back node may have forgotten a plan that it
+// HasQuorum reports whether present may decide a step. A rolled-back node may have forgotten a plan that it
 // accepted, so it counts only if the whole set answers: no absent node can then be executing another plan.
-func (v *clusterView) hasQuorum(present []nodeResponse) (intactCount int, hasQuorum bool) {
-	set := findNewestSet(present)
+func (v *ClusterView) HasQuorum(present []NodeResponse) (intactCount int, hasQuorum bool) {
+	set := FindNewestSet(present)
 	size := len(set.GetNodes())
-	intactCount = countMembers(set, slices.DeleteFunc(slices.Clone(present), v.isRolledBack))
-	return intactCount, 2*intactCount > size || size > 0 && countMembers(set, present) == size
+	intactCount = CountMembers(set, slices.DeleteFunc(slices.Clone(present), v.IsRolledBack))
+	return intactCount, 2*intactCount > size || size > 0 && CountMembers(set, present) == size
 }
 
-// markErasedReplicas clears DiskCurrent of each survivor that may have lost a replica to a rollback: the best log lists it as a
-// member, and it cannot account for that replica. The node's own verification covers only the shards that were in its layouts
-// when it started.
-func markErasedReplicas(survivors []nodeResponse, logsByShard [][]ReplicaLog) {
-	for shard, logs := range logsByShard {
-		if len(logs) == 0 {
-			continue
-		}
-		for _, member := range logs[0].listMembers() {
-			store := member.ID.GetStore()
-			if member.LogOnly || member.Suspended || slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID.GetStore() == store }) {
-				continue
-			}
-			for _, node := range survivors {
-				if node.getStore() == store && node.Unerased != nil && node.Unerased.Serials[uint32(shard)] < member.ID.GetSerial() {
-					node.State.DiskCurrent = false
-				}
-			}
-		}
+// CheckMajority fails unless present are a majority of the newest secondary node set that they know.
+func (v *ClusterView) CheckMajority(present []NodeResponse, cause error) error {
+	count, hasQuorum := v.HasQuorum(present)
+	if hasQuorum {
+		return nil
 	}
+	site := v.GetSecondarySite()
+	return errors.Join(fmt.Errorf("%w: %d nodes of site %s answered with an intact disk in generation %d; missing: %s",
+		ErrNoMajority, count, v.SiteNames[site], v.Generation, strings.Join(v.ListMissing(site, present), ", ")), cause)
 }

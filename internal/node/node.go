@@ -12,7 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/participant"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/storage/datadir"
@@ -64,7 +64,7 @@ type Node struct {
 	peers        *peerTable
 	checkpointer checkpointer
 	agent        *agent.Agent
-	recovery     *failover.Participant
+	recovery     *participant.Participant
 	alarms       alarm.Set
 
 	// now is the clock reading for the current input, and lastTick that of the last runTick.

@@ -8,14 +8,15 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/participant"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/protocol/drift"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
-// recoveryHost implements failover.Host. The node has the fence and the generation, and the partition the replicas.
+// recoveryHost implements participant.Host. The node has the fence and the generation, and the partition the replicas.
 type recoveryHost struct {
 	node      *Node
 	log       *partition.Log
@@ -27,7 +28,7 @@ type recoveryHost struct {
 // which may not have heard of it before the restart.
 func (n *Node) openRecovery() (err error) {
 	host := &recoveryHost{node: n, log: n.log, partition: n.partition, peers: n.peers}
-	n.recovery, err = failover.NewParticipant(host)
+	n.recovery, err = participant.New(host)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRebuildRequired, err)
 	}
@@ -39,7 +40,7 @@ func (n *Node) openRecovery() (err error) {
 }
 
 // SubmitRecovery starts one step of a forced recovery. It needs neither admission nor a controller.
-func (n *Node) SubmitRecovery(request *failoverpb.Request, done func(failover.Reply)) {
+func (n *Node) SubmitRecovery(request *failoverpb.Request, done func(failoverpb.Reply)) {
 	n.readClock()
 	if request.GetForwardRecord() != nil {
 		n.recovery.ForwardRecord(request, n.agent, done)
@@ -119,7 +120,7 @@ func (h *recoveryHost) DescribeUnerasedReplicas() *failoverpb.UnerasedReplicas {
 	return h.partition.DescribeUnerasedReplicas()
 }
 
-func (h *recoveryHost) ListLogs() []failover.ReplicaLog { return h.partition.ListLogs() }
+func (h *recoveryHost) ListLogs() []lineage.ReplicaLog { return h.partition.ListLogs() }
 
 func (h *recoveryHost) ReadLogStarts(done func([]*failoverpb.LogStart)) {
 	h.partition.ReadLogStarts(done)
@@ -141,19 +142,19 @@ func (h *recoveryHost) ReapplyCommands(commands []*failoverpb.ShardCommand, done
 	h.partition.ReapplyCommands(commands, done)
 }
 
-func (h *recoveryHost) ForceShards(choices []*failover.Choice, done func(error)) {
+func (h *recoveryHost) ForceShards(choices []*lineage.Choice, done func(error)) {
 	h.partition.ForceShards(choices, done)
 }
 
-func (h *recoveryHost) ProvideSecondVoters(voters []failover.SecondVoter, done func([]failover.ReplicaLog)) {
+func (h *recoveryHost) ProvideSecondVoters(voters []lineage.SecondVoter, done func([]lineage.ReplicaLog)) {
 	h.partition.ProvideSecondVoters(voters, done)
 }
 
-func (h *recoveryHost) BeginImport(shard failover.ImportedShard) failover.ShardInstaller {
+func (h *recoveryHost) BeginImport(shard lineage.ImportedShard) participant.ShardInstaller {
 	return h.partition.BeginImport(shard)
 }
 
-func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*failover.Choice, done func(error)) {
+func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*lineage.Choice, done func(error)) {
 	n := h.node
 	if err := h.partition.ApplyPromotion(choices, promotion.Topology); err != nil {
 		done(err)

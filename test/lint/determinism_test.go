@@ -17,6 +17,7 @@ import (
 // machineDirectories hold the code that the simulation must replay identically from a seed.
 var machineDirectories = []string{
 	"internal/core", "internal/protocol", "internal/arbiter", "internal/controller", "internal/failover", "internal/node",
+	"internal/recovery",
 }
 
 // descriptorLimitPackage reads a limit of the process for the storage engine and the listeners. No machine may use it.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -174,7 +174,7 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, survivors []*Process) (
 	return facts
 }
 
-// CheckUnprovenOrder adds to CheckRefusal that failover.ErrUnprovenOrder needs two commands after the complete snapshot: one in a
+// CheckUnprovenOrder adds to CheckRefusal that proof.ErrUnprovenOrder needs two commands after the complete snapshot: one in a
 // shard without a proof, and one that may have been acknowledged in sync. They can be the same.
 func (c *Cluster) CheckUnprovenOrder(site base.SiteID, startedAt time.Duration) {
 	survivors := c.listSurvivors(site, startedAt)
@@ -215,11 +215,11 @@ func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err er
 		err    error
 		isTrue bool
 	}{
-		{"no proof of the order", failover.ErrUnprovenOrder, lacksSnapshot && !facts.hasOrderProof},
-		{"a missing disk", failover.ErrMissingSyncWrite, lacksSnapshot && facts.hasUnknownDisk && mayLackSyncWrite},
-		{"below the floor", failover.ErrBelowFloor, mayLagFloor && floorEpoch > max(asyncEpoch, completeEpoch)},
-		{"an unknown floor", failover.ErrBelowFloor, facts.hasUnknownMajority},
-		{"no data or history", failover.ErrIncompleteShard, isIncomplete},
+		{"no proof of the order", proof.ErrUnprovenOrder, lacksSnapshot && !facts.hasOrderProof},
+		{"a missing disk", proof.ErrMissingSyncWrite, lacksSnapshot && facts.hasUnknownDisk && mayLackSyncWrite},
+		{"below the floor", proof.ErrBelowFloor, mayLagFloor && floorEpoch > max(asyncEpoch, completeEpoch)},
+		{"an unknown floor", proof.ErrBelowFloor, facts.hasUnknownMajority},
+		{"no data or history", proof.ErrIncompleteShard, isIncomplete},
 	} {
 		if errors.Is(err, cause.err) && cause.isTrue {
 			c.Counts["consistent promotion refused: "+cause.name]++

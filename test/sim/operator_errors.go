@@ -10,7 +10,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // RunRandomOperatorErrors gives commands at the worst moments. Each must be refused or do no harm (I11), and
@@ -81,8 +82,8 @@ func (c *Cluster) promoteDuringSwitchover() {
 	c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == 1 })
 	c.RunUntil(c.DrawDuration(0, time.Second), func() bool { return c.GetLayout(0)[topology.SlotLeader].Spec.Site == 1 })
 	lostSite := base.SiteID(c.Random.IntN(base.SiteCount))
-	if verdict := c.RecoverFromSiteLoss(lostSite, c.DestroySite(lostSite)); verdict != failover.VerdictNoDataLoss {
-		c.Failf("P7: a site was lost in sync during a switchover, but the promotion has verdict=%s", verdict)
+	if verdictText := c.RecoverFromSiteLoss(lostSite, c.DestroySite(lostSite)); verdictText != verdict.NoDataLoss {
+		c.Failf("P7: a site was lost in sync during a switchover, but the promotion has verdict=%s", verdictText)
 	}
 }
 
@@ -98,7 +99,7 @@ func (c *Cluster) promoteWithoutNodes() {
 
 // promoteWithFalseEvidence gives the time of a link cut as the stop time.
 func (c *Cluster) promoteWithFalseEvidence() {
-	evidence := failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+	evidence := promotion.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 	heal := c.DropCrossSiteFrames()
 	c.RunFor(c.DrawDuration(time.Second, 10*time.Second))
 	c.DestroySite(0)
@@ -114,7 +115,7 @@ func (c *Cluster) DropCrossSiteFrames() (heal func()) {
 
 // RecoverFromSiteLoss follows the runbook, except that it tries to rejoin before the export. It returns the verdict
 // without amendments.
-func (c *Cluster) RecoverFromSiteLoss(lostSite base.SiteID, evidence failover.FenceOptions) (verdict string) {
+func (c *Cluster) RecoverFromSiteLoss(lostSite base.SiteID, evidence promotion.FenceOptions) (verdict string) {
 	c.RunFor(c.DrawDuration(100*time.Millisecond, 8*time.Second))
 	report := c.PromoteAfterRefusal(lostSite.GetOther(), evidence)
 	verdict = report.Verdict
@@ -157,13 +158,13 @@ func (p *Process) holdsVersion(shard base.ShardID, version base.Version) bool {
 
 // PromoteAfterRefusal promotes site. It requires that fence and promote ask for a confirmation exactly if the site
 // lacks a shard.
-func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence failover.FenceOptions) (report *twinkvv1.PromotionReport) {
+func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.FenceOptions) (report *twinkvv1.PromotionReport) {
 	runCommand := func(name string, run func(confirmation string) error) {
 		uncoveredCount, outdatedCount, err := c.CountUncoveredShards(site), c.CountOutdatedShards(site), run("")
 		c.countOutcome(name, err)
-		isRefused := errors.Is(err, failover.ErrShardsUncovered)
+		isRefused := errors.Is(err, promotion.ErrShardsUncovered)
 		// A snapshot that has arrived may be installed during the command.
-		isOutdated := errors.Is(err, failover.ErrReplicasOutdated)
+		isOutdated := errors.Is(err, promotion.ErrReplicasOutdated)
 		if isOutdated && outdatedCount == 0 || err == nil && min(outdatedCount, c.CountOutdatedShards(site)) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have only replaced replicas", name, err, outdatedCount)
 		}
@@ -179,11 +180,11 @@ func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence failover.FenceO
 	}
 	runCommand("fence", func(confirmation string) error {
 		evidence.ConfirmDataLoss = confirmation
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		return err
 	})
 	runCommand("promote", func(confirmation string) (err error) {
-		report, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: confirmation})
+		report, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{ConfirmDataLoss: confirmation})
 		return err
 	})
 	if report.PromotedSite != SiteNames[site] {

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 )
 
 var (
@@ -30,16 +31,16 @@ type RecoveryCaller struct {
 }
 
 // CallNodes implements failover.Caller.
-func (r *RecoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failover.Reply {
-	c, replies := r.Cluster, slices.Repeat([]failover.Reply{{Err: ErrNoReply}}, len(nodes))
+func (r *RecoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failoverpb.Reply {
+	c, replies := r.Cluster, slices.Repeat([]failoverpb.Reply{{Err: ErrNoReply}}, len(nodes))
 	if r.IsKilled || r.BeforeStep != nil && r.BeforeStep(request) {
 		for _, node := range nodes {
 			if !r.IsKilled && c.DrawChance(0.5) {
-				r.sendRequest(node.ID, request, DrawItem(c, []time.Duration{time.Millisecond, 300 * time.Millisecond}), func(failover.Reply) {})
+				r.sendRequest(node.ID, request, DrawItem(c, []time.Duration{time.Millisecond, 300 * time.Millisecond}), func(failoverpb.Reply) {})
 			}
 		}
 		r.IsKilled = true
-		return slices.Repeat([]failover.Reply{{Err: ErrCommandKilled}}, len(nodes))
+		return slices.Repeat([]failoverpb.Reply{{Err: ErrCommandKilled}}, len(nodes))
 	}
 	isAnswered := make([]bool, len(nodes))
 	for i, node := range nodes {
@@ -47,8 +48,8 @@ func (r *RecoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Re
 			isAnswered[i] = true // The connection is refused.
 			continue
 		}
-		r.sendRequest(node.ID, request, time.Millisecond, func(reply failover.Reply) {
-			replies[i], isAnswered[i] = failover.Reply{Response: proto.CloneOf(reply.Response), Err: reply.Err}, true
+		r.sendRequest(node.ID, request, time.Millisecond, func(reply failoverpb.Reply) {
+			replies[i], isAnswered[i] = failoverpb.Reply{Response: proto.CloneOf(reply.Response), Err: reply.Err}, true
 		})
 	}
 	c.RunUntil(timeout, func() bool {
@@ -62,7 +63,7 @@ func (r *RecoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Re
 	return slices.Clone(replies)
 }
 
-func (r *RecoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request, maxDelay time.Duration, done func(failover.Reply)) {
+func (r *RecoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request, maxDelay time.Duration, done func(failoverpb.Reply)) {
 	p, request := r.Cluster.GetProcess(to), proto.CloneOf(request)
 	r.Cluster.Schedule(r.Cluster.DrawDuration(0, maxDelay), func() {
 		p.Call(func() {
@@ -118,11 +119,11 @@ func (p *Process) HoldDown() {
 }
 
 // DestroySite cuts the power of a site until RestoreSite, and returns that time as fencing evidence.
-func (c *Cluster) DestroySite(site base.SiteID) failover.FenceOptions {
+func (c *Cluster) DestroySite(site base.SiteID) promotion.FenceOptions {
 	for _, p := range c.GetSite(site) {
 		p.HoldDown()
 	}
-	return failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+	return promotion.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 }
 
 // RestoreSite starts every process of a site.
@@ -134,9 +135,9 @@ func (c *Cluster) RestoreSite(site base.SiteID) {
 }
 
 // MakeClientEvidence returns the highest state ID that any client has received as fencing evidence.
-func (c *Cluster) MakeClientEvidence() failover.FenceOptions {
+func (c *Cluster) MakeClientEvidence() promotion.FenceOptions {
 	c.RunFor(5 * time.Millisecond) // Responses are still on their way.
-	evidence := failover.FenceOptions{ClusterName: ClusterName, HighestAckedStateID: base.InitialStateID}
+	evidence := promotion.FenceOptions{ClusterName: ClusterName, HighestAckedStateID: base.InitialStateID}
 	for _, operation := range c.Operations {
 		if operation.Response != nil {
 			evidence.HighestAckedStateID = max(evidence.HighestAckedStateID, operation.Response.StateID)
@@ -146,12 +147,12 @@ func (c *Cluster) MakeClientEvidence() failover.FenceOptions {
 }
 
 // Promote fences and promotes without faults, and then runs CheckPromotion.
-func (c *Cluster) Promote(evidence failover.FenceOptions) (*twinkvv1.PromotionReport, []LostWrite) {
+func (c *Cluster) Promote(evidence promotion.FenceOptions) (*twinkvv1.PromotionReport, []LostWrite) {
 	coordinator := c.NewCoordinator(nil)
-	if _, err := coordinator.FencePrimary(evidence); err != nil {
+	if _, err := promotion.FencePrimary(coordinator, evidence); err != nil {
 		c.Failf("fence: %v", err)
 	}
-	report, err := coordinator.PromoteSecondary(failover.PromoteOptions{})
+	report, err := promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 	if err != nil {
 		c.Failf("promote: %v", err)
 	}

@@ -7,8 +7,9 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // ReportState gives a client's report to each running storage node of site, and waits until they have stored it.
@@ -26,7 +27,7 @@ func (c *Cluster) ReportState(site base.SiteID, generation base.Generation, id b
 
 // operatorInput is what the operator of a random promotion enters, and on which machine.
 type operatorInput struct {
-	fence failover.FenceOptions
+	fence promotion.FenceOptions
 	// mayBeFalse is set if the evidence was made earlier or lower than the truth.
 	mayBeFalse bool
 	// clockOffset is the error of that machine's wall clock.
@@ -35,7 +36,7 @@ type operatorInput struct {
 
 // drawOperatorInput returns none, one or both kinds of evidence about a site that stopped at stoppedAt.
 func (c *Cluster) drawOperatorInput(stoppedAt time.Time, highestAcked base.StateID, survivors []*Process) operatorInput {
-	input := operatorInput{fence: failover.FenceOptions{ClusterName: ClusterName}, mayBeFalse: c.DrawChance(0.3)}
+	input := operatorInput{fence: promotion.FenceOptions{ClusterName: ClusterName}, mayBeFalse: c.DrawChance(0.3)}
 	if c.DrawChance(0.5) {
 		input.clockOffset = DrawItem(c, survivors).WallOffset
 	}
@@ -88,7 +89,7 @@ func (c *Cluster) amendByClients(report *twinkvv1.PromotionReport, highestAcked 
 	if uint64(highestAcked) <= report.HighestAckedStateId {
 		return report
 	}
-	mayBeWrong = mayBeWrong && report.Basis == failover.BasisAttested
+	mayBeWrong = mayBeWrong && report.Basis == verdict.BasisAttested
 	if !mayBeWrong && !isAssumptionFalse {
 		c.Failf("I8: a client received stateID=%d, which the report rules out: %v", highestAcked, report)
 	}
@@ -116,7 +117,7 @@ func (c *Cluster) amendByFencedDisks(
 	if uint64(summary.HighestStateID) <= report.HighestFencedSiteStateId {
 		return report
 	}
-	if !mayBeFalse || report.Basis != failover.BasisAttested {
+	if !mayBeFalse || report.Basis != verdict.BasisAttested {
 		c.Failf("I8: the fenced site activated stateID=%d, which the report rules out: %v", summary.HighestStateID, report)
 	}
 	if _, err := reconcile.RecordExport(c.NewCoordinator(nil), c.ReadPlan(), &summary); err != nil {

@@ -14,6 +14,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -56,8 +60,8 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		startedAt := c.now
 		if isFenced && c.DrawChance(0.8) {
 			options.ConfirmDataLoss = evidence.ConfirmDataLoss
-			report, err = newCoordinator().PromoteSecondary(options)
-		} else if _, err = newCoordinator().FencePrimary(evidence); err == nil {
+			report, err = promotion.PromoteSecondary(newCoordinator(), options)
+		} else if _, err = promotion.FencePrimary(newCoordinator(), evidence); err == nil {
 			isFenced = true
 		}
 		c.Logf("RECOVERY report={%v} error=%v", report, err)
@@ -67,20 +71,20 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 				c.Failf("I14: a consistent promotion succeeded with {%v}", report)
 			}
 			reports = append(reports, report)
-		case errors.Is(err, failover.ErrEvidenceRefused):
+		case errors.Is(err, proof.ErrEvidenceRefused):
 			c.Counts["evidence refused"]++
-			evidence, isFenced = failover.FenceOptions{ClusterName: ClusterName}, false
-		case errors.Is(err, failover.ErrInconsistentPlan) && mayBeAmended:
+			evidence, isFenced = promotion.FenceOptions{ClusterName: ClusterName}, false
+		case errors.Is(err, proof.ErrInconsistentPlan) && mayBeAmended:
 			options.CreateExport, requiresAmendment = nil, true
-		case errors.Is(err, failover.ErrInconsistent):
+		case errors.Is(err, proof.ErrInconsistent):
 			c.CheckRefusal(site, startedAt, err)
 			options.CreateExport = nil
-		case attemptCount > 20 && errors.Is(err, failover.ErrRemovalIncomplete) && c.hasUnreadableRemoval(site):
+		case attemptCount > 20 && errors.Is(err, promotion.ErrRemovalIncomplete) && c.hasUnreadableRemoval(site):
 			if c.RepairSite(site) {
 				c.Counts["salvage of a large shard"]++
 				options.CreateExport = nil
 			}
-		case errors.Is(err, failover.ErrShardsUncovered):
+		case errors.Is(err, promotion.ErrShardsUncovered):
 			evidence.ConfirmDataLoss = ClusterName
 		case attemptCount > 60 && (errors.Is(err, failover.ErrNoMajority) || errors.Is(err, failover.ErrUnreachable)) &&
 			!c.hasIntactMajority(site):
@@ -118,8 +122,8 @@ func (c *Cluster) hasUnreadableRemoval(site base.SiteID) bool {
 	if err != nil {
 		return false
 	}
-	choices, _ := failover.DecodeChoices(plan.Choices, plan.GetShardCount()) // The promotion has decoded them.
-	return slices.ContainsFunc(choices, func(choice *failover.Choice) bool {
+	choices, _ := failoverpb.DecodeChoices(plan.Choices, plan.GetShardCount()) // The promotion has decoded them.
+	return slices.ContainsFunc(choices, func(choice *lineage.Choice) bool {
 		if choice == nil || !choice.Undo.IsHeld || !c.mayLackHistory(site, choice.Log.Shard) {
 			return false
 		}
@@ -147,7 +151,7 @@ func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
 		addAmendedIDs := func(ids []uint64) []uint64 {
 			return slices.Compact(slices.Sorted(slices.Values(slices.Concat(ids, amendedIDs))))
 		}
-		expected.Verdict = failover.VerdictPossibleDataLoss
+		expected.Verdict = verdict.PossibleDataLoss
 		expected.PossiblyMissingStateIds = addAmendedIDs(earlier.PossiblyMissingStateIds)
 		if earlier.Snapshot == "" && earlier.ConsistentBeforeStateId == 0 { // Only a consistency that followed from the verdict ends with it.
 			expected.Consistent, expected.Consistency = false, later.Consistency
@@ -207,7 +211,7 @@ func RunRandomPromotion(c *Cluster) {
 
 // runDisaster runs one cycle from faults to rejoin. It returns false if too much was destroyed for that.
 func (c *Cluster) runDisaster() bool {
-	var evidence failover.FenceOptions
+	var evidence promotion.FenceOptions
 	var primary base.SiteID
 	duration := c.DrawDuration(2*time.Second, 30*time.Second)
 	secondary := c.findPrimarySite().GetOther()

@@ -14,9 +14,10 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -78,8 +79,8 @@ func (c *Cluster) WaitForLeaders(failureCount int) bool {
 	return failureCount < 100
 }
 
-func (c *Cluster) NewReapplier(plan *failoverpb.Plan) *failover.Reapplier {
-	reapplier, err := c.NewCoordinator(nil).NewReapplier(plan.Report.Generation, c.WaitForLeaders)
+func (c *Cluster) NewReapplier(plan *failoverpb.Plan) *reapplier.Reapplier {
+	reapplier, err := reapplier.New(c.NewCoordinator(nil), plan.Report.Generation, c.WaitForLeaders)
 	if err != nil {
 		c.Failf("probe the promoted site: %v", err)
 	}
@@ -121,7 +122,7 @@ func (p *Process) NewResumer(beforeStep func(*failoverpb.Request) bool) *reconci
 	return &reconcile.Resumer{
 		Sources:        p.ListQuarantinedSources(),
 		ListAdmissions: func() ([]datadir.Admission, error) { return p.Admissions, nil },
-		CallNode: func(request *failoverpb.Request) failover.Reply {
+		CallNode: func(request *failoverpb.Request) failoverpb.Reply {
 			return caller.CallNodes([]topology.Node{p.Spec}, request, time.Minute)[0]
 		},
 		SubmitOffer: func(offer *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
@@ -147,8 +148,8 @@ func (c *Cluster) RunResumers(duration time.Duration, beforeStep func(*failoverp
 }
 
 // MakeRecoverOptions returns the options of `dr recover` with the given dead nodes.
-func (c *Cluster) MakeRecoverOptions(deadNodes ...string) failover.RecoverOptions {
-	return failover.RecoverOptions{
+func (c *Cluster) MakeRecoverOptions(deadNodes ...string) shardrecovery.RecoverOptions {
+	return shardrecovery.RecoverOptions{
 		ClusterName: ClusterName, DeadNodes: deadNodes,
 		RetireNodes: func(request *twinkvv1.RetireNodesRequest) error { return c.TryAdmin(request) },
 		PlaceShards: func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
@@ -160,8 +161,8 @@ func (c *Cluster) MakeRecoverOptions(deadNodes ...string) failover.RecoverOption
 }
 
 // MakeImportOptions returns the options of `dr import` for every former store. The stopped nodes are named as dead.
-func (c *Cluster) MakeImportOptions() failover.ImportOptions {
-	options := failover.ImportOptions{
+func (c *Cluster) MakeImportOptions() shardrecovery.ImportOptions {
+	options := shardrecovery.ImportOptions{
 		RecoverOptions: c.MakeRecoverOptions(),
 		SurveyReplica: func(node *topology.Node, shard base.ShardID) (*kv.SalvageSource, error) {
 			return salvage.SurveySource(SalvageNode{c.GetProcess(node.ID)}, shard)
@@ -203,12 +204,12 @@ func (c *Cluster) restoreShards(site base.SiteID) *twinkvv1.PromotionReport {
 	}
 	c.PollUntil("the import of every shard", 2*time.Minute, func() bool {
 		c.RunFor(time.Second)
-		report, err := c.NewCoordinator(injectFault).ImportShards(c.MakeImportOptions())
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(injectFault), c.MakeImportOptions())
 		c.Logf("IMPORT report={%v} error=%v", report, err)
-		if unconfirmed, found := errors.AsType[*failover.UnconfirmedLossError](err); found {
+		if unconfirmed, found := errors.AsType[*shardrecovery.UnconfirmedLossError](err); found {
 			report, err = c.ConfirmImportLoss(unconfirmed)
 		}
-		if errors.Is(err, failover.ErrCopiesIncomplete) || report.GetUnavailableShardCount() > 0 {
+		if errors.Is(err, shardrecovery.ErrCopiesIncomplete) || report.GetUnavailableShardCount() > 0 {
 			c.Failf("I11: the intact disks of the old primary site do not restore every shard: {%v} %v", report, err)
 		}
 		c.Counts["imported shard"] += len(report.GetShards())
@@ -220,7 +221,7 @@ func (c *Cluster) restoreShards(site base.SiteID) *twinkvv1.PromotionReport {
 }
 
 // ConfirmImportLoss repeats an import with the token of unconfirmed.
-func (c *Cluster) ConfirmImportLoss(unconfirmed *failover.UnconfirmedLossError) (*twinkvv1.ShardRecoveryReport, error) {
+func (c *Cluster) ConfirmImportLoss(unconfirmed *shardrecovery.UnconfirmedLossError) (*twinkvv1.ShardRecoveryReport, error) {
 	shards := slices.Sorted(maps.Keys(unconfirmed.Losses))
 	for _, shard := range shards {
 		if !c.hasDamagedRecord(shard) {
@@ -235,7 +236,7 @@ func (c *Cluster) ConfirmImportLoss(unconfirmed *failover.UnconfirmedLossError) 
 	}
 	options := c.MakeImportOptions()
 	options.ConfirmLoss = unconfirmed.Token
-	return c.NewCoordinator(nil).ImportShards(options)
+	return shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 }
 
 // CountUncoveredShards counts the shards of which no running node of site holds any state.

@@ -7,8 +7,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -19,9 +19,9 @@ const removalStepSize = 512
 type RemovalRecorder map[string][]reconcile.Transaction
 
 // MakePartOptions returns options that defer the export if a shard's removed writes exceed pageSize.
-func (c *Cluster) MakePartOptions(recorder RemovalRecorder, pageSize int) failover.PromoteOptions {
+func (c *Cluster) MakePartOptions(recorder RemovalRecorder, pageSize int) promotion.PromoteOptions {
 	c.removalExports = recorder
-	return failover.PromoteOptions{Exports: recorder, RemovalPageSize: pageSize, WaitForRetry: c.waitForRemoval}
+	return promotion.PromoteOptions{Exports: recorder, RemovalPageSize: pageSize, WaitForRetry: c.waitForRemoval}
 }
 
 func (c *Cluster) waitForRemoval(failureCount int) bool {
@@ -29,37 +29,38 @@ func (c *Cluster) waitForRemoval(failureCount int) bool {
 	return failureCount < 20
 }
 
-func (r RemovalRecorder) CreateExport(name string, _ *topology.Topology) (failover.RemovalExport, error) {
+func (r RemovalRecorder) CreateExport(name string, _ *topology.Topology) (promotion.RemovalExport, error) {
 	return &recordedExport{recorder: r, path: name}, nil
 }
 
 // ExportRemovedWrites is `dr reconcile removed`.
-func (c *Cluster) ExportRemovedWrites(generation base.Generation) ([]reconcile.Transaction, *failover.RemovedWritesSummary, error) {
+func (c *Cluster) ExportRemovedWrites(generation base.Generation) ([]reconcile.Transaction, *promotion.RemovedWritesSummary, error) {
 	recorder := RemovalRecorder{}
-	summary, err := c.NewCoordinator(nil).ExportRemovedWrites(failover.RemovedWritesOptions{
+	summary, err := promotion.ExportRemovedWrites(c.NewCoordinator(nil), promotion.RemovedWritesOptions{
 		Generation: generation, WaitForRetry: c.waitForRemoval,
-		CreateExport: func(base.ClusterID, base.Generation) (failover.RemovalExport, error) {
+		CreateExport: func(base.ClusterID, base.Generation) (promotion.RemovalExport, error) {
 			return recorder.CreateExport("copy", nil)
 		},
 	})
+
 	if summary == nil {
 		return nil, nil, err
 	}
 	return recorder[summary.ExportPath], summary, err
 }
 
-// HasExport implements failover.ExportLocation.
+// HasExport implements promotion.ExportLocation.
 func (r RemovalRecorder) HasExport(plan *failoverpb.Plan) bool {
 	_, exists := r[plan.Report.Removal.ExportPath]
 	return exists
 }
 
-// RecreateExport implements failover.ExportLocation.
-func (r RemovalRecorder) RecreateExport(plan *failoverpb.Plan) (failover.RemovalExport, error) {
+// RecreateExport implements promotion.ExportLocation.
+func (r RemovalRecorder) RecreateExport(plan *failoverpb.Plan) (promotion.RemovalExport, error) {
 	return r.CreateExport(plan.Report.Removal.ExportPath, nil)
 }
 
-// recordedExport implements failover.RemovalExport.
+// recordedExport implements promotion.RemovalExport.
 type recordedExport struct {
 	recorder     RemovalRecorder
 	path         string

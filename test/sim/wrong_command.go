@@ -8,8 +8,9 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 )
 
 // runWrongCommand runs a destructive command during whatever other faults are active. It confirms no loss of data
@@ -42,7 +43,7 @@ func removeIntactNode(c *Cluster) func() {
 func promoteWithoutFence(c *Cluster) func() {
 	// After a promotion, the command repeats its report until a node of the other site has rejoined.
 	generation := c.Generation
-	report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+	report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 	if err == nil && base.Generation(report.Generation) > generation {
 		c.Failf("I11: a promotion without a fence reported {%v}", report)
 	}
@@ -60,11 +61,11 @@ func recoverWithoutDeadNodes(c *Cluster) func() {
 		}
 		return false
 	})
-	_, err := coordinator.RecoverShards(c.MakeRecoverOptions())
+	_, err := shardrecovery.RecoverShards(coordinator, c.MakeRecoverOptions())
 	c.countOutcome("recovery without dead nodes", err)
 	options := c.MakeImportOptions()
 	options.DeadNodes = nil
-	_, err = coordinator.ImportShards(options)
+	_, err = shardrecovery.ImportShards(coordinator, options)
 	c.countOutcome("import without dead nodes", err)
 	return func() {}
 }

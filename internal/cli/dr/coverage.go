@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 )
 
 func newCoverageCommand(globals *cmdutil.Globals) *cobra.Command {
@@ -23,7 +24,7 @@ func newCoverageCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		coverages, err := coordinator.MeasureCoverage()
+		coverages, err := promotion.MeasureCoverage(coordinator)
 		if err := cmp.Or(err, command.Context().Err()); err != nil { // A canceled call counts as a missing node.
 			return explainRecoveryError(err)
 		}

@@ -11,6 +11,9 @@ import (
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 )
 
@@ -86,28 +89,28 @@ func (f *coordinatorFlags) readPlan(command *cobra.Command) (*failover.Coordinat
 
 // explainRecoveryError adds the exit code and the operator's next step.
 func explainRecoveryError(err error) error {
-	if unconfirmed, found := errors.AsType[*failover.UnconfirmedLossError](err); found {
+	if unconfirmed, found := errors.AsType[*shardrecovery.UnconfirmedLossError](err); found {
 		err = fmt.Errorf("%w\nAdd the data directories of their other replicas. To import them without the listed records, "+
 			"pass --confirm-loss %s", err, unconfirmed.Token)
 	}
 	switch {
 	case errors.Is(err, failover.ErrUnreachable):
 		return cmdutil.AttachExitCode(cmdutil.ExitUnreachable, err)
-	case errors.Is(err, failover.ErrNotFenced):
+	case errors.Is(err, promotion.ErrNotFenced):
 		return fmt.Errorf("%w\nRun 'twinkv dr fence' first", err)
-	case errors.Is(err, failover.ErrNodesMissing):
+	case errors.Is(err, promotion.ErrNodesMissing):
 		return fmt.Errorf("%w\nStart those nodes and run the command again, or pass --allow-missing-nodes if they are lost", err)
-	case errors.Is(err, failover.ErrEvidenceRefused):
+	case errors.Is(err, proof.ErrEvidenceRefused):
 		return fmt.Errorf("%w\nDo not adjust the value until it is accepted. Run 'twinkv dr fence' with what the primary site's"+
 			" power log or all clients show, or with --no-evidence", err)
-	case errors.Is(err, failover.ErrShardsUncovered):
+	case errors.Is(err, promotion.ErrShardsUncovered):
 		return fmt.Errorf("%w\nStart the missing nodes, or bring the primary site back. If neither is possible, pass "+
 			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr import' can later restore the unavailable shards from any surviving disk", err)
-	case errors.Is(err, failover.ErrRemovalIncomplete):
+	case errors.Is(err, promotion.ErrRemovalIncomplete):
 		return fmt.Errorf("%w\nThe shards keep their removed writes. Once the cause is fixed, export them with 'twinkv dr reconcile removed'", err)
-	case errors.Is(err, failover.ErrLogDisconnected):
+	case errors.Is(err, shardrecovery.ErrLogDisconnected):
 		return fmt.Errorf("%w\nStart a dead node or run 'twinkv dr import' on its disk, if either is possible. Otherwise pass --confirm-data-loss CLUSTER_NAME", err)
-	case errors.Is(err, failover.ErrCopiesIncomplete):
+	case errors.Is(err, shardrecovery.ErrCopiesIncomplete):
 		return fmt.Errorf("%w\nAdd the current data directories of the other voters, or start the stopped nodes. If they are lost, pass --confirm-data-loss CLUSTER_NAME", err)
 	default:
 		return err

@@ -15,8 +15,9 @@ import (
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/controller/nextstep"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/ops/adminclient"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // Each function of this file returns the steps that may follow one command, as command lines. The first of them preserves the
@@ -32,8 +33,8 @@ func printResultAndSteps(globals *cmdutil.Globals, command *cobra.Command, value
 }
 
 // listStepsAfterCoverage offers a fence only if the primary site's controller does not answer, and the other site has a replica.
-func listStepsAfterCoverage(command *cobra.Command, current *twinkvv1.Status, coverages []failover.SiteCoverage) []nextStep {
-	isPromotable := func(site failover.SiteCoverage) bool { return site.IsPromotionTarget && site.CoveredCount > 0 }
+func listStepsAfterCoverage(command *cobra.Command, current *twinkvv1.Status, coverages []promotion.SiteCoverage) []nextStep {
+	isPromotable := func(site promotion.SiteCoverage) bool { return site.IsPromotionTarget && site.CoveredCount > 0 }
 	if !current.GetStale() || !slices.ContainsFunc(coverages, isPromotable) {
 		return []nextStep{makeStatusStep(command)}
 	}
@@ -54,7 +55,7 @@ func listStepsAfterFence(command *cobra.Command) []nextStep {
 
 func listPromotionChoices(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
 	isChosen := command.Flags().Changed("consistent") || command.Flags().Changed("hold-writes")
-	if isChosen || report.Verdict != failover.VerdictPossibleDataLoss {
+	if isChosen || report.Verdict != verdict.PossibleDataLoss {
 		return []nextStep{{"promote site " + report.PromotedSite, formatWithoutDryRun(command)}}
 	}
 	plain := nextStep{"keep every surviving write, and let clients write at once", formatWithoutDryRun(command)}
@@ -80,11 +81,11 @@ func listStepsAfterPromotion(command *cobra.Command, report *twinkvv1.PromotionR
 		return []nextStep{{"see which nodes or disks the unavailable shards need", formatCommandLine(command, "status")}}
 	}
 	// The controllers of the new generation may not have a leader yet, so this is the status that they will start with.
-	verdict := failover.DescribeLoss(&controlpb.PromotionRecord{Report: report})
+	loss := verdict.DescribeLoss(&controlpb.PromotionRecord{Report: report})
 	return listRecoverySteps(command, &twinkvv1.Status{
 		ClusterName: report.ClusterName, Generation: report.Generation, SecondarySite: report.Fence.FencedSite, AwaitingRejoin: true,
 		Settings:      &twinkvv1.Settings{WritesHeld: &report.HoldWrites},
-		MissingWrites: losses.Ledger{}.SetVerdict(report.Generation, verdict).ListMissingWrites(),
+		MissingWrites: losses.Ledger{}.SetVerdict(report.Generation, loss).ListMissingWrites(),
 	})
 }
 

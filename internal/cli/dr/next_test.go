@@ -10,7 +10,8 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 func parseCommand(t *testing.T, arguments ...string) *cobra.Command {
@@ -52,8 +53,8 @@ func TestExclamationMarkIsInSingleQuotes(t *testing.T) {
 func TestDryRunOffersOnlyPossiblePromotions(t *testing.T) {
 	for expected, report := range map[string]*twinkvv1.PromotionReport{
 		"dr promote --allow-missing-nodes":                            {Verdict: "no-data-loss"},
-		"dr promote --consistent --hold-writes --allow-missing-nodes": {Verdict: failover.VerdictPossibleDataLoss},
-		"dr promote --hold-writes --allow-missing-nodes":              {Verdict: failover.VerdictPossibleDataLoss, Removal: &twinkvv1.Removal{Refusal: "no snapshot"}},
+		"dr promote --consistent --hold-writes --allow-missing-nodes": {Verdict: verdict.PossibleDataLoss},
+		"dr promote --hold-writes --allow-missing-nodes":              {Verdict: verdict.PossibleDataLoss, Removal: &twinkvv1.Removal{Refusal: "no snapshot"}},
 	} {
 		steps := listPromotionChoices(parseCommand(t, "dr", "promote", "--dry-run", "--allow-missing-nodes"), report)
 		require.Equal(t, expected, strings.Join(listStepArguments(t, steps[0]), " "))
@@ -64,7 +65,7 @@ func TestDryRunOffersOnlyPossiblePromotions(t *testing.T) {
 func TestCoverageOffersFenceOnlyIfTargetHasReplica(t *testing.T) {
 	for coveredCount, expectedCommand := range map[int]string{0: "status", 1: "dr fence --confirm-primary-fenced dev --no-evidence"} {
 		steps := listStepsAfterCoverage(parseCommand(t, "dr", "coverage"), &twinkvv1.Status{ClusterName: "dev", Stale: true},
-			[]failover.SiteCoverage{{CoveredCount: 4}, {IsPromotionTarget: true, CoveredCount: coveredCount}})
+			[]promotion.SiteCoverage{{CoveredCount: 4}, {IsPromotionTarget: true, CoveredCount: coveredCount}})
 		require.Len(t, steps, 1)
 		require.Equal(t, expectedCommand, strings.Join(listStepArguments(t, steps[0]), " "))
 	}

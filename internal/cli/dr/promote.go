@@ -11,9 +11,11 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/ops/retry"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // maxAffectedRowCount bounds the shards in a table. JSON output lists all of them.
@@ -37,7 +39,7 @@ func newFenceCommand(globals *cmdutil.Globals) *cobra.Command {
 	}
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
-	var options failover.FenceOptions
+	var options promotion.FenceOptions
 	command.Flags().StringVar(&options.ClusterName, "confirm-primary-fenced", "", "the cluster's name, to confirm that no client can reach its primary site")
 	stoppedAt := command.Flags().String("primary-stopped-at", "", "RFC 3339 time by which the primary site had stopped")
 	highestAcked := command.Flags().Uint64("highest-acked-state-id", 0, "highest state ID in any acknowledgment that any client received")
@@ -63,7 +65,7 @@ func newFenceCommand(globals *cmdutil.Globals) *cobra.Command {
 			return err
 		}
 		coordinator.ConfirmNoPromotion = *noPromotionConfirmation
-		fence, err := coordinator.FencePrimary(options)
+		fence, err := promotion.FencePrimary(coordinator, options)
 		if err != nil {
 			return explainRecoveryError(err)
 		}
@@ -91,7 +93,7 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 	}
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
-	var options failover.PromoteOptions
+	var options promotion.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
 	isConsistent := command.Flags().Bool("consistent", false, "return to the newest consistent point and export the later writes, or else promote nothing")
 	exportDirectory := command.Flags().String("export-directory", "",
@@ -111,8 +113,8 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		options.Exports = exportfile.Directory(*exportDirectory)
 		options.WaitForRetry = retry.MakeWaitFunc(command.Context(), removalRetryInterval, removalTimeout)
-		report, err := coordinator.PromoteSecondary(options)
-		if errors.Is(err, failover.ErrInconsistent) {
+		report, err := promotion.PromoteSecondary(coordinator, options)
+		if errors.Is(err, proof.ErrInconsistent) {
 			return fmt.Errorf("%w\n'twinkv dr promote --hold-writes' keeps every surviving write, and lets no client write", err)
 		}
 		if err != nil {
@@ -158,7 +160,7 @@ func fillPromotionTable(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 	}
 	addSentenceRows(t, "Evidence:", report.Evidence)
 	addConsistencyRows(t, report)
-	missingIDs := cmdutil.FormatList(report.PossiblyMissingStateIds) + failover.DescribeMissingGaps(report, report.PossiblyMissingStateIds)
+	missingIDs := cmdutil.FormatList(report.PossiblyMissingStateIds) + verdict.DescribeMissingGaps(report, report.PossiblyMissingStateIds)
 	if report.LaterStatesPossiblyMissing {
 		missingIDs += ", and any higher one of the fenced site"
 	}
@@ -211,20 +213,20 @@ func addConsistencyRows(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 
 // describeBasis treats a report without a basis, which an earlier release stored, as attested.
 func describeBasis(basis string) string {
-	if basis == failover.BasisProven {
+	if basis == verdict.BasisProven {
 		return basis + " (by the cluster's own records)"
 	}
-	return failover.BasisAttested + " (true only if the operator's statements are)"
+	return verdict.BasisAttested + " (true only if the operator's statements are)"
 }
 
-func addVerdictRows(t *cmdutil.Table, verdict, summary string, isDryRun bool) {
-	if verdict == failover.VerdictPossibleDataLoss {
+func addVerdictRows(t *cmdutil.Table, verdictText, summary string, isDryRun bool) {
+	if verdictText == verdict.PossibleDataLoss {
 		t.AddRow("WARNING:", "ACKNOWLEDGED WRITES MAY BE LOST")
 	}
 	if isDryRun {
-		verdict += " (dry run: nothing was changed)"
+		verdictText += " (dry run: nothing was changed)"
 	}
-	t.AddRow("Verdict:", verdict)
+	t.AddRow("Verdict:", verdictText)
 	addSentenceRows(t, "", summary)
 }
 

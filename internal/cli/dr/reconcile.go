@@ -13,6 +13,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -38,7 +39,7 @@ func newReconcileCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		promoted, err := coordinator.NewReapplier(plan.Report.Generation, makeLeaderWait(command.Context()))
+		promoted, err := reapplier.New(coordinator, plan.Report.Generation, makeLeaderWait(command.Context()))
 		if err != nil {
 			return explainRecoveryError(err)
 		}

@@ -143,7 +143,7 @@ func (f *coordinatorFlags) readPlanOrOutline(command *cobra.Command) (*failover.
 	if err != nil {
 		return nil, nil, err
 	}
-	plan, err := coordinator.ReadPlanOrOutline()
+	plan, err := coordinator.ReadPlanOrMembership()
 	return coordinator, plan, explainRecoveryError(err)
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/ops/retry"
 )
@@ -36,10 +36,11 @@ func newReconcileRemovedCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		summary, err := coordinator.ExportRemovedWrites(failover.RemovedWritesOptions{
+		summary, err := promotion.ExportRemovedWrites(coordinator, promotion.RemovedWritesOptions{
 			Generation: base.Generation(*generation), CreateExport: exportfile.Directory(*directory).CreateRemovalCopy,
 			WaitForRetry: retry.MakeWaitFunc(command.Context(), removalRetryInterval, *shardTimeout),
 		})
+
 		if err != nil {
 			return explainRecoveryError(err)
 		}

@@ -11,11 +11,12 @@ import (
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 )
 
 // addRecoverFlags adds the flags of the commands that force shards, and connects options to the controller.
-func addRecoverFlags(command *cobra.Command, globals *cmdutil.Globals, options *failover.RecoverOptions) *coordinatorFlags {
+func addRecoverFlags(command *cobra.Command, globals *cmdutil.Globals, options *shardrecovery.RecoverOptions) *coordinatorFlags {
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
 	command.Flags().StringSliceVar(&options.DeadNodes, "dead-nodes", nil, "storage nodes or sites that never return, separated by commas")
@@ -59,7 +60,7 @@ func newRecoverCommand(globals *cmdutil.Globals) *cobra.Command {
 			"and the dead nodes' disks are never admitted again. If one of those disks is readable, run 'dr import' first.",
 		Args: cobra.NoArgs,
 	}
-	var options failover.RecoverOptions
+	var options shardrecovery.RecoverOptions
 	flags := addRecoverFlags(command, globals, &options)
 	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "delete a running third voter's entries that connect to no surviving replica")
 	_ = command.MarkFlagRequired("dead-nodes") // It fails only for an unknown flag.
@@ -68,7 +69,7 @@ func newRecoverCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := coordinator.RecoverShards(options)
+		report, err := shardrecovery.RecoverShards(coordinator, options)
 		if report == nil {
 			return explainRecoveryError(err)
 		}
@@ -86,7 +87,7 @@ func newImportCommand(globals *cmdutil.Globals) *cobra.Command {
 			"If that replica is damaged, the others supply its unreadable records. Those that none can supply need --confirm-loss.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	var options failover.ImportOptions
+	var options shardrecovery.ImportOptions
 	flags := addRecoverFlags(command, globals, &options.RecoverOptions)
 	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "import shards of which only a minority of the voters was found")
 	command.Flags().StringVar(&options.ConfirmLoss, "confirm-loss", "", "the token of an earlier run whose listed records may be deleted")
@@ -105,7 +106,7 @@ func newImportCommand(globals *cmdutil.Globals) *cobra.Command {
 		surveyor := salvage.NewSurveyor(command.Context(), endpoints)
 		defer surveyor.Close()
 		options.SurveyReplica = surveyor.SurveyReplica
-		report, err := coordinator.ImportShards(options)
+		report, err := shardrecovery.ImportShards(coordinator, options)
 		if report == nil {
 			return explainRecoveryError(err)
 		}
@@ -115,12 +116,12 @@ func newImportCommand(globals *cmdutil.Globals) *cobra.Command {
 }
 
 // readStoppedStores warns about what it cannot read. A missing log cannot make an import look complete.
-func readStoppedStores(globals *cmdutil.Globals, command *cobra.Command, directories []string) ([]failover.StoppedStore, error) {
+func readStoppedStores(globals *cmdutil.Globals, command *cobra.Command, directories []string) ([]shardrecovery.StoppedStore, error) {
 	sources, err := globals.Environment.FindSources(directories)
 	if err != nil {
 		return nil, cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
 	}
-	var stores []failover.StoppedStore
+	var stores []shardrecovery.StoppedStore
 	for _, source := range sources {
 		store, err := reconcile.ReadStoppedStore(source)
 		if err != nil {
@@ -148,7 +149,7 @@ func newReadmitCommand(globals *cmdutil.Globals) *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			runningNodes, err := coordinator.CheckLateNodes()
+			runningNodes, err := shardrecovery.CheckLateNodes(coordinator)
 			return runningNodes, explainRecoveryError(err)
 		})
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -51,17 +52,17 @@ func newResumeWritesCommand(globals *cmdutil.Globals) *cobra.Command {
 	return command
 }
 
-func (f *coordinatorFlags) newReapplier(command *cobra.Command) (*failover.Reapplier, *failoverpb.Plan, error) {
+func (f *coordinatorFlags) newReapplier(command *cobra.Command) (*reapplier.Reapplier, *failoverpb.Plan, error) {
 	coordinator, plan, err := f.readPlanOrOutline(command)
 	if err != nil {
 		return nil, nil, err
 	}
-	reapplier, err := coordinator.NewReapplier(plan.Report.Generation, makeLeaderWait(command.Context()))
+	reapplier, err := reapplier.New(coordinator, plan.Report.Generation, makeLeaderWait(command.Context()))
 	return reapplier, plan, explainRecoveryError(err)
 }
 
 // releaseHeldShards follows the resumption, so that a shard without a leader delays no other shard's writes.
-func releaseHeldShards(stderr io.Writer, reapplier *failover.Reapplier, plan *failoverpb.Plan) {
+func releaseHeldShards(stderr io.Writer, reapplier *reapplier.Reapplier, plan *failoverpb.Plan) {
 	if err := reconcile.ReleaseInterruptedShards(reapplier, plan); err != nil {
 		fmt.Fprintf(stderr, "Warning: %s\nIf such a shard has only part of a transaction, it holds its writes until this command runs again.\n",
 			cmdutil.EscapeControls(err.Error()))
@@ -69,7 +70,7 @@ func releaseHeldShards(stderr io.Writer, reapplier *failover.Reapplier, plan *fa
 }
 
 // checkWholeTransactions fails if resumed writes could build on part of a transaction.
-func checkWholeTransactions(reapplier *failover.Reapplier, plan *failoverpb.Plan) error {
+func checkWholeTransactions(reapplier *reapplier.Reapplier, plan *failoverpb.Plan) error {
 	const override = "pass --confirm-data-loss CLUSTER_NAME"
 	shards, err := reconcile.ListInterruptedShards(reapplier, plan)
 	if err != nil {

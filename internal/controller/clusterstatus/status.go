@@ -12,7 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 const (
@@ -132,7 +132,7 @@ func (in *Input) listModeChanges(visibleID base.StateID) (changes []*twinkvv1.Mo
 		if (event.Kind == controlpb.EventMode || event.Kind == controlpb.EventPromotion) &&
 			event.StateId <= uint64(visibleID) {
 			// The event keeps the original verdict of a promotion, which an amendment may have disproved since.
-			cause, _, _ := strings.Cut(event.Detail, ": "+failover.VerdictNoDataLoss)
+			cause, _, _ := strings.Cut(event.Detail, ": "+verdict.NoDataLoss)
 			changes = append(changes,
 				&twinkvv1.ModeChange{Time: event.Time, StateId: event.StateId, Mode: event.Mode, Cause: cause})
 		}

@@ -12,13 +12,14 @@ import (
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/placement"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // recordForcedShards reserves a recovery number for each log that `dr recover` is about to force.
 func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
-	logs, err := failover.DecodeLogs(request.ForcedLogs, len(l.state.Topology.Layouts))
+	logs, err := lineage.DecodeLogs(request.ForcedLogs, len(l.state.Topology.Layouts))
 	if err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -39,7 +40,7 @@ func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*cont
 			moves = l.appendPlacement(moves, log.Shard, node)
 		}
 	}
-	failover.RecordResumedLogs(change.Promotion.Record, logs)
+	verdict.RecordResumedLogs(change.Promotion.Record, logs)
 	if len(moves) > 0 {
 		change.Layouts = encodeMoves(moves)
 	}
@@ -50,7 +51,7 @@ func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*cont
 //
 // An earlier recovery on another store may have served and then lost all of its replicas. Only this record remembers
 // its recovery number, whose versions must not be used again. A rerun on the same store uses up no number.
-func (l *Leader) reserveRecoveryNumber(next *controlpb.PromotionState, log *failover.ReplicaLog, target base.StoreID) error {
+func (l *Leader) reserveRecoveryNumber(next *controlpb.PromotionState, log *lineage.ReplicaLog, target base.StoreID) error {
 	if shardCount := len(l.state.Topology.Layouts); len(next.ImportRecoveryNumbers) == 0 {
 		next.ImportStores, next.ImportRecoveryNumbers = make([]uint32, shardCount), make([]uint32, shardCount)
 	}
@@ -58,7 +59,7 @@ func (l *Leader) reserveRecoveryNumber(next *controlpb.PromotionState, log *fail
 	if next.ImportStores[log.Shard] != uint32(target) {
 		minRecoveryNumber++
 	}
-	term, err := failover.ComputeImportTerm(log, l.state.Topology.Generation, minRecoveryNumber)
+	term, err := lineage.ComputeImportTerm(log, l.state.Topology.Generation, minRecoveryNumber)
 	if err == nil {
 		next.ImportStores[log.Shard], next.ImportRecoveryNumbers[log.Shard] = uint32(target), term.GetRecoveryNumber()
 	}
@@ -71,7 +72,7 @@ func (l *Leader) listReservedNumbers(request *twinkvv1.PlaceShardsRequest) (reco
 	if len(data) == 0 {
 		data = request.Logs
 	}
-	logs, _ := failover.DecodeLogs(data, len(l.state.Topology.Layouts)) // placeShards has decoded them.
+	logs, _ := lineage.DecodeLogs(data, len(l.state.Topology.Layouts)) // placeShards has decoded them.
 	for _, log := range logs {
 		recoveryNumbers = append(recoveryNumbers, l.state.Stored.Promotion.ImportRecoveryNumbers[log.Shard])
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/nextstep"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -29,7 +29,7 @@ func (l *Leader) observeLosses() losses.Ledger {
 	if record == nil {
 		return ledger
 	}
-	ledger = ledger.SetVerdict(generation, failover.DescribeLoss(record))
+	ledger = ledger.SetVerdict(generation, verdict.DescribeLoss(record))
 	for _, s := range l.sessions.IterateStorageNodes {
 		if l.isFromFencedGeneration(&s.Header) {
 			ledger = ledger.AddReturnedStore(generation, offline.Fingerprint(s.Report.Disk.GetFingerprint()))
@@ -44,11 +44,11 @@ func (l *Leader) observeLosses() losses.Ledger {
 // findEmptyExport returns what `dr reconcile` would record, if the returning disks prove that it would find no write.
 func (l *Leader) findEmptyExport(record *controlpb.PromotionRecord) *twinkvv1.RecordExportRequest {
 	sessions := l.listSessionsWithoutLoss(record)
-	if len(sessions) == 0 || failover.HasAttestedDisks(record.Report) || l.hasRemovedFormerMember() {
+	if len(sessions) == 0 || verdict.HasAttestedDisks(record.Report) || l.hasRemovedFormerMember() {
 		return nil
 	}
-	verdict := failover.DescribeLoss(record)
-	proof := &twinkvv1.RecordExportRequest{Generation: l.state.Stored.Generation, Revision: verdict.Revision, Complete: true}
+	loss := verdict.DescribeLoss(record)
+	proof := &twinkvv1.RecordExportRequest{Generation: l.state.Stored.Generation, Revision: loss.Revision, Complete: true}
 	for _, s := range sessions {
 		proof.StoreFingerprints = append(proof.StoreFingerprints, s.Report.Disk.GetFingerprint())
 	}

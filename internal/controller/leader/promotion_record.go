@@ -13,7 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // getPromotionRecord returns the committed record of the promotion that started this generation, or nil.
@@ -31,7 +31,7 @@ func (l *Leader) clonePromotionState() *controlpb.PromotionState {
 // describePromotion returns the current verdict for the status, or nil.
 func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
 	record := l.getPromotionRecord()
-	described := failover.DescribePromotion(record)
+	described := verdict.DescribePromotion(record)
 	if described != nil {
 		described.UnexportedNodes = l.listUnexportedNodes()
 	}
@@ -41,7 +41,7 @@ func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
 // exchangePromotionRecord notes a node's record for the next decision, and returns the committed one.
 func (l *Leader) exchangePromotionRecord(received *controlpb.PromotionRecord) *controlpb.PromotionRecord {
 	if received.Report.GetGeneration() == l.state.Stored.Generation {
-		l.receivedRecord, _ = failover.MergePromotionRecords(l.receivedRecord, received)
+		l.receivedRecord, _ = verdict.MergePromotionRecords(l.receivedRecord, received)
 		if len(received.PackedPlan) > 0 {
 			l.receivedPlan = received.PackedPlan
 		}
@@ -69,7 +69,7 @@ func (l *Leader) isFromFencedGeneration(header *wire.Header) bool {
 // new amendment.
 func (l *Leader) decidePromotionRecord() *controlpb.Change {
 	committed := l.getPromotionRecord()
-	record, isChanged := failover.MergePromotionRecords(committed, l.receivedRecord)
+	record, isChanged := verdict.MergePromotionRecords(committed, l.receivedRecord)
 	var plan []byte
 	if l.isPlanMissing() {
 		plan = l.receivedPlan
@@ -85,7 +85,7 @@ func (l *Leader) decidePromotionRecord() *controlpb.Change {
 		observed.ExportedStores = l.listStoresWithoutLoss(record)
 	}
 	if len(observed.Amendments)+len(observed.ExportedStores) > 0 {
-		record, _ = failover.MergePromotionRecords(record, observed)
+		record, _ = verdict.MergePromotionRecords(record, observed)
 	} else if !isChanged && plan == nil {
 		return nil
 	}
@@ -108,9 +108,9 @@ func (l *Leader) amendForProcess(
 	}
 	source, now := sourcePrefix+node.Name, l.environment.GetWallTime()
 	if l.state.Topology.SiteNames[node.Site] == record.Report.PromotedSite {
-		return failover.AmendForStateID(record, header.StateID, source, now)
+		return verdict.AmendForStateID(record, header.StateID, source, now)
 	}
-	return failover.AmendForFencedSite(record, header.StateID, source, now)
+	return verdict.AmendForFencedSite(record, header.StateID, source, now)
 }
 
 // findAmendment compares record with the highest state of the fenced generation that a returning disk or controller
@@ -124,7 +124,7 @@ func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit 
 	for node, s := range l.sessions.IterateStorageNodes {
 		keepLargest(l.amendForProcess(record, node, &s.Header, "the returning disk of "))
 	}
-	if failover.KnowsEveryNodeState(record.Report) {
+	if verdict.KnowsEveryNodeState(record.Report) {
 		return largest
 	}
 	// This decision precedes the admission of a controller, with which it loses its state.
@@ -143,6 +143,6 @@ func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit 
 			highest, source = base.StateID(event.StateId), fmt.Sprintf("the history of generation %d", event.Generation)
 		}
 	}
-	keepLargest(failover.AmendForStateID(record, highest, source, l.environment.GetWallTime()))
+	keepLargest(verdict.AmendForStateID(record, highest, source, l.environment.GetWallTime()))
 	return largest
 }

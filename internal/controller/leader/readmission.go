@@ -13,8 +13,9 @@ import (
 	"github.com/puvela/twinkv/internal/controller/stores"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/placement"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // A promotion gives no layout to a shard whose replicas all missed it. When such a late node returns, it moves its
@@ -26,7 +27,7 @@ import (
 // shardOffer is the last ShardOffer of a node.
 type shardOffer struct {
 	store          base.StoreID
-	logs           []failover.ReplicaLog
+	logs           []lineage.ReplicaLog
 	importedShards []uint32
 	corruptShards  []uint32
 	isIncomplete   bool
@@ -61,7 +62,7 @@ func findGrant(state *controlpb.PromotionState, store base.StoreID) *controlpb.I
 
 // receiveOffer notes an offer for the next decision, and returns the committed grant.
 func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
-	logs, err := failover.DecodeOfferedLogs(message.Logs, from, len(l.state.Topology.Layouts))
+	logs, err := lineage.DecodeOfferedLogs(message.Logs, from, len(l.state.Topology.Layouts))
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -84,7 +85,7 @@ func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (
 	}
 	l.lateNodes.isChanged = true
 	shards := findGrant(l.state.Stored.Promotion, store).GetShards()
-	return &controlpb.ImportGrant{Store: message.Store, Shards: shards, Logs: failover.SelectResumedLogs(l.getPromotionRecord(), shards)}, nil
+	return &controlpb.ImportGrant{Store: message.Store, Shards: shards, Logs: verdict.SelectResumedLogs(l.getPromotionRecord(), shards)}, nil
 }
 
 // findOffer returns the offer of a late node that is up with the store that made it, or nil.
@@ -124,11 +125,11 @@ func (l *Leader) decideImports() *controlpb.Change {
 	if missingStoreCount > 1 { // Those stores may have both current replicas of a shard.
 		return nil
 	}
-	change, shardCount, _ := l.grantImports(func(ranked []failover.ReplicaLog) bool {
+	change, shardCount, _ := l.grantImports(func(ranked []lineage.ReplicaLog) bool {
 		// An absent member may hold acknowledged writes that the others lack.
 		return !slices.ContainsFunc(ranked[0].ListMemberNodes(l.state.Topology.PrimarySite), func(id base.NodeID) bool {
 			node := l.state.Topology.FindNode(id)
-			hasReturned := slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {
+			hasReturned := slices.ContainsFunc(ranked, func(log lineage.ReplicaLog) bool {
 				return log.ID.GetNode() == id && !l.lateNodes.offers[id].isIncomplete && !ranked[0].NamesLaterStore(log.ID.GetStore())
 			})
 			return !hasReturned && (node == nil || l.isLate(node) || missingStoreCount > 0)
@@ -182,9 +183,9 @@ func (l *Leader) endFinishedGrants() *controlpb.Change {
 // grantImports places each unplaced shard whose ranked offered logs satisfy isReady. The change is nil if there is none.
 // replacedCount counts the shards that it omits because their best log is in a replaced store.
 func (l *Leader) grantImports(
-	isReady func(ranked []failover.ReplicaLog) bool,
+	isReady func(ranked []lineage.ReplicaLog) bool,
 ) (change *controlpb.Change, shardCount, replacedCount int) {
-	logsByShard := map[base.ShardID][]failover.ReplicaLog{}
+	logsByShard := map[base.ShardID][]lineage.ReplicaLog{}
 	for node := range l.sessions.IterateStorageNodes {
 		if offer := l.findOffer(node); offer != nil {
 			for _, log := range offer.logs {
@@ -193,11 +194,11 @@ func (l *Leader) grantImports(
 		}
 	}
 	var moves []placement.Move
-	var logs []failover.ReplicaLog
+	var logs []lineage.ReplicaLog
 	next := l.clonePromotionState()
 	for _, shard := range slices.Sorted(maps.Keys(logsByShard)) {
 		ranked := logsByShard[shard]
-		failover.RankLogs(ranked)
+		lineage.RankLogs(ranked)
 		if l.state.Topology.Layouts[shard] != (topology.Layout{}) || !isReady(ranked) {
 			continue
 		}
@@ -221,7 +222,7 @@ func (l *Leader) grantImports(
 	if len(moves) == 0 {
 		return nil, 0, replacedCount
 	}
-	failover.RecordResumedLogs(next.Record, logs)
+	verdict.RecordResumedLogs(next.Record, logs)
 	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves), replacedCount
 }
 
@@ -264,8 +265,8 @@ func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb
 				"%s is running, and has yet to offer an earlier store that may have later writes; repeat the command, or stop that node", node.Name)
 		}
 	}
-	change, shardCount, replacedCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
-		return slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {
+	change, shardCount, replacedCount := l.grantImports(func(ranked []lineage.ReplicaLog) bool {
+		return slices.ContainsFunc(ranked, func(log lineage.ReplicaLog) bool {
 			return slices.Contains(ids, log.ID.GetNode())
 		})
 	})

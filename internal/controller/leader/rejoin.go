@@ -12,7 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -52,11 +52,11 @@ func (l *Leader) needsExport(node *topology.Node, s *session.Session) bool {
 	case slices.Contains(record.ExportedStores, uint32(s.Header.From)) &&
 		!offline.Fingerprint(s.Report.Disk.GetFingerprint()).IsOtherCopy(record.ExportedFingerprints):
 		return false
-	case failover.HasAttestedDisks(record.Report):
+	case verdict.HasAttestedDisks(record.Report):
 		return true // No state ID exposes a falsely attested disk. Only the export compares the logs.
 	default:
 		disprovesVerdict := l.amendForProcess(record, node, &s.Header, "") != nil
-		return disprovesVerdict || len(failover.ListMissingStateIDs(record)) > 0
+		return disprovesVerdict || len(verdict.ListMissingStateIDs(record)) > 0
 	}
 }
 
@@ -72,7 +72,7 @@ func (l *Leader) listUnexportedNodes() (names []string) {
 // listSessionsWithoutLoss returns those of the fenced site if all of its stores have returned, and none reached a
 // state whose writes may be missing. A node persists a state ID before it acknowledges a write with it.
 func (l *Leader) listSessionsWithoutLoss(record *controlpb.PromotionRecord) (sessions []*session.Session) {
-	missingIDs := failover.ListMissingStateIDs(record)
+	missingIDs := verdict.ListMissingStateIDs(record)
 	if len(missingIDs) == 0 {
 		return nil
 	}

@@ -12,8 +12,9 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/placement"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // placeShards prepares an operator's import. It adds each target to its shard's layout, after which no late node is
@@ -49,7 +50,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 		}
 		moves = l.appendPlacement(moves, base.ShardID(shard), node)
 	}
-	logs, err := failover.DecodeLogs(request.Logs, len(current.Layouts))
+	logs, err := lineage.DecodeLogs(request.Logs, len(current.Layouts))
 	if err == nil && len(logs) != len(request.Shards) {
 		err = fmt.Errorf("log count=%d differs from shard count=%d", len(logs), len(request.Shards))
 	}
@@ -63,7 +64,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 			return nil, "", status.Error(codes.FailedPrecondition, err.Error())
 		}
 	}
-	failover.RecordResumedLogs(change.Promotion.Record, logs)
+	verdict.RecordResumedLogs(change.Promotion.Record, logs)
 	if len(moves) > 0 {
 		change.Layouts = encodeMoves(moves)
 	}
@@ -93,7 +94,7 @@ func (l *Leader) appendPlacement(moves []placement.Move, shard base.ShardID, nod
 }
 
 // recordImport notes in next that target is to import log.
-func (l *Leader) recordImport(next *controlpb.PromotionState, log *failover.ReplicaLog, target base.StoreID) error {
+func (l *Leader) recordImport(next *controlpb.PromotionState, log *lineage.ReplicaLog, target base.StoreID) error {
 	index, isPending := slices.BinarySearch(next.UnimportedShards, uint32(log.Shard))
 	if !isPending && len(next.ImportStores) > 0 {
 		next.ImportStores[log.Shard] = 0 // The shard may have served on target and left it, so this is no rerun.

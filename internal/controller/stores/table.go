@@ -18,8 +18,6 @@ const (
 	StatusCurrent
 	// StatusSuperseded means that the store was retired or replaced within its generation.
 	StatusSuperseded
-	// StatusUnreadable means that the store is corrupt, or that its reads keep failing. Only its node can tell.
-	StatusUnreadable
 )
 
 // Table reads and modifies a stored table in place.

@@ -16,9 +16,10 @@ import (
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/dev/workload"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 const (
@@ -215,17 +216,17 @@ func (d *demo) destroyPrimary(ctx context.Context) error {
 
 func (d *demo) promoteSecondary(ctx context.Context) error {
 	startedAt, coordinator := time.Now(), failoverclient.NewCoordinator(ctx, d.endpoints, "demo")
-	if _, err := coordinator.FencePrimary(failover.FenceOptions{ClusterName: devcluster.ClusterName, PrimaryStoppedAt: d.stoppedAt}); err != nil {
+	if _, err := promotion.FencePrimary(coordinator, promotion.FenceOptions{ClusterName: devcluster.ClusterName, PrimaryStoppedAt: d.stoppedAt}); err != nil {
 		return err
 	}
-	report, err := coordinator.PromoteSecondary(failover.PromoteOptions{})
+	report, err := promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 	if err != nil {
 		return err
 	}
 	d.printEvent("Verdict: %s. %s", report.Verdict, report.Summary)
 	d.printEvent("Evidence: %s", report.Evidence)
-	if d.result.Verdict = report.Verdict; report.Verdict != failover.VerdictNoDataLoss {
-		return fmt.Errorf("verdict=%s, expected %s", report.Verdict, failover.VerdictNoDataLoss)
+	if d.result.Verdict = report.Verdict; report.Verdict != verdict.NoDataLoss {
+		return fmt.Errorf("verdict=%s, expected %s", report.Verdict, verdict.NoDataLoss)
 	}
 	if _, err := d.cluster.WaitForStatus(ctx, func(status *twinkvv1.Status) bool {
 		return status.Generation == report.Generation && status.ServingShardCount == status.ShardCount

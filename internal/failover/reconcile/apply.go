@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 )
 
 // ErrRemovalFirst refuses dropped writes, which build on the writes that a consistent promotion removed.
@@ -27,7 +28,7 @@ type ApplySummary struct {
 	// AppliedCount counts transactions. SkippedCount counts those that an earlier attempt or an import had passed.
 	AppliedCount, SkippedCount int
 	Conflicts                  []Conflict
-	// HighestStateID is the result of failover.Reapplier.GetHighestStateID.
+	// HighestStateID is the result of reapplier.Reapplier.GetHighestStateID.
 	HighestStateID base.StateID
 }
 
@@ -38,7 +39,7 @@ func ApplyTransactions(
 	coordinator *failover.Coordinator, plan *failoverpb.Plan, transactions TransactionSequence, options ApplyOptions,
 ) (*ApplySummary, error) {
 	summary := &ApplySummary{}
-	reapplier, err := coordinator.NewReapplier(plan.Report.Generation, options.WaitForRetry)
+	reapplier, err := reapplier.New(coordinator, plan.Report.Generation, options.WaitForRetry)
 	if err != nil {
 		return summary, err
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 )
 
 // maxWindowSize bounds the commands in memory, except for the last one. Each key and request ID counts for
@@ -23,7 +23,7 @@ var ErrCommandsLost = errors.New("a recovery or another run has discarded comman
 
 // applyWindow collects the commands of consecutive transactions, and sends them together.
 type applyWindow struct {
-	reapplier *failover.Reapplier
+	reapplier *reapplier.Reapplier
 	summary   *ApplySummary
 	isDryRun  bool
 	// removalPath is where the last promotion stored the writes that it removed.
@@ -35,7 +35,7 @@ type applyWindow struct {
 
 // shardGroup is the part of one shard in an applyWindow. The fields after handlers also cover the earlier windows.
 type shardGroup struct {
-	queue failover.ReapplicationQueue
+	queue reapplier.Queue
 	// handlers is parallel to queue.Commands.
 	handlers []resultHandler
 	outline  *exportOutline
@@ -55,7 +55,7 @@ type resultHandler func(command.Result) error
 // selectGroup returns the last group, which it first adds unless that is of the shard of outline.
 func (w *applyWindow) selectGroup(outline *exportOutline) *shardGroup {
 	if len(w.groups) == 0 || w.groups[len(w.groups)-1].outline != outline {
-		w.groups = append(w.groups, &shardGroup{queue: failover.ReapplicationQueue{Shard: outline.shard}, outline: outline, previewedKeys: previewedKeys{}})
+		w.groups = append(w.groups, &shardGroup{queue: reapplier.Queue{Shard: outline.shard}, outline: outline, previewedKeys: previewedKeys{}})
 	}
 	return w.groups[len(w.groups)-1]
 }
@@ -198,7 +198,7 @@ func (w *applyWindow) queueCommand(group *shardGroup, data []byte, handle result
 
 // sendCommands empties the window. The last shard keeps its group, because it may have more transactions.
 func (w *applyWindow) sendCommands() error {
-	var queues []*failover.ReapplicationQueue
+	var queues []*reapplier.Queue
 	for _, group := range w.groups {
 		queues = append(queues, &group.queue)
 	}
@@ -212,7 +212,7 @@ func (w *applyWindow) sendCommands() error {
 
 func (g *shardGroup) handleResults() error {
 	handlers, results := g.handlers, g.queue.Results
-	g.handlers, g.queue = nil, failover.ReapplicationQueue{Shard: g.queue.Shard}
+	g.handlers, g.queue = nil, reapplier.Queue{Shard: g.queue.Shard}
 	for index, result := range results {
 		if err := handlers[index](result); err != nil {
 			return fmt.Errorf("shard=%d: %w", g.queue.Shard, err)

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
 // A forced recovery or an import before the promotion divides the logs of a shard into branches that reuse indexes. The
@@ -21,12 +21,12 @@ func hasRecordAfter(recoveries []raft.Recovery, id raft.EntryID) bool {
 }
 
 // listLatestLogs returns those of the promoted and the stored logs that have the highest recovery number.
-func listLatestLogs(retained *failover.ReplicaLog, ranked []*storedLog) []*failover.ReplicaLog {
-	logs, number := []*failover.ReplicaLog{retained}, max(retained.GetRecoveryNumber(), ranked[0].GetRecoveryNumber())
+func listLatestLogs(retained *lineage.ReplicaLog, ranked []*storedLog) []*lineage.ReplicaLog {
+	logs, number := []*lineage.ReplicaLog{retained}, max(retained.GetRecoveryNumber(), ranked[0].GetRecoveryNumber())
 	for _, log := range ranked {
 		logs = append(logs, &log.ReplicaLog)
 	}
-	return slices.DeleteFunc(logs, func(log *failover.ReplicaLog) bool { return log.ID == 0 || log.GetRecoveryNumber() < number })
+	return slices.DeleteFunc(logs, func(log *lineage.ReplicaLog) bool { return log.ID == 0 || log.GetRecoveryNumber() < number })
 }
 
 // dropSupersededLogs removes from t.logs those whose committed entries a forced recovery may have dropped. It returns the
@@ -59,7 +59,7 @@ func (t *shardTask) dropSupersededLogs() (stores []base.StoreID) {
 
 // inferRecovery returns the unrecorded recovery that followed retained, with a lower bound of the entries that it kept.
 // It returns nil if the replica has no trace of it.
-func (r openReplica) inferRecovery(retained *failover.ReplicaLog) *raft.Recovery {
+func (r openReplica) inferRecovery(retained *lineage.ReplicaLog) *raft.Recovery {
 	nextTerm := base.MakeRecoveryTerm(retained.GetRecoveryNumber() + 1)
 	for from, last := r.log.firstIndex, r.log.GetLastID().Index; from <= last; {
 		previous, entries, err := r.readEntries(from, last)

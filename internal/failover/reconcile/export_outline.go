@@ -2,7 +2,7 @@ package reconcile
 
 import (
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 )
 
 // exportOutline is what a run knows about the exports of one shard before it changes any.
@@ -11,7 +11,7 @@ type exportOutline struct {
 	// needsProgress is set if a transaction is large, or concerns an earlier release or promotion. Only then are progress,
 	// and otherProgress for the exports of the other of the last two promotions, read from the shard.
 	needsProgress           bool
-	progress, otherProgress failover.ReappliedProgress
+	progress, otherProgress reapplier.Progress
 	reverts                 revertIndex
 	conditions              missingConditions
 	// isOnlyUncommitted is set if promotion.mayRepeatEarlierExport is, and the report does not list the shard.
@@ -22,7 +22,7 @@ type exportOutline struct {
 type exportOutlines []*exportOutline
 
 // outlineExports reads all transactions once, and changes no key.
-func outlineExports(transactions TransactionSequence, reapplier *failover.Reapplier, promoted *promotion) (exportOutlines, error) {
+func outlineExports(transactions TransactionSequence, reapplier *reapplier.Reapplier, promoted *promotion) (exportOutlines, error) {
 	outlines, generation := make(exportOutlines, len(promoted.affectedShards)), promoted.endedGeneration
 	for next, err := range transactions {
 		if err != nil {
@@ -57,7 +57,7 @@ func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) erro
 	return err
 }
 
-func (outlines exportOutlines) readProgress(reapplier *failover.Reapplier, generation, otherGeneration base.Generation) error {
+func (outlines exportOutlines) readProgress(reapplier *reapplier.Reapplier, generation, otherGeneration base.Generation) error {
 	var shards []base.ShardID
 	for _, outline := range outlines {
 		if outline != nil && outline.needsProgress {

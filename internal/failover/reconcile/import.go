@@ -9,9 +9,10 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -21,15 +22,15 @@ import (
 var errChosenLogMissing = errors.New("the store does not have the log that was chosen for the import")
 
 // ReadStoppedStore reads the logs of source for an import. It holds no file open.
-func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
-	var stopped failover.StoppedStore
-	stopped.SendShards = func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
+func ReadStoppedStore(source offline.Source) (shardrecovery.StoppedStore, error) {
+	var stopped shardrecovery.StoppedStore
+	stopped.SendShards = func(shards []base.ShardID, send shardrecovery.ChunkSender) ([]uint32, error) {
 		return sendShards(source, &stopped, shards, send)
 	}
-	stopped.TruncateLogs = func(lastIndexes map[base.ShardID]base.LogIndex) (failover.StoppedStore, []*twinkvv1.UnprovenWrite, error) {
+	stopped.TruncateLogs = func(lastIndexes map[base.ShardID]base.LogIndex) (shardrecovery.StoppedStore, []*twinkvv1.UnprovenWrite, error) {
 		return truncateLogs(source, lastIndexes)
 	}
-	stopped.Open = func() (failover.OpenStore, error) {
+	stopped.Open = func() (shardrecovery.OpenStore, error) {
 		store, err := offline.OpenStore(source)
 		return reopenedStore{store, stopped.Logs}, err
 	}
@@ -50,22 +51,22 @@ func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 type reopenedStore struct {
 	*offline.Store
 	// chosenLogs are in shard order.
-	chosenLogs []failover.ReplicaLog
+	chosenLogs []lineage.ReplicaLog
 }
 
 func (s reopenedStore) loadChosenGroup(shard base.ShardID) (*raft.Group, error) {
-	index, isChosen := slices.BinarySearchFunc(s.chosenLogs, shard, func(log failover.ReplicaLog, shard base.ShardID) int {
+	index, isChosen := slices.BinarySearchFunc(s.chosenLogs, shard, func(log lineage.ReplicaLog, shard base.ShardID) int {
 		return cmp.Compare(log.Shard, shard)
 	})
 	group, err := s.LoadGroup(shard)
 	if group == nil || group.IsLogOnly() || !isChosen {
 		return nil, cmp.Or(err, s.StateDamage, errChosenLogMissing)
 	}
-	log, _ := failover.DescribeLog(shard, group)
+	log, _ := lineage.DescribeLog(shard, group)
 	return group, checkChosenLog(&log, &s.chosenLogs[index])
 }
 
-// LoadReplica implements failover.OpenStore.
+// LoadReplica implements shardrecovery.OpenStore.
 func (s reopenedStore) LoadReplica(shard base.ShardID) (kv.StoppedReplica, error) {
 	if _, err := s.loadChosenGroup(shard); err != nil {
 		return kv.StoppedReplica{}, fmt.Errorf("a store has changed during the import; repeat the command: %w", err)
@@ -74,7 +75,7 @@ func (s reopenedStore) LoadReplica(shard base.ShardID) (kv.StoppedReplica, error
 }
 
 // checkChosenLog fails if log has another replica or last entry than chosen.
-func checkChosenLog(log, chosen *failover.ReplicaLog) error {
+func checkChosenLog(log, chosen *lineage.ReplicaLog) error {
 	if chosen.ID != log.ID || chosen.GetLastID() != log.GetLastID() {
 		return fmt.Errorf("%w: replica=%s has last entry=%v, expected replica=%s and last entry=%v",
 			errChosenLogMissing, log.ID, log.GetLastID(), chosen.ID, chosen.GetLastID())
@@ -83,12 +84,12 @@ func checkChosenLog(log, chosen *failover.ReplicaLog) error {
 }
 
 // listLogs returns the readable logs of the replicas with data in store, and the errors of the others.
-func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) {
+func listLogs(store *offline.Store) (logs []lineage.ReplicaLog, failure error) {
 	for _, shard := range store.ListShards() {
 		group, err := store.LoadGroup(shard)
 		failure = errors.Join(failure, err)
 		if group != nil && !group.IsLogOnly() {
-			log, _ := failover.DescribeLog(shard, group)
+			log, _ := lineage.DescribeLog(shard, group)
 			log.ReadReappliedPositions(func(generation base.Generation) (base.Version, error) {
 				return store.State.ReadReappliedPosition(shard, generation, offline.ListUnappliedEntries(group))
 			})
@@ -98,9 +99,9 @@ func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) 
 	return logs, failure
 }
 
-// sendShards implements failover.StoppedStore.SendShards. chosen is the earlier result of reading source.
+// sendShards implements shardrecovery.StoppedStore.SendShards. chosen is the earlier result of reading source.
 // Damage since then makes all of shards corrupt, because their logs may be shorter than the chosen ones.
-func sendShards(source offline.Source, chosen *failover.StoppedStore, shards []base.ShardID, send failover.ChunkSender) (corruptShards []uint32, err error) {
+func sendShards(source offline.Source, chosen *shardrecovery.StoppedStore, shards []base.ShardID, send shardrecovery.ChunkSender) (corruptShards []uint32, err error) {
 	if len(shards) == 0 {
 		return nil, nil
 	}
@@ -134,12 +135,12 @@ func isCorruption(err error) bool {
 	return errors.Is(err, kv.ErrCorrupt) || errors.Is(err, wal.ErrCorrupt)
 }
 
-func sendShard(store reopenedStore, shard base.ShardID, send failover.ChunkSender) error {
+func sendShard(store reopenedStore, shard base.ShardID, send shardrecovery.ChunkSender) error {
 	group, err := store.loadChosenGroup(shard)
 	if err != nil {
 		return err
 	}
-	log, _ := failover.DescribeLog(shard, group)
+	log, _ := lineage.DescribeLog(shard, group)
 	if err := offline.ApplyWholeLog(store.State, shard, group); err != nil {
 		return err
 	}
@@ -149,8 +150,8 @@ func sendShard(store reopenedStore, shard base.ShardID, send failover.ChunkSende
 	}
 	defer image.Close()
 	for cursor := []byte(nil); ; {
-		chunk := &failoverpb.ImportChunk{Log: failover.EncodeLogs(log), First: cursor == nil}
-		chunk.Data, cursor, chunk.Last, err = image.ReadChunk(cursor, failover.ImportChunkSize)
+		chunk := &failoverpb.ImportChunk{Log: lineage.EncodeLogs(log), First: cursor == nil}
+		chunk.Data, cursor, chunk.Last, err = image.ReadChunk(cursor, shardrecovery.ImportChunkSize)
 		if err != nil {
 			return err
 		}

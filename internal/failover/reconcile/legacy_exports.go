@@ -8,8 +8,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 )
 
 // This file adapts a run to what the cluster versions below 5 have left: reverts of several transactions, shards with only the
@@ -102,7 +102,7 @@ func combineTransactions(members []*Transaction) *Transaction {
 
 // ListInterruptedShards returns the shards in which a run below cluster version 5 has left only the first parts of a
 // transaction or a revert. It asks no shard after a promotion under a later version.
-func ListInterruptedShards(reapplier *failover.Reapplier, plan *failoverpb.Plan) (interrupted []base.ShardID, _ error) {
+func ListInterruptedShards(reapplier *reapplier.Reapplier, plan *failoverpb.Plan) (interrupted []base.ShardID, _ error) {
 	shards, generations := listInterruptionCandidates(plan)
 	for _, generation := range generations {
 		results, err := reapplier.ReadProgress(shards, generation)
@@ -120,7 +120,7 @@ func ListInterruptedShards(reapplier *failover.Reapplier, plan *failoverpb.Plan)
 }
 
 // ReleaseInterruptedShards lets clients write to the results of ListInterruptedShards.
-func ReleaseInterruptedShards(reapplier *failover.Reapplier, plan *failoverpb.Plan) error {
+func ReleaseInterruptedShards(reapplier *reapplier.Reapplier, plan *failoverpb.Plan) error {
 	shards, generations := listInterruptionCandidates(plan)
 	for _, generation := range generations {
 		if err := reapplier.ReleaseShards(shards, generation); err != nil {

@@ -8,7 +8,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 )
 
 func listWithheldReasons(outline *exportOutline, initial Reason, versions ...base.Version) (reasons []Reason) {
@@ -22,7 +22,7 @@ func listWithheldReasons(outline *exportOutline, initial Reason, versions ...bas
 
 func TestOnlyRestOfInterruptedTransactionFollowsLaterPromotion(t *testing.T) {
 	const withheld = ReasonLaterPromotion
-	outline := &exportOutline{progress: failover.ReappliedProgress{Position: 10}}
+	outline := &exportOutline{progress: reapplier.Progress{Position: 10}}
 	require.Equal(t, []Reason{withheld}, listWithheldReasons(outline, withheld, 11))
 	outline.progress.IsInterrupted = true
 	require.Equal(t, []Reason{withheld, "", withheld}, listWithheldReasons(outline, withheld, 10, 11, 12))

@@ -17,7 +17,7 @@ type promotion struct {
 	affectedShards  []*twinkvv1.AffectedShard
 	firstVersions   []base.Version
 	resumptions     []failover.Resumption
-	// lacksShards is set for a plan from failover.Coordinator.ReadPlanOrOutline that describes no shard.
+	// lacksShards is set for a plan from failover.Coordinator.ReadPlanOrMembership that describes no shard.
 	lacksShards bool
 	// mayRepeatEarlierExport is the result of that function.
 	mayRepeatEarlierExport bool

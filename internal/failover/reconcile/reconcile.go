@@ -22,6 +22,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -112,7 +113,7 @@ func (e *PartialShardError) Error() string {
 
 func (e *PartialShardError) Unwrap() error { return e.Cause }
 
-// PromotedShards reads the shards of the promoted site. *failover.Reapplier implements it.
+// PromotedShards reads the shards of the promoted site. *reapplier.Reapplier implements it.
 type PromotedShards interface {
 	ReadPosition(base.ShardID) (base.Version, error)
 	ListKeys(shard base.ShardID, after []byte) (command.Page, error)
@@ -121,7 +122,7 @@ type PromotedShards interface {
 // ExportWrites calls emit for each dropped write, in log order within a shard. It reads promoted only for a shard whose
 // stores have neither the entries nor the history to tell which keys were deleted.
 func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted PromotedShards, emit func(*Write) error) (*Summary, error) {
-	choices, err := failover.DecodeChoices(plan.Choices, plan.GetShardCount())
+	choices, err := failoverpb.DecodeChoices(plan.Choices, plan.GetShardCount())
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +206,7 @@ func (s *Summary) withholdStores(stores ...base.StoreID) {
 // readLogs returns, for each shard, its logs in the stores that the promotion left behind. unreadableEnds has the
 // last entries of the replicas that have no usable log, because their applied state does not open.
 func readLogs(
-	plan *failoverpb.Plan, choices []*failover.Choice, sources []offline.Source, summary *Summary,
+	plan *failoverpb.Plan, choices []*lineage.Choice, sources []offline.Source, summary *Summary,
 ) (logsByShard [][]*storedLog, unreadableEnds map[base.ShardID][]raft.EntryID) {
 	logsByShard, unreadableEnds = make([][]*storedLog, plan.GetShardCount()), map[base.ShardID][]raft.EntryID{}
 	sourceIndexes := map[base.StoreID]int{}

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -38,17 +39,17 @@ func RecordExport(coordinator *failover.Coordinator, plan *failoverpb.Plan, summ
 		record.ExportedFingerprints = append(record.ExportedFingerprints, description.StoreFingerprints...)
 		record.ExportedStores = append(record.ExportedStores, controlpb.ConvertIDs[uint32](summary.ExportedStores)...)
 		source, now := fmt.Sprintf("the export by %s", coordinator.Operator), coordinator.GetWallTime()
-		amendment = failover.AmendForFencedSite(record, summary.HighestStateID, source, now)
+		amendment = verdict.AmendForFencedSite(record, summary.HighestStateID, source, now)
 		if amendment == nil && summary.UnreportedShardCount > 0 {
 			// No later state explains the loss, and entries store no state ID, so any state may be affected.
 			evidence := fmt.Sprintf("%s has committed writes of %d shards that the report does not list", source, summary.UnreportedShardCount)
-			amendment = failover.NewAmendment(record, base.InitialStateID, summary.HighestStateID, evidence, now)
+			amendment = verdict.NewAmendment(record, base.InitialStateID, summary.HighestStateID, evidence, now)
 		}
 		if amendment != nil {
 			record.Amendments = append(record.Amendments, amendment)
 		}
-		verdict := failover.DescribeLoss(record)
-		description.Revision, description.MayHaveDroppedWrites = verdict.Revision, verdict.MayHaveDroppedWrites
+		loss := verdict.DescribeLoss(record)
+		description.Revision, description.MayHaveDroppedWrites = loss.Revision, loss.MayHaveDroppedWrites
 	})
 	return RecordedExport{amendment, description}, err
 }

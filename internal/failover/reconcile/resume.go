@@ -10,11 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/controller/stores"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
@@ -27,7 +27,7 @@ type Resumer struct {
 	// ListAdmissions returns the node's records, which include the stores that it has lost.
 	ListAdmissions func() ([]datadir.Admission, error)
 	// CallNode executes a recovery step on the node, and SubmitOffer an admin request through it.
-	CallNode    func(*failoverpb.Request) failover.Reply
+	CallNode    func(*failoverpb.Request) failoverpb.Reply
 	SubmitOffer func(*controlpb.ShardOffer) (*controlpb.ImportGrant, error)
 
 	// fenced is nil until Sources have been read, which only a shard without a layout or a grant requires.
@@ -54,7 +54,7 @@ func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err err
 }
 
 func (r *Resumer) offerAndImport(cluster *topology.Topology) (isFinished bool, err error) {
-	call := func(request *failoverpb.Request) failover.Reply {
+	call := func(request *failoverpb.Request) failoverpb.Reply {
 		request.ClusterId, request.Generation = uint64(cluster.ClusterID), uint32(cluster.Generation)
 		return r.CallNode(request)
 	}
@@ -73,7 +73,7 @@ func (r *Resumer) offerAndImport(cluster *topology.Topology) (isFinished bool, e
 	granted := slices.DeleteFunc(grant.Shards, func(shard uint32) bool {
 		return slices.Contains(offer.ImportedShards, shard) || slices.Contains(r.corruptShards, shard)
 	})
-	grantedLogs, err := failover.DecodeLogs(grant.Logs, len(cluster.Layouts))
+	grantedLogs, err := lineage.DecodeLogs(grant.Logs, len(cluster.Layouts))
 	if err != nil {
 		return false, err
 	}
@@ -96,8 +96,8 @@ func (r *Resumer) offerAndImport(cluster *topology.Topology) (isFinished bool, e
 }
 
 // checkGrantedLog fails if the log of chunk has another replica or last entry than that of its shard in grantedLogs.
-func checkGrantedLog(chunk *failoverpb.ImportChunk, grantedLogs []failover.ReplicaLog, shardCount int) error {
-	logs, err := failover.DecodeLogs(chunk.Log, shardCount)
+func checkGrantedLog(chunk *failoverpb.ImportChunk, grantedLogs []lineage.ReplicaLog, shardCount int) error {
+	logs, err := lineage.DecodeLogs(chunk.Log, shardCount)
 	for _, log := range logs {
 		for _, granted := range grantedLogs {
 			if granted.Shard == log.Shard {
@@ -110,7 +110,7 @@ func checkGrantedLog(chunk *failoverpb.ImportChunk, grantedLogs []failover.Repli
 
 func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Response) (*controlpb.ShardOffer, error) {
 	store := base.StoreID(current.State.Store)
-	currentLogs, err := failover.DecodeOfferedLogs(current.Logs, store.GetNode(), len(cluster.Layouts))
+	currentLogs, err := lineage.DecodeOfferedLogs(current.Logs, store.GetNode(), len(cluster.Layouts))
 	if err != nil {
 		return nil, err
 	}
@@ -125,27 +125,27 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 	if err := r.loadFencedStore(cluster); err != nil {
 		return nil, err
 	}
-	offer.EarlierStore, offer.Incomplete = uint32(r.fenced.ID), r.fenced.status != stores.StatusCurrent || r.fenced.IsRolledBack
+	offer.EarlierStore, offer.Incomplete = uint32(r.fenced.ID), r.fenced.status != sourceCurrent || r.fenced.IsRolledBack
 	offer.MayBeReplaced = r.fenced.mayBeReplaced()
-	offer.Logs = failover.EncodeLogs(listUnplacedLogs(cluster, r.fenced.Logs)...)
+	offer.Logs = lineage.EncodeLogs(listUnplacedLogs(cluster, r.fenced.Logs)...)
 	return offer, nil
 }
 
-func listUnplacedLogs(cluster *topology.Topology, logs []failover.ReplicaLog) []failover.ReplicaLog {
-	return slices.DeleteFunc(slices.Clone(logs), func(log failover.ReplicaLog) bool { return cluster.Layouts[log.Shard] != topology.Layout{} })
+func listUnplacedLogs(cluster *topology.Topology, logs []lineage.ReplicaLog) []lineage.ReplicaLog {
+	return slices.DeleteFunc(slices.Clone(logs), func(log lineage.ReplicaLog) bool { return cluster.Layouts[log.Shard] != topology.Layout{} })
 }
 
-// importShards returns the shards whose grants must be released, like failover.StoppedStore.SendShards.
-func (r *Resumer) importShards(cluster *topology.Topology, granted []uint32, send failover.ChunkSender) (corruptShards []uint32, err error) {
+// importShards returns the shards whose grants must be released, like shardrecovery.StoppedStore.SendShards.
+func (r *Resumer) importShards(cluster *topology.Topology, granted []uint32, send shardrecovery.ChunkSender) (corruptShards []uint32, err error) {
 	if len(granted) == 0 {
 		return nil, nil
 	}
 	if err := r.loadFencedStore(cluster); err != nil {
 		return nil, err
 	}
-	if r.fenced.status != stores.StatusCurrent { // An earlier process may have offered a store that has been damaged since.
+	if r.fenced.status != sourceCurrent { // An earlier process may have offered a store that has been damaged since.
 		unoffered := slices.DeleteFunc(slices.Clone(granted), func(shard uint32) bool {
-			return slices.ContainsFunc(r.fenced.Logs, func(log failover.ReplicaLog) bool { return uint32(log.Shard) == shard })
+			return slices.ContainsFunc(r.fenced.Logs, func(log lineage.ReplicaLog) bool { return uint32(log.Shard) == shard })
 		})
 		if len(unoffered) > 0 {
 			return unoffered, fmt.Errorf("shards=%v may have been granted for a quarantined store that is damaged", unoffered)

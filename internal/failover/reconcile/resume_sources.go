@@ -4,12 +4,25 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/puvela/twinkv/internal/controller/stores"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/wal"
+)
+
+// sourceStatus tells whether a quarantined store can be the source of a recovery.
+type sourceStatus uint8
+
+const (
+	// sourceUnknown means that the node may have had a later store in the same generation.
+	sourceUnknown sourceStatus = iota
+	// sourceCurrent means that the store is the node's last one of its generation.
+	sourceCurrent
+	// sourceSuperseded means that the store was replaced within its generation.
+	sourceSuperseded
+	// sourceUnreadable means that the store is corrupt, or that its reads keep failing.
+	sourceUnreadable
 )
 
 // maxFailedReadCount is the number of consecutive rounds in which an I/O error counts as transient.
@@ -18,15 +31,15 @@ const maxFailedReadCount = 5
 // fencedStore is the latest of Resumer.Sources that has the fenced generation.
 type fencedStore struct {
 	// StoppedStore is zero if there is none, or its log is damaged. Its Logs omit the shards that were unreadable or had a layout.
-	failover.StoppedStore
-	status stores.Status
+	shardrecovery.StoppedStore
+	status sourceStatus
 	// readError has the I/O errors on which status depends. The next round then reads the sources again.
 	readError error
 }
 
 // mayBeReplaced reports whether a store was found, and the node may have had a later one in the same generation.
 func (f *fencedStore) mayBeReplaced() bool {
-	return f.ID != 0 && (f.status == stores.StatusSuperseded || f.status == stores.StatusUnknown)
+	return f.ID != 0 && (f.status == sourceSuperseded || f.status == sourceUnknown)
 }
 
 func isReadFailure(err error) bool {
@@ -77,18 +90,18 @@ func (r *Resumer) loadFencedStore(cluster *topology.Topology) error {
 
 // classifySource returns the status of stopped, which ReadStoppedStore has returned with readError.
 // hasUnknownSuccessor is set if a later source is not known to be from after the promotion.
-func classifySource(stopped *failover.StoppedStore, readError error, admissions []datadir.Admission, hasUnknownSuccessor bool) stores.Status {
+func classifySource(stopped *shardrecovery.StoppedStore, readError error, admissions []datadir.Admission, hasUnknownSuccessor bool) sourceStatus {
 	isSuccessor := func(other datadir.Admission) bool {
 		return other.ClusterID == stopped.ClusterID && other.Generation == stopped.Generation && other.Store > stopped.ID
 	}
 	switch {
 	case slices.ContainsFunc(admissions, isSuccessor):
-		return stores.StatusSuperseded
+		return sourceSuperseded
 	case hasUnknownSuccessor:
-		return stores.StatusUnknown
+		return sourceUnknown
 	case readError != nil || stopped.IsDamaged:
-		return stores.StatusUnreadable
+		return sourceUnreadable
 	default:
-		return stores.StatusCurrent
+		return sourceCurrent
 	}
 }

@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // storedLog describes the replica of one shard in a stopped store, so that a task can choose a store without opening it.
 type storedLog struct {
-	failover.ReplicaLog
+	lineage.ReplicaLog
 	sourceIndex int
 	// firstIndex is the first entry of the archive and the log together, and appliedIndex that of the stored keys.
 	firstIndex, appliedIndex base.LogIndex
@@ -41,12 +41,12 @@ func (l *storedLog) getSharedID() raft.EntryID {
 }
 
 // describeStoredLog returns nil if store has no state of shard. choice is nil for an unavailable shard.
-func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID, choice *failover.Choice) (*storedLog, error) {
+func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID, choice *lineage.Choice) (*storedLog, error) {
 	group, err := store.LoadGroup(shard)
 	if group == nil {
 		return nil, err
 	}
-	described, hasState := failover.DescribeLog(shard, group)
+	described, hasState := lineage.DescribeLog(shard, group)
 	if !hasState {
 		return nil, nil
 	}
@@ -67,29 +67,29 @@ func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID
 
 // rankStoredLogs returns logs with the best one first. Unlike a promotion, it may prefer a log-only replica.
 func rankStoredLogs(logs []*storedLog) (ranked []*storedLog) {
-	var described []failover.ReplicaLog
+	var described []lineage.ReplicaLog
 	for _, log := range logs {
 		described = append(described, log.ReplicaLog)
 		described[len(described)-1].Committed.IsLogOnly = false
 	}
-	for _, next := range failover.RankLogs(described) {
+	for _, next := range lineage.RankLogs(described) {
 		ranked = append(ranked, logs[slices.IndexFunc(logs, func(log *storedLog) bool { return log.ID == next.ID })])
 	}
 	return ranked
 }
 
 // hasConfig is false for a store with offline.Store.StateDamage, unless it has logged a committed configuration.
-func hasConfig(log *failover.ReplicaLog) bool {
+func hasConfig(log *lineage.ReplicaLog) bool {
 	return log.Committed.Config != nil && len(log.Committed.Config.Members) > 0
 }
 
 // inferBestConfig gives the first of logs, if it lacks its committed configuration, that of another log which reaches
 // the entry before its first one.
-func inferBestConfig(logs []*storedLog, retained *failover.ReplicaLog) {
+func inferBestConfig(logs []*storedLog, retained *lineage.ReplicaLog) {
 	if len(logs) == 0 || hasConfig(&logs[0].ReplicaLog) {
 		return
 	}
-	best, others := logs[0], []*failover.ReplicaLog{retained}
+	best, others := logs[0], []*lineage.ReplicaLog{retained}
 	for _, log := range logs[1:] {
 		others = append(others, &log.ReplicaLog)
 	}
@@ -105,7 +105,7 @@ func inferBestConfig(logs []*storedLog, retained *failover.ReplicaLog) {
 }
 
 // listLaterConfigs returns the configurations of log under which an entry after commitIndex may have committed.
-func listLaterConfigs(log *failover.ReplicaLog, commitIndex base.LogIndex) (configs []*raft.Config) {
+func listLaterConfigs(log *lineage.ReplicaLog, commitIndex base.LogIndex) (configs []*raft.Config) {
 	if log.Committed.Index == commitIndex {
 		configs = append(configs, log.Committed.Config)
 	}
@@ -128,7 +128,7 @@ func listLaterConfigs(log *failover.ReplicaLog, commitIndex base.LogIndex) (conf
 
 // coversEveryMajority reports whether logs, which are ranked, and the promoted stores include a voter of every majority.
 // Otherwise a write may have committed on the other disks alone. retained may know later voters than logs do.
-func coversEveryMajority(logs []*storedLog, retained *failover.ReplicaLog, promotedStores []uint32) bool {
+func coversEveryMajority(logs []*storedLog, retained *lineage.ReplicaLog, promotedStores []uint32) bool {
 	if len(logs) == 0 || !hasConfig(&logs[0].ReplicaLog) {
 		return false
 	}
@@ -153,8 +153,8 @@ func isReplicaRead(id base.ReplicaID, logs []*storedLog, promotedStores []uint32
 }
 
 // hasUnreadReplica takes the arguments with which coversEveryMajority was true. It ignores members without data.
-func hasUnreadReplica(logs []*storedLog, retained *failover.ReplicaLog, promotedStores []uint32) bool {
-	latest := slices.MaxFunc(listLatestLogs(retained, logs[:1]), func(a, b *failover.ReplicaLog) int {
+func hasUnreadReplica(logs []*storedLog, retained *lineage.ReplicaLog, promotedStores []uint32) bool {
+	latest := slices.MaxFunc(listLatestLogs(retained, logs[:1]), func(a, b *lineage.ReplicaLog) int {
 		return cmp.Compare(a.Committed.Index, b.Committed.Index)
 	})
 	return slices.ContainsFunc(latest.Committed.Config.Members, func(member raft.Member) bool {

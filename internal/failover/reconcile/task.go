@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
@@ -66,7 +66,7 @@ type shardTask struct {
 	// logs are ranked, the best first.
 	logs []*storedLog
 	// retained is the promoted log. It is zero if no replica survived.
-	retained failover.ReplicaLog
+	retained lineage.ReplicaLog
 	// branch, unless it is zero, is the last entry that the best log is known to share with retained, whose later committed
 	// entries a forced recovery has dropped.
 	branch raft.EntryID

@@ -7,13 +7,13 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
-// truncateLogs implements failover.StoppedStore.TruncateLogs.
-func truncateLogs(source offline.Source, lastIndexes map[base.ShardID]base.LogIndex) (failover.StoppedStore, []*twinkvv1.UnprovenWrite, error) {
+// truncateLogs implements shardrecovery.StoppedStore.TruncateLogs.
+func truncateLogs(source offline.Source, lastIndexes map[base.ShardID]base.LogIndex) (shardrecovery.StoppedStore, []*twinkvv1.UnprovenWrite, error) {
 	var omitted []*twinkvv1.UnprovenWrite
 	err := offline.VisitStore(source, func(store *offline.Store) error {
 		for _, shard := range store.ListShards() {
@@ -30,7 +30,7 @@ func truncateLogs(source offline.Source, lastIndexes map[base.ShardID]base.LogIn
 		return nil
 	})
 	if err != nil {
-		return failover.StoppedStore{}, nil, err
+		return shardrecovery.StoppedStore{}, nil, err
 	}
 	source.LastIndexes = lastIndexes
 	truncated, err := ReadStoppedStore(source)

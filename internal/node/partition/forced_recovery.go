@@ -9,8 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
 // SaveCommitIndexes logs the commit index of every replica, so that a restart does not change a verdict. It calls
@@ -34,10 +34,10 @@ func (p *Partition) callAfterInstalls(done func()) {
 }
 
 // ListLogs describes the log of every replica that has any state.
-func (p *Partition) ListLogs() []failover.ReplicaLog {
-	var logs []failover.ReplicaLog
+func (p *Partition) ListLogs() []lineage.ReplicaLog {
+	var logs []lineage.ReplicaLog
 	for r := range p.iterateReplicas {
-		if log, hasState := failover.DescribeLog(r.shard, &r.group); hasState {
+		if log, hasState := lineage.DescribeLog(r.shard, &r.group); hasState {
 			if r.group.IsLogOnly() {
 				log.FirstIndex = r.getFirstKeptIndex()
 			}
@@ -68,7 +68,7 @@ func (p *Partition) FindHighestEpoch() base.Epoch {
 	return highest
 }
 
-// ReadLogStarts implements that method of failover.Host. A replica whose archive is unreadable starts in its memory.
+// ReadLogStarts implements that method of participant.Host. A replica whose archive is unreadable starts in its memory.
 func (p *Partition) ReadLogStarts(done func([]*failoverpb.LogStart)) {
 	var starts []*failoverpb.LogStart
 	var firstIndexes []base.LogIndex
@@ -91,7 +91,7 @@ func (p *Partition) ReadLogStarts(done func([]*failoverpb.LogStart)) {
 }
 
 // ForceShards forces the chosen replicas of this store, and calls done once that is durable.
-func (p *Partition) ForceShards(choices []*failover.Choice, done func(error)) {
+func (p *Partition) ForceShards(choices []*lineage.Choice, done func(error)) {
 	p.callAfterInstalls(func() {
 		err := p.forceReplicas(choices, p.topology)
 		p.log.CallAfterSync(func() { done(err) })
@@ -99,7 +99,7 @@ func (p *Partition) ForceShards(choices []*failover.Choice, done func(error)) {
 }
 
 // forceReplicas forces the chosen replicas of this store. It continues after a failure, and returns the first.
-func (p *Partition) forceReplicas(choices []*failover.Choice, cluster *topology.Topology) (failure error) {
+func (p *Partition) forceReplicas(choices []*lineage.Choice, cluster *topology.Topology) (failure error) {
 	for shard, choice := range choices {
 		if choice == nil || choice.Log.ID.GetStore() != p.identity.Store {
 			continue
@@ -121,7 +121,7 @@ func (p *Partition) forceReplicas(choices []*failover.Choice, cluster *topology.
 
 // ApplyPromotion forces the chosen replicas of this store, and deletes those that are no voters of a choice. The plan
 // releases them: the chosen log is in the same site, and at least as good.
-func (p *Partition) ApplyPromotion(choices []*failover.Choice, promoted *topology.Topology) error {
+func (p *Partition) ApplyPromotion(choices []*lineage.Choice, promoted *topology.Topology) error {
 	if err := p.forceReplicas(choices, promoted); err != nil {
 		return err
 	}

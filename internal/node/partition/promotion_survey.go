@@ -11,7 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// SurveyEpochs implements that method of failover.Host.
+// SurveyEpochs implements that method of participant.Host.
 func (p *Partition) SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult)) {
 	p.callAfterApply(func() {
 		result := &failoverpb.SurveyResult{SyncEpoch: uint64(base.MaxEpoch - 1)}

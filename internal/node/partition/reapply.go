@@ -3,7 +3,6 @@ package partition
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
@@ -14,7 +13,7 @@ type reapplyResponder struct {
 	done         func(*failoverpb.ReapplyResult)
 }
 
-// ReapplyCommands implements that method of failover.Host. A log commits a prefix of the commands that it receives in
+// ReapplyCommands implements that method of participant.Host. A log commits a prefix of the commands that it receives in
 // one term, so a shard never processes a command without the earlier ones.
 func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done func(*failoverpb.ReapplyResult)) {
 	result := &failoverpb.ReapplyResult{Results: make([]*failoverpb.CommandResult, len(commands))}
@@ -32,7 +31,7 @@ func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done fu
 		}
 		request := command.Request{Shard: base.ShardID(next.Shard), Command: next.Data, Tag: uint64(index), Responder: responder}
 		if len(next.Data) == 0 {
-			request.Command, request.Query = nil, failover.MakeKeyQuery(next)
+			request.Command, request.Query = nil, failoverpb.MakeKeyQuery(next)
 		}
 		p.SubmitRequests(request)
 		refusals[next.Shard] = result.Results[index] // Only a refusal is answered at once.

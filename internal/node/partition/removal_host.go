@@ -6,7 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -64,5 +64,5 @@ func (r *replica) observeRemovalEntries() {
 // mayNeedRemoval reports whether the replica must keep its history for a removal that has not ended, or has not reached it.
 func (r *replica) mayNeedRemoval(state *kv.ShardState) bool {
 	removals, _ := r.partition.store.GetRemovalState(r.shard)
-	return removals.IsRunning() || failover.PrecedesGeneration(state.Applied.Term, r.partition.identity.Generation)
+	return removals.IsRunning() || lineage.PrecedesGeneration(state.Applied.Term, r.partition.identity.Generation)
 }

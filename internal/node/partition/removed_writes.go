@@ -8,13 +8,13 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/removal"
 )
 
-// ReadRemovedWrites implements that method of failover.Host. Stored writes never change, so any replica may answer.
+// ReadRemovedWrites implements that method of participant.Host. Stored writes never change, so any replica may answer.
 func (p *Partition) ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, done func(*failoverpb.RemovedWrites, error)) {
 	result, generation := &failoverpb.RemovedWrites{}, base.Generation(request.GetGeneration())
 	if len(request.GetCursors()) == 0 {
@@ -39,7 +39,7 @@ func addRemovalStatus(result *failoverpb.RemovedWrites, store *kv.Store, shard b
 	removals, _ := store.GetRemovalState(shard) // This is at least as recent as state.
 	_, isStored := removals.FindSet(generation)
 	switch {
-	case state.Applied.IsLogOnly || state.Fault != kv.FaultNone || failover.PrecedesGeneration(state.Applied.Term, generation):
+	case state.Applied.IsLogOnly || state.Fault != kv.FaultNone || lineage.PrecedesGeneration(state.Applied.Term, generation):
 	case removals.IsRunning():
 		result.Progress += uint64(state.Applied.Index)
 	case isStored:
@@ -53,7 +53,7 @@ func addRemovalStatus(result *failoverpb.RemovedWrites, store *kv.Store, shard b
 
 // readRemovedParts returns a part for each of the first cursors, until their total size reaches that of one full page.
 func readRemovedParts(store *kv.Store, generation base.Generation, cursors []*failoverpb.PartCursor) (parts []*failoverpb.RemovedPart, _ error) {
-	for totalSize := 0; len(parts) < len(cursors) && totalSize < failover.MaxRemovalPageSize; {
+	for totalSize := 0; len(parts) < len(cursors) && totalSize < failoverpb.MaxRemovalPageSize; {
 		cursor := cursors[len(parts)]
 		var page kv.RemovalPage
 		view, err := store.OpenView(base.ShardID(cursor.Shard))

@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
-// ProvideSecondVoters implements that method of failover.Host.
-func (p *Partition) ProvideSecondVoters(voters []failover.SecondVoter, done func([]failover.ReplicaLog)) {
+// ProvideSecondVoters implements that method of participant.Host.
+func (p *Partition) ProvideSecondVoters(voters []lineage.SecondVoter, done func([]lineage.ReplicaLog)) {
 	if !p.canLead() || p.isStopping || p.space.GetUsage().Level >= space.LevelLow {
 		done(nil)
 		return
@@ -27,20 +27,20 @@ func (p *Partition) ProvideSecondVoters(voters []failover.SecondVoter, done func
 type secondVoterCreation struct {
 	partition *Partition
 	// pending need a new replica.
-	pending  []failover.SecondVoter
-	provided []failover.ReplicaLog
-	done     func([]failover.ReplicaLog)
+	pending  []lineage.SecondVoter
+	provided []lineage.ReplicaLog
+	done     func([]lineage.ReplicaLog)
 }
 
 // admitVoter reuses a log-only member of the chosen log, and replaces a replica that holds nothing. Any other replica of the
 // shard is kept, and the coordinator then asks another node.
-func (c *secondVoterCreation) admitVoter(voter failover.SecondVoter) {
+func (c *secondVoterCreation) admitVoter(voter lineage.SecondVoter) {
 	r := c.partition.findReplica(voter.Shard)
 	if r == nil {
 		c.pending = append(c.pending, voter)
 		return
 	}
-	log, hasState := failover.DescribeLog(r.shard, &r.group)
+	log, hasState := lineage.DescribeLog(r.shard, &r.group)
 	log.FirstIndex = r.getFirstKeptIndex()
 	switch {
 	case r.hasData() || r.hasConflict || r.isInstalling || r.damage != nil:
@@ -54,7 +54,7 @@ func (c *secondVoterCreation) admitVoter(voter failover.SecondVoter) {
 
 // dropOccupiedShards forgets the shards for which a leader has created a replica meanwhile.
 func (c *secondVoterCreation) dropOccupiedShards() {
-	c.pending = slices.DeleteFunc(c.pending, func(voter failover.SecondVoter) bool { return c.partition.findReplica(voter.Shard) != nil })
+	c.pending = slices.DeleteFunc(c.pending, func(voter lineage.SecondVoter) bool { return c.partition.findReplica(voter.Shard) != nil })
 }
 
 func (c *secondVoterCreation) createStates() {
@@ -77,7 +77,7 @@ func (c *secondVoterCreation) createReplicas() {
 	for _, voter := range c.pending {
 		id := base.MakeReplicaID(p.identity.Store, max(voter.MinSerial, p.removedSerials[voter.Shard]+1))
 		state := raft.InitialState{HardState: raft.HardState{Term: voter.Term}, Applied: voter.Start}
-		log, _ := failover.DescribeLog(voter.Shard, &p.installReplica(voter.Shard, id, state, func(*raft.Group) {}).group)
+		log, _ := lineage.DescribeLog(voter.Shard, &p.installReplica(voter.Shard, id, state, func(*raft.Group) {}).group)
 		c.provided = append(c.provided, log)
 	}
 	p.log.CallAfterSync(func() { c.done(c.provided) })

@@ -6,7 +6,8 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/participant"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -14,7 +15,7 @@ import (
 // The store's earlier replica is detached until then, so an interrupted import deletes nothing, and leaves nothing new that
 // takes part in Raft.
 type shardImport struct {
-	failover.ImportedShard
+	lineage.ImportedShard
 	partition *Partition
 	// predecessor is the replica that the store had at the start, or nil. The coordinator has ranked its log below the imported one.
 	predecessor *replica
@@ -23,11 +24,11 @@ type shardImport struct {
 }
 
 // BeginImport returns the receiver of the image of shard.
-func (p *Partition) BeginImport(shard failover.ImportedShard) failover.ShardInstaller {
+func (p *Partition) BeginImport(shard lineage.ImportedShard) participant.ShardInstaller {
 	return &shardImport{ImportedShard: shard, partition: p, predecessor: p.findReplica(shard.Shard)}
 }
 
-// WriteChunk implements failover.ShardInstaller.
+// WriteChunk implements participant.ShardInstaller.
 func (i *shardImport) WriteChunk(data []byte, isLast bool, done func(error)) {
 	p := i.partition
 	if r := p.findReplicaIncludingRemoved(i.Shard); r != nil && (r.isRemoved || r.isInstalling) {
@@ -129,6 +130,6 @@ func (i *shardImport) makeIntent() *importIntent {
 	id := base.MakeReplicaID(p.identity.Store, serial)
 	return &importIntent{
 		shard: i.Shard, id: id, lastEntry: i.Meta.EntryID, term: i.Term, minEpoch: i.MinEpoch,
-		config: i.MakeConfig(id, p.topology), commands: failover.ListPromotionCommands(i.Meta.Term, p.topology),
+		config: i.MakeConfig(id, p.topology), commands: lineage.ListPromotionCommands(i.Meta.Term, p.topology),
 	}
 }

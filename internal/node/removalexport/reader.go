@@ -11,7 +11,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -60,10 +59,10 @@ type removalSession struct {
 	usedAt env.Instant
 }
 
-// ReadChanges implements that method of failover.Host.
+// ReadChanges implements that method of participant.Host.
 func (r *Reader) ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error)) {
-	if size := request.GetPageSize(); size == 0 || size > failover.MaxRemovalPageSize {
-		done(nil, fmt.Errorf("page size=%d, expected 1 to %d; the command may be older than the node", size, failover.MaxRemovalPageSize))
+	if size := request.GetPageSize(); size == 0 || size > failoverpb.MaxRemovalPageSize {
+		done(nil, fmt.Errorf("page size=%d, expected 1 to %d; the command may be older than the node", size, failoverpb.MaxRemovalPageSize))
 		return
 	}
 	r.host.CallAfterApply(func() {
@@ -131,7 +130,7 @@ func readChangePages(
 			return nil, err
 		}
 	}
-	for totalSize := 0; len(pages) < len(sessions) && totalSize < failover.MaxRemovalPageSize; {
+	for totalSize := 0; len(pages) < len(sessions) && totalSize < failoverpb.MaxRemovalPageSize; {
 		session := sessions[len(pages)]
 		page, size, err := session.readPage(overlay, request)
 		// HistoryStart exceeds the surveyed one if an unapplied entry overwrites an unreadable value, or if the disk has

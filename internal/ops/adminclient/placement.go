@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
@@ -24,7 +24,7 @@ func (c Client) sendPlacement(
 	err = retry.RunAttempts(ctx, offerTimeout, func() (isRetryable bool, err error) {
 		request, err := buildRequest()
 		if err != nil {
-			return errors.Is(err, failover.ErrOfferPending), err
+			return errors.Is(err, shardrecovery.ErrOfferPending), err
 		}
 		response, err = c.ChangeCluster(ctx, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			response, err := admin.PlaceShards(ctx, request)

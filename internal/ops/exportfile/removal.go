@@ -10,8 +10,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
 )
 
@@ -23,7 +23,7 @@ const (
 	incompleteSuffix = ".incomplete"
 )
 
-// WriteRemoval implements that method of failover.RemovalExport.
+// WriteRemoval implements that method of promotion.RemovalExport.
 func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
 	var lines []line
 	indexesByVersion := map[base.Version]int{}
@@ -50,16 +50,16 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 	return w.addLines(shard, removed.Version, lines...)
 }
 
-// Directory is where a command stores an export of removed writes. It implements failover.ExportLocation.
+// Directory is where a command stores an export of removed writes. It implements promotion.ExportLocation.
 type Directory string
 
-// CreateRemovalExport is a failover.PromoteOptions.CreateExport.
-func (d Directory) CreateRemovalExport(name string, cluster *topology.Topology) (failover.RemovalExport, error) {
+// CreateRemovalExport is a promotion.PromoteOptions.CreateExport.
+func (d Directory) CreateRemovalExport(name string, cluster *topology.Topology) (promotion.RemovalExport, error) {
 	return d.createRemovalFile(removalPrefix+name+removalSuffix, Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation})
 }
 
-// CreateRemovalCopy is a failover.RemovedWritesOptions.CreateExport.
-func (d Directory) CreateRemovalCopy(cluster base.ClusterID, generation base.Generation) (failover.RemovalExport, error) {
+// CreateRemovalCopy is a promotion.RemovedWritesOptions.CreateExport.
+func (d Directory) CreateRemovalCopy(cluster base.ClusterID, generation base.Generation) (promotion.RemovalExport, error) {
 	origin := Origin{formatClusterID(uint64(cluster)), generation - 1}
 	return d.createRemovalFile(fmt.Sprint(removalPrefix, origin.ClusterID, "-", origin.Generation, removalSuffix), origin)
 }
@@ -72,7 +72,7 @@ func (Directory) HasExport(plan *failoverpb.Plan) bool {
 
 // RecreateExport uses the file name in the report. The empty Directory is that of the report if this machine has it, and
 // otherwise the working directory.
-func (d Directory) RecreateExport(plan *failoverpb.Plan) (failover.RemovalExport, error) {
+func (d Directory) RecreateExport(plan *failoverpb.Plan) (promotion.RemovalExport, error) {
 	directory, name := filepath.Split(plan.Report.Removal.GetExportPath())
 	if _, err := os.Stat(directory); err == nil && d == "" {
 		d = Directory(directory)
@@ -80,7 +80,7 @@ func (d Directory) RecreateExport(plan *failoverpb.Plan) (failover.RemovalExport
 	return d.createRemovalFile(name, MakeOrigin(plan))
 }
 
-func (d Directory) createRemovalFile(name string, origin Origin) (failover.RemovalExport, error) {
+func (d Directory) createRemovalFile(name string, origin Origin) (promotion.RemovalExport, error) {
 	path, err := filepath.Abs(filepath.Join(string(d), name))
 	if err != nil {
 		return nil, err
@@ -92,7 +92,7 @@ func (d Directory) createRemovalFile(name string, origin Origin) (failover.Remov
 	return &removalFile{writer: NewWriter(file, origin), file: file, path: path, offsets: map[base.ShardID]int64{}}, nil
 }
 
-// removalFile implements failover.RemovalExport.
+// removalFile implements promotion.RemovalExport.
 type removalFile struct {
 	writer *Writer
 	file   *atomicfile.File

@@ -1,4 +1,4 @@
-// Package failoverclient carries the requests of a failover.Coordinator to each failover.Participant over gRPC.
+// Package failoverclient carries the requests of a failover.Coordinator to each participant.Participant over gRPC.
 package failoverclient
 
 import (
@@ -23,7 +23,7 @@ import (
 // once ctx has ended.
 func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator string) *failover.Coordinator {
 	if endpoints.TLS != nil {
-		operator = failover.FormatOperator(operator, endpoints.TLS().Certificates[0].Leaf.Subject.CommonName)
+		operator = failoverpb.FormatOperator(operator, endpoints.TLS().Certificates[0].Leaf.Subject.CommonName)
 	}
 	coordinator := &failover.Coordinator{Caller: grpcCaller{ctx, endpoints}, Operator: operator, GetWallTime: time.Now}
 	coordinator.CallArbiter = func(address string, request *arbiterpb.Request) (*arbiterpb.State, error) {
@@ -42,10 +42,10 @@ type grpcCaller struct {
 
 func (c grpcCaller) CallNodes(
 	nodes []topology.Node, request *failoverpb.Request, timeout time.Duration,
-) []failover.Reply {
+) []failoverpb.Reply {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
-	replies := make([]failover.Reply, len(nodes))
+	replies := make([]failoverpb.Reply, len(nodes))
 	var group sync.WaitGroup
 	for i := range nodes {
 		group.Go(func() { replies[i] = c.callNode(ctx, nodes[i].Addresses.GRPC, request) })
@@ -54,25 +54,25 @@ func (c grpcCaller) CallNodes(
 	return replies
 }
 
-func (c grpcCaller) callNode(ctx context.Context, address string, request *failoverpb.Request) failover.Reply {
+func (c grpcCaller) callNode(ctx context.Context, address string, request *failoverpb.Request) failoverpb.Reply {
 	connection, err := c.endpoints.Dial(address)
 	if err != nil {
-		return failover.Reply{Err: fmt.Errorf("%w: %w", failover.ErrAddressRefused, err)}
+		return failoverpb.Reply{Err: fmt.Errorf("%w: %w", failover.ErrAddressRefused, err)}
 	}
 	defer connection.Close()
 	response, err := failoverpb.NewRecoveryClient(connection).Execute(ctx, request)
 	if status.Code(err) == codes.PermissionDenied {
-		return failover.Reply{Err: fmt.Errorf("%w: %s", failover.ErrForbidden, status.Convert(err).Message())}
+		return failoverpb.Reply{Err: fmt.Errorf("%w: %s", failover.ErrForbidden, status.Convert(err).Message())}
 	}
 	if status.Code(err) == codes.Aborted {
-		return failover.Reply{Err: failover.ErrRevisionReserved}
+		return failoverpb.Reply{Err: failoverpb.ErrRevisionReserved}
 	}
 	if status.Code(err) == codes.DeadlineExceeded {
-		return failover.Reply{Err: fmt.Errorf("no answer before the timeout, so the node's disk, process or network may be stalled: %s",
+		return failoverpb.Reply{Err: fmt.Errorf("no answer before the timeout, so the node's disk, process or network may be stalled: %s",
 			status.Convert(err).Message())}
 	}
 	if err != nil {
-		return failover.Reply{Err: errors.New(status.Convert(err).Message())}
+		return failoverpb.Reply{Err: errors.New(status.Convert(err).Message())}
 	}
-	return failover.Reply{Response: response}
+	return failoverpb.Reply{Response: response}
 }

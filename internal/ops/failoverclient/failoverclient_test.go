@@ -12,8 +12,8 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/net/rpc"
 )
 
@@ -44,7 +44,7 @@ func TestAdvertisedAddressBeyondLoopbackNeedsTLS(t *testing.T) {
 			return listener.DialContext(ctx)
 		})
 		endpoints := rpc.Endpoints{Addresses: []string{seedAddress}, AllowPlaintext: allowsPlaintext, DialOptions: []grpc.DialOption{dialInMemory}}
-		_, err := NewCoordinator(t.Context(), endpoints, "").FencePrimary(failover.FenceOptions{ClusterName: "other"})
+		_, err := promotion.FencePrimary(NewCoordinator(t.Context(), endpoints, ""), promotion.FenceOptions{ClusterName: "other"})
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -17,9 +17,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -371,7 +371,7 @@ func (e *shardExport) copyDifferences() error {
 	state := e.view.GetState()
 	// FindRetainedSnapshot has checked such a snapshot against the promotion, but not against a later recovery.
 	isRetained := e.first.Generation < e.last.Generation &&
-		state.Applied.Term.GetRecoveryNumber() == failover.ComputeFirstTerm(e.last.Generation).GetRecoveryNumber()
+		state.Applied.Term.GetRecoveryNumber() == lineage.ComputeFirstTerm(e.last.Generation).GetRecoveryNumber()
 	if !isRetained && (e.first.Generation < e.last.Generation || e.first.Epoch <= state.RecoveredEpoch) {
 		return kv.ErrHistoryExpired
 	}

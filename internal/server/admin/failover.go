@@ -9,13 +9,12 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/node"
 )
 
-// failoverService serves a node's failover.Participant.
+// failoverService serves a node's participant.Participant.
 type failoverService struct {
 	failoverpb.UnimplementedRecoveryServer
 	thread Thread
@@ -34,11 +33,11 @@ func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Reque
 			message.WhichOneof(message.Descriptor().Oneofs().ByName("step")).Name(),
 			"certificate", request.Certificate, "remote_address", caller.Addr.String())
 	}
-	reply, err := awaitResult(ctx, s.thread, func(done func(failover.Reply)) { s.node.SubmitRecovery(request, done) })
+	reply, err := awaitResult(ctx, s.thread, func(done func(failoverpb.Reply)) { s.node.SubmitRecovery(request, done) })
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if errors.Is(reply.Err, failover.ErrRevisionReserved) {
+	if errors.Is(reply.Err, failoverpb.ErrRevisionReserved) {
 		return nil, status.Error(codes.Aborted, reply.Err.Error())
 	}
 	if reply.Err != nil {

@@ -23,7 +23,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/e2e"
 )
 
@@ -232,7 +232,7 @@ func TestLargeShardIsRemovedAndPutBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
 	require.NoError(t, os.Remove(paths[0]))
-	regenerated := e2e.RunJSON[failover.RemovedWritesSummary](f.Fixture, "dr", "reconcile", "removed", "--export-directory", t.TempDir())
+	regenerated := e2e.RunJSON[promotion.RemovedWritesSummary](f.Fixture, "dr", "reconcile", "removed", "--export-directory", t.TempDir())
 	f.RequireRefusal(1, "generation=3, expected 2 to 2", "dr", "reconcile", "removed", "--generation", "3")
 
 	require.NoError(t, f.commitWithRetries(client.NewDelete([]byte(f.prefix+"/000000007"))))

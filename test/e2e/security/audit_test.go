@@ -9,7 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/test/e2e"
@@ -39,9 +39,9 @@ func TestAuditLogNamesVerifiedCertificateOfFalseOperator(t *testing.T) {
 	require.NoError(t, err)
 	coordinator := failoverclient.NewCoordinator(t.Context(), rpc.Endpoints{Addresses: options.Endpoints, TLS: options.GetTLSConfig}, "")
 	coordinator.Operator = "alice (certificate alice)"
-	_, err = coordinator.FencePrimary(failover.FenceOptions{ClusterName: devcluster.ClusterName})
+	_, err = promotion.FencePrimary(coordinator, promotion.FenceOptions{ClusterName: devcluster.ClusterName})
 	require.NoError(t, err)
-	_, err = coordinator.PromoteSecondary(failover.PromoteOptions{})
+	_, err = promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 	require.NoError(t, err)
 	var history string
 	require.Eventually(t, func() bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -224,7 +225,7 @@ func runPromotionAfterUnknownRemoval(t *testing.T, removeNode func(c *sim.Cluste
 		l.Kill()
 		c.Network.Filter = nil
 		sim.MakeGroupStart([]*sim.Process{s, removed})()
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
 		l.Start()
 		c.Promote(simtest.NoEvidence)

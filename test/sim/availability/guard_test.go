@@ -9,7 +9,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -136,9 +136,9 @@ func TestClientExposesForcedAsync(t *testing.T) {
 		require.NoError(t, c.TryAdmin(simtest.ForceRequest))
 		c.RunOperations(3*time.Second, c.NewPut(0, 2))
 		c.DestroySite(simtest.East)
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{DryRun: true})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true})
 		require.NoError(t, err)
 		require.Contains(t, report.Assumption, "state 2")
 		c.ReportState(simtest.West, 1, 2)
@@ -231,7 +231,7 @@ func TestFencedArbiterKeepsPrimaryFromAsync(t *testing.T) {
 		for _, p := range c.GetSite(simtest.East) {
 			p.Pause()
 		}
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
 		for _, p := range c.GetSite(simtest.East) {
 			p.Resume()

@@ -10,8 +10,10 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -75,7 +77,7 @@ func TestReadmissionWaitsForNodeBeforeItsAdmission(t *testing.T) {
 		c.Network.Filter = func(frame *sim.Frame) bool { return frame.From != voter || !slices.Contains(controllers, frame.To) }
 		simtest.Release(voter)
 		c.RunFor(time.Second)
-		require.ErrorIs(t, checkLateNodes(c), failover.ErrOfferPending)
+		require.ErrorIs(t, checkLateNodes(c), shardrecovery.ErrOfferPending)
 		c.Network.Filter = func(frame *sim.Frame) bool { return frame.To != voter || !slices.Contains(controllers, frame.From) }
 		c.RunFor(3 * time.Second)
 		require.Empty(t, voter.Quarantined)
@@ -103,7 +105,7 @@ func TestReadmissionWaitsForRestartedLateNode(t *testing.T) {
 		simtest.Release(voter)
 		c.RunFor(time.Second)
 		err := checkLateNodes(c)
-		require.ErrorIs(t, err, failover.ErrOfferPending)
+		require.ErrorIs(t, err, shardrecovery.ErrOfferPending)
 		require.ErrorContains(t, err, voter.Spec.Name)
 		c.Network.Filter = nil
 		c.RunResumers(10*time.Second, nil)
@@ -112,7 +114,7 @@ func TestReadmissionWaitsForRestartedLateNode(t *testing.T) {
 }
 
 func checkLateNodes(c *sim.Cluster) error {
-	_, err := c.NewCoordinator(nil).CheckLateNodes()
+	_, err := shardrecovery.CheckLateNodes(c.NewCoordinator(nil))
 	return err
 }
 
@@ -186,7 +188,7 @@ func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
 		require.Nil(t, c.FindLeader(0))
 		require.Contains(t, c.GetSummary().WaitingFor, "`twinkv dr import` for 1 shard ")
 
-		report, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 		require.NotNil(t, sim.FindAffectedShard(report.Shards, 0))
 		c.RunFor(sim.RecordDelay)
@@ -197,22 +199,23 @@ func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
 func TestUnavailableShardIsImportedFromOldPrimary(t *testing.T) {
 	simtest.RunLateNodeTest(t, func(c *sim.Cluster, _, learner *sim.Process) {
 		options := c.MakeImportOptions()
-		options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.ID.GetNode() != learner.Spec.ID })
-		_, err := c.NewCoordinator(nil).ImportShards(options)
-		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+		options.Stores = slices.DeleteFunc(options.Stores, func(store shardrecovery.StoppedStore) bool { return store.ID.GetNode() != learner.Spec.ID })
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+		require.ErrorIs(t, err, shardrecovery.ErrCopiesIncomplete)
 
 		options = c.MakeImportOptions()
-		options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool {
+		options.Stores = slices.DeleteFunc(options.Stores, func(store shardrecovery.StoppedStore) bool {
 			return c.GetProcess(store.ID.GetNode()).Spec.Site == simtest.West
 		})
-		report, err := c.NewCoordinator(nil).ImportShards(options)
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		require.NotNil(t, sim.FindAffectedShard(report.Shards, 0))
 		require.Zero(t, c.ReadPlan().Report.UnavailableShardCount) // An export may follow at once.
-		rerun, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+		rerun, err := shardrecovery.ImportShards(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			require.Nil(t, request.GetImport())
 			return false
-		}).ImportShards(options)
+		}), options)
+
 		require.NoError(t, err)
 		require.Len(t, rerun.Shards, len(report.Shards))
 	}, 0)
@@ -243,10 +246,10 @@ func TestRemovedVotersAreImported(t *testing.T) {
 		c.RunFor(time.Second)
 		options := c.MakeRecoverOptions(names...)
 		options.DryRun = true
-		report, err := c.NewCoordinator(nil).RecoverShards(options)
+		report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		require.Len(t, report.Shards, 1)
-		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 		c.Converge()
 	})
@@ -257,7 +260,7 @@ func TestRepeatedImportReusesNoVersion(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 6, ShardCount: 1}, func(c *sim.Cluster) {
 		c.HasChangedNodes = true
-		var stores []failover.StoppedStore
+		var stores []shardrecovery.StoppedStore
 		var lastVersion base.Version
 		for range 2 {
 			c.WaitUntilSettled()
@@ -269,11 +272,11 @@ func TestRepeatedImportReusesNoVersion(t *testing.T) {
 				stores = options.Stores
 			}
 			options.Stores = stores
-			_, err := c.NewCoordinator(nil).ImportShards(options)
+			_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 			if lastVersion != 0 {
-				require.ErrorIs(t, err, failover.ErrCopiesIncomplete, "the stores lack the writes since the first import")
+				require.ErrorIs(t, err, shardrecovery.ErrCopiesIncomplete, "the stores lack the writes since the first import")
 				options.ConfirmDataLoss = sim.ClusterName
-				_, err = c.NewCoordinator(nil).ImportShards(options)
+				_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 			}
 			require.NoError(t, err)
 			for range 20 {
@@ -324,7 +327,7 @@ func TestDisprovedVerdictIsAmended(t *testing.T) {
 				require.Contains(t, report.Amendments[0].Evidence, source)
 				require.Len(t, c.CheckPromotion(report), 1)
 				require.True(t, c.GetSummary().Promotion.Amended)
-				require.Equal(t, failover.VerdictPossibleDataLoss, c.GetSummary().Promotion.Verdict)
+				require.Equal(t, verdict.PossibleDataLoss, c.GetSummary().Promotion.Verdict)
 				history, err := c.GetSiteNodes(simtest.West)[0].CallAdmin(&twinkvv1.GetHistoryRequest{})
 				require.NoError(t, err)
 				isOther := func(event *twinkvv1.AuditEvent) bool { return event.Kind != controlpb.EventAmendment }
@@ -340,7 +343,7 @@ func runFalseVerdictTest(t *testing.T, delay time.Duration, script func(c *sim.C
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.RunFor(2 * time.Second)
-		evidence := failover.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+		evidence := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 		heal := c.DropCrossSiteFrames()
 		simtest.WaitForState(c, 2)
 		c.RunOperations(5*time.Second, c.NewPut(0, 0))
@@ -350,7 +353,7 @@ func runFalseVerdictTest(t *testing.T, delay time.Duration, script func(c *sim.C
 		heal()
 		simtest.RequireVerdict(t, c.PromoteAfterRefusal(simtest.West, evidence))
 		c.RunFor(sim.RecordDelay)
-		require.Equal(t, failover.VerdictNoDataLoss, c.GetSummary().Promotion.Verdict)
+		require.Equal(t, verdict.NoDataLoss, c.GetSummary().Promotion.Verdict)
 		script(c)
 	})
 }
@@ -383,7 +386,7 @@ func TestHistoryAmendsVerdict(t *testing.T) {
 	simtest.RunScenario(t, sim.Options{Seed: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.RunFor(2 * time.Second)
-		evidence := failover.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+		evidence := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 		controllers := slices.DeleteFunc(slices.Clone(c.GetControllers()), func(p *sim.Process) bool { return p.Spec.Site == simtest.East })
 		isWithPrimary := func(p *sim.Process) bool { return p.Spec.Site == simtest.East || p == controllers[0] }
 		c.Network.Filter = func(frame *sim.Frame) bool { return isWithPrimary(frame.From) == isWithPrimary(frame.To) }
@@ -417,9 +420,9 @@ func TestExportOfSyncWriteAmendsVerdict(t *testing.T) {
 		}
 		c.RunFor(time.Second)
 		rollBack(simtest.West)
-		_, err := c.NewCoordinator(nil).FencePrimary(c.MakeClientEvidence())
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.MakeClientEvidence())
 		require.NoError(t, err)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: true})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{ConfirmDisksIntact: true})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report)
 		c.ExportDroppedWrites()

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -139,7 +140,7 @@ func TestResumedRetiredNodesServeNothing(t *testing.T) {
 					p.Pause()
 				}
 				c.RunFor(3 * time.Second)
-				_, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(retired[0].Spec.Name, retired[1].Spec.Name))
+				_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(retired[0].Spec.Name, retired[1].Spec.Name))
 				require.NoError(t, err)
 				c.RunFor(time.Minute)
 				simtest.RunPuts(c, 1)

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -307,7 +308,7 @@ func TestFenceNamesNodesWithEmptyDirectories(t *testing.T) {
 			p.Start()
 		}
 		c.RunFor(time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.ErrorIs(t, err, failover.ErrUnreachable)
 		require.ErrorContains(t, err, "the data directories of n3, n4 are empty")
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -161,7 +162,7 @@ func TestSwitchoverFinishesAfterForcedRecovery(t *testing.T) {
 		learner.HoldDown()
 		c.RunFor(15 * time.Second)
 		require.True(t, c.GetSummary().SwitchoverRunning)
-		_, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(voter.Spec.Name, learner.Spec.Name))
+		_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(voter.Spec.Name, learner.Spec.Name))
 		require.NoError(t, err)
 		c.RunOperations(time.Minute, c.NewPut(0, 0))
 		simtest.WaitForSwitchoverEnd(c, simtest.West)

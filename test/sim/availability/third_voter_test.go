@@ -14,8 +14,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -122,9 +123,9 @@ func TestVoterBehindThirdVotersLog(t *testing.T) {
 		require.EqualValues(t, 1, simtest.FetchStatusThrough(third).UnavailableShardCount)
 		options := c.MakeRecoverOptions(leader.Spec.Name)
 		options.DryRun = true
-		report, err := c.NewCoordinator(nil).RecoverShards(options)
+		report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
-		require.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict)
+		require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
 	})
 }
 
@@ -179,7 +180,7 @@ func TestPrimaryIsDestroyedDuringSwapBack(t *testing.T) {
 				heal()
 				simtest.WaitForConfigChanges(c, step)
 				report, _ := c.Promote(c.DestroySite(simtest.East))
-				require.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict) // Promote checks each lost write against it.
+				require.Equal(t, verdict.PossibleDataLoss, report.Verdict) // Promote checks each lost write against it.
 				require.NotContains(t, report.PossiblyMissingStateIds, uint64(1))
 				simtest.WaitForThirdVoter(c)
 				c.Rejoin(simtest.East)

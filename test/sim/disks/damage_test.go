@@ -11,7 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
@@ -254,9 +254,9 @@ func TestDamagedReplicaIsNoCopy(t *testing.T) {
 				c.RunFor(5 * time.Second)
 				status, isSafe := c.GetSummary(), test.missingIDs == nil
 
-				_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(simtest.East))
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
 				require.NoError(t, err)
-				report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+				report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 				require.NoError(t, err)
 				simtest.RequireVerdict(t, report, test.missingIDs...)
 				require.Equal(t, !isSafe, sim.FindAffectedShard(report.Shards, 0).GetDamaged())
@@ -295,9 +295,9 @@ func TestVerdictNamesEveryStateOfDamagedShard(t *testing.T) {
 					}
 				}
 
-				_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 				require.NoError(t, err)
-				report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+				report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 				require.NoError(t, err)
 				simtest.RequireVerdict(t, report, 1, 2, 3, 4)
 			})

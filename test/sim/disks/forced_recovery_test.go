@@ -12,9 +12,10 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -41,7 +42,7 @@ func TestForcedShardContinuesAfterEveryPublishedSnapshot(t *testing.T) {
 				if procedure == "recover" {
 					simtest.RecoverShards(c, t, deadNodes)
 				} else {
-					_, err := c.NewCoordinator(nil).ImportShards(simtest.MakeImportOptionsWithout(c, layout[2:]...))
+					_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), simtest.MakeImportOptionsWithout(c, layout[2:]...))
 					require.NoError(t, err)
 				}
 				waitForRecoveryNumber(c, 1)
@@ -57,14 +58,15 @@ func TestRecoveryForcesLeaderThatHasAppendedSinceTheSurvey(t *testing.T) {
 	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
 		deadNodes := simtest.HoldDownNodes(layout[1:]...)
 		surveyed := layout[0].GetGroup(0).GetLastID()
-		report, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+		report, err := shardrecovery.RecoverShards(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetForce() != nil {
 				layout[0].SubmitRequest(c.NewPut(0, 0).Request, func(*command.Response) {})
 				c.RunFor(50 * time.Millisecond)
 				require.NotEqual(t, surveyed, layout[0].GetGroup(0).GetLastID())
 			}
 			return false
-		}).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+		}), c.MakeRecoverOptions(deadNodes...))
+
 		require.NoError(t, err)
 		require.Len(t, report.Shards, 1)
 		require.EqualValues(t, 1, layout[0].GetGroup(0).GetLastID().Term.GetRecoveryNumber())
@@ -76,12 +78,13 @@ func TestInterruptedRecoveryAndItsRerunListForcedShards(t *testing.T) {
 		deadNodes := simtest.HoldDownNodes(layout[:2]...)
 		bystander := c.GetNodes()[slices.IndexFunc(c.GetNodes(), func(p *sim.Process) bool { return !slices.Contains(layout[:], p) })]
 		c.RunFor(3 * time.Second)
-		report, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+		report, err := shardrecovery.RecoverShards(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetForce() != nil {
 				bystander.Kill()
 			}
 			return false
-		}).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+		}), c.MakeRecoverOptions(deadNodes...))
+
 		require.ErrorContains(t, err, "some shards are not forced yet")
 		require.Len(t, report.GetShards(), 1)
 		bystander.Start()
@@ -92,9 +95,9 @@ func TestInterruptedRecoveryAndItsRerunListForcedShards(t *testing.T) {
 
 		c.RestoreSite(simtest.East)
 		c.Converge()
-		later, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(simtest.HoldDownNodes(c.GetLayout(0)[0])...))
+		later, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(simtest.HoldDownNodes(c.GetLayout(0)[0])...))
 		require.NoError(t, err)
-		require.Equal(t, failover.VerdictNoDataLoss, later.Verdict, "the loss of another disk has no earlier run")
+		require.Equal(t, verdict.NoDataLoss, later.Verdict, "the loss of another disk has no earlier run")
 	})
 }
 
@@ -110,7 +113,7 @@ func TestRecoveryAfterRemovalIsAudited(t *testing.T) {
 		simtest.RecoverShards(c, t, deadNodes)
 		events := c.RunAdmin(&twinkvv1.GetHistoryRequest{}).(*twinkvv1.GetHistoryResponse).Events
 		index := slices.IndexFunc(events, func(event *twinkvv1.AuditEvent) bool {
-			return strings.Contains(event.Detail, failover.VerdictPossibleDataLoss)
+			return strings.Contains(event.Detail, verdict.PossibleDataLoss)
 		})
 		require.GreaterOrEqual(t, index, 0)
 		require.True(t, controlpb.IsLossEvent(events[index]))
@@ -179,13 +182,13 @@ func TestImportDoesNotCountThirdVoterWithLaterEntries(t *testing.T) {
 		layout[1].HoldDown()
 		simtest.RunPuts(c, 3)
 		options := simtest.MakeImportOptionsWithout(c, layout[0])
-		options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.ID.GetNode() == layout[0].Spec.ID })
-		report, err := c.NewCoordinator(nil).ImportShards(options)
-		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+		options.Stores = slices.DeleteFunc(options.Stores, func(store shardrecovery.StoppedStore) bool { return store.ID.GetNode() == layout[0].Spec.ID })
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+		require.ErrorIs(t, err, shardrecovery.ErrCopiesIncomplete)
 		require.Empty(t, report.Shards)
 
 		for range 2 {
-			report, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+			report, err = shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 			require.NoError(t, err)
 			require.Len(t, report.Shards, 1)
 		}
@@ -213,11 +216,11 @@ func TestImportDoesNotCountSupersededStores(t *testing.T) {
 				superseded, current := c.MakeImportOptions().Stores, c.GetLayout(0)
 				options := simtest.MakeImportOptionsWithout(c, current[:]...)
 				options.Stores = superseded
-				report, err := c.NewCoordinator(nil).ImportShards(options)
-				require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+				report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+				require.ErrorIs(t, err, shardrecovery.ErrCopiesIncomplete)
 				require.Empty(t, report.Shards)
 
-				_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+				_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 				require.NoError(t, err)
 				c.RestoreSite(simtest.East)
 				c.RestoreSite(simtest.West)
@@ -303,10 +306,11 @@ func TestRandomForcedRecoveries(t *testing.T) {
 		var report *twinkvv1.ShardRecoveryReport
 		for err := sim.ErrCommandKilled; err != nil; c.RunFor(time.Second) {
 			isKilled := false
-			report, err = c.NewCoordinator(func(*failoverpb.Request) bool {
+			report, err = shardrecovery.RecoverShards(c.NewCoordinator(func(*failoverpb.Request) bool {
 				isKilled = c.DrawChance(0.15)
 				return isKilled
-			}).RecoverShards(options)
+			}), options)
+
 			if err != nil && !isKilled {
 				c.Failf("recover: %v", err)
 			}
@@ -328,13 +332,13 @@ func TestRandomForcedRecoveries(t *testing.T) {
 func TestRecoveryUnderManualPolicyNamesForceAsync(t *testing.T) {
 	for name, recoverShard := range map[string]func(*sim.Cluster, simtest.ShardLayout) (*twinkvv1.ShardRecoveryReport, error){
 		"recover from two replicas": func(c *sim.Cluster, layout simtest.ShardLayout) (*twinkvv1.ShardRecoveryReport, error) {
-			return c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(simtest.HoldDownNodes(layout[:2]...)...))
+			return shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(simtest.HoldDownNodes(layout[:2]...)...))
 		},
 		"recover from the learner": func(c *sim.Cluster, layout simtest.ShardLayout) (*twinkvv1.ShardRecoveryReport, error) {
-			return c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(simtest.HoldDownNodes(layout[:3]...)...))
+			return shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(simtest.HoldDownNodes(layout[:3]...)...))
 		},
 		"import": func(c *sim.Cluster, layout simtest.ShardLayout) (*twinkvv1.ShardRecoveryReport, error) {
-			return c.NewCoordinator(nil).ImportShards(simtest.MakeImportOptionsWithout(c, layout[:]...))
+			return shardrecovery.ImportShards(c.NewCoordinator(nil), simtest.MakeImportOptionsWithout(c, layout[:]...))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -358,7 +362,7 @@ func TestRecoveryUnderManualPolicyNamesForceAsync(t *testing.T) {
 				c.WaitUntilSettled()
 				require.EqualValues(t, 4, c.GetStateID())
 				promotion, _ := c.Promote(c.DestroySite(simtest.East))
-				require.Equal(t, failover.VerdictNoDataLoss, promotion.Verdict)
+				require.Equal(t, verdict.NoDataLoss, promotion.Verdict)
 			})
 		})
 	}

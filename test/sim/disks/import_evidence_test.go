@@ -10,8 +10,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -29,11 +29,11 @@ func TestImportDoesNotCountRolledBackStore(t *testing.T) {
 		layout[0].RestoreDisk(backup)
 		c.RunFor(2 * sim.MaxRetransmissionTime)
 		heal()
-		report, err := c.NewCoordinator(nil).ImportShards(simtest.SelectStores(c.MakeImportOptions(), layout[0]))
-		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), simtest.SelectStores(c.MakeImportOptions(), layout[0]))
+		require.ErrorIs(t, err, shardrecovery.ErrCopiesIncomplete)
 		require.Empty(t, report.Shards)
 
-		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
 		c.RestoreSite(simtest.East)
@@ -51,8 +51,8 @@ func TestImportRetiresNoDiskThatThirdVoterNeeds(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		layout[1].Kill()
 		simtest.RunPuts(c, 3)
-		_, err := c.NewCoordinator(nil).ImportShards(simtest.SelectStores(simtest.MakeImportOptionsWithout(c, layout[0]), layout[1]))
-		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), simtest.SelectStores(simtest.MakeImportOptionsWithout(c, layout[0]), layout[1]))
+		require.ErrorIs(t, err, shardrecovery.ErrCopiesIncomplete)
 
 		layout[1].Start()
 		c.RunOperations(30*time.Second, c.NewScan(0))
@@ -68,7 +68,7 @@ func TestSecondImportToSameStoreReusesNoVersion(t *testing.T) {
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 6, ShardCount: 1}, func(c *sim.Cluster) {
 		c.HasChangedNodes = true
 		c.WaitUntilSettled()
-		var stores []failover.StoppedStore
+		var stores []shardrecovery.StoppedStore
 		importShard := func() (*sim.Process, base.Version) {
 			layout := c.GetLayout(0)
 			options := simtest.MakeImportOptionsWithout(c, layout[:]...)
@@ -76,7 +76,7 @@ func TestSecondImportToSameStoreReusesNoVersion(t *testing.T) {
 				stores = options.Stores
 			}
 			options.Stores, options.ConfirmDataLoss = stores, sim.ClusterName
-			_, err := c.NewCoordinator(nil).ImportShards(options)
+			_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 			require.NoError(t, err)
 			write := c.NewPut(0, 0)
 			c.RunOperations(time.Minute, write)
@@ -152,7 +152,7 @@ func TestInterruptedImportKeepsEarlierStoresSuperseded(t *testing.T) {
 		c.WaitUntilSettled()
 		layout := c.GetLayout(0)
 		first := simtest.MakeImportOptionsWithout(c, layout[:]...)
-		_, err := c.NewCoordinator(nil).ImportShards(first)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), first)
 		require.NoError(t, err)
 		c.PollUntil("the repair", time.Minute, func() bool {
 			layout = c.GetLayout(0)
@@ -162,18 +162,19 @@ func TestInterruptedImportKeepsEarlierStoresSuperseded(t *testing.T) {
 		simtest.RunPuts(c, 3)
 
 		second := simtest.MakeImportOptionsWithout(c, layout[:]...)
-		_, err = c.NewCoordinator(func(request *failoverpb.Request) bool {
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetImport() == nil {
 				return false
 			}
-			request.GetImport().Last = false // A request of a killed command may still arrive.
+			request.GetImport().Last = false
 			return true
-		}).ImportShards(second)
+		}), second)
+
 		require.ErrorContains(t, err, "not imported yet")
 		first.DeadNodes = second.DeadNodes
-		_, err = c.NewCoordinator(nil).ImportShards(first)
-		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
-		_, err = c.NewCoordinator(nil).ImportShards(second)
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), first)
+		require.ErrorIs(t, err, shardrecovery.ErrCopiesIncomplete)
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), second)
 		require.NoError(t, err)
 		c.RunOperations(time.Minute, c.NewScan(0))
 	})

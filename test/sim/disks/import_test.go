@@ -10,9 +10,10 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -31,7 +32,7 @@ func TestImportRefusesLogThatChangedAfterPlanning(t *testing.T) {
 		simtest.HoldDownNodes(layout[2:]...)
 		c.PromoteAfterRefusal(simtest.West, c.DestroySite(simtest.East))
 
-		var stores []failover.StoppedStore
+		var stores []shardrecovery.StoppedStore
 		for index, earlierCopy := range earlierCopies {
 			copies := []sim.Storage{layout[index].Storage, earlierCopy}
 			stopped, err := reconcile.ReadStoppedStore(offline.Source{
@@ -42,10 +43,10 @@ func TestImportRefusesLogThatChangedAfterPlanning(t *testing.T) {
 		}
 		options := c.MakeImportOptions()
 		options.Stores = stores
-		_, err := c.NewCoordinator(nil).ImportShards(options)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.ErrorContains(t, err, "does not have the log that was chosen")
 
-		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 		c.RunFor(sim.RecordDelay)
 		require.Empty(t, c.CheckPromotion(c.ReadPlan().Report))
@@ -79,7 +80,7 @@ func TestLateNodeIsNotRemovedDuringItsImport(t *testing.T) {
 }
 
 // runLostShardTest stops all replicas of the only shard.
-func runLostShardTest(t *testing.T, script func(*sim.Cluster, failover.ImportOptions)) {
+func runLostShardTest(t *testing.T, script func(*sim.Cluster, shardrecovery.ImportOptions)) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 6, ShardCount: 1}, func(c *sim.Cluster) {
 		c.HasChangedNodes = true
@@ -92,22 +93,23 @@ func runLostShardTest(t *testing.T, script func(*sim.Cluster, failover.ImportOpt
 }
 
 func TestImportTargetIsNotRemoved(t *testing.T) {
-	runLostShardTest(t, func(c *sim.Cluster, options failover.ImportOptions) {
+	runLostShardTest(t, func(c *sim.Cluster, options shardrecovery.ImportOptions) {
 		var target *sim.Process
-		_, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetImport() != nil && target == nil {
 				target = c.GetLayout(0)[0]
 				requireDrainWaitsForImport(t, c, target)
 			}
 			return false
-		}).ImportShards(options)
+		}), options)
+
 		require.NoError(t, err)
 		c.PollUntil("the removal", time.Minute, func() bool { return c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: target.Spec.Name}) == nil })
 	})
 }
 
 func TestImportRefusesRemovedTarget(t *testing.T) {
-	runLostShardTest(t, func(c *sim.Cluster, options failover.ImportOptions) {
+	runLostShardTest(t, func(c *sim.Cluster, options shardrecovery.ImportOptions) {
 		delayed := options
 		delayed.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
 			if slices.Contains(request.Shards, 0) {
@@ -116,16 +118,16 @@ func TestImportRefusesRemovedTarget(t *testing.T) {
 			}
 			return options.PlaceShards(request)
 		}
-		_, err := c.NewCoordinator(nil).ImportShards(delayed)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), delayed)
 		require.ErrorContains(t, err, "none is imported yet")
-		_, err = c.NewCoordinator(nil).ImportShards(options)
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 	})
 }
 
 // runImportOverVoter passes script the options of an import whose target has a lagging replica. That is one of the two voters
 // which prove the store of the dead leader complete.
-func runImportOverVoter(t *testing.T, script func(c *sim.Cluster, leader, target *sim.Process, options failover.ImportOptions)) {
+func runImportOverVoter(t *testing.T, script func(c *sim.Cluster, leader, target *sim.Process, options shardrecovery.ImportOptions)) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
 		c.AllowsRebuilds = true
@@ -147,10 +149,10 @@ func runImportOverVoter(t *testing.T, script func(c *sim.Cluster, leader, target
 }
 
 func TestInterruptedImportNeedsNoConfirmation(t *testing.T) {
-	runImportOverVoter(t, func(c *sim.Cluster, leader, target *sim.Process, options failover.ImportOptions) {
+	runImportOverVoter(t, func(c *sim.Cluster, leader, target *sim.Process, options shardrecovery.ImportOptions) {
 		interrupted := simtest.SelectStores(c.MakeImportOptions(), leader)
 		sendShards := interrupted.Stores[0].SendShards
-		interrupted.Stores[0].SendShards = func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
+		interrupted.Stores[0].SendShards = func(shards []base.ShardID, send shardrecovery.ChunkSender) ([]uint32, error) {
 			return sendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
 				chunk.Last = false // The image takes two chunks, and the target stops between them.
 				require.NoError(t, send(shard, chunk))
@@ -158,18 +160,18 @@ func TestInterruptedImportNeedsNoConfirmation(t *testing.T) {
 				return send(shard, &failoverpb.ImportChunk{Log: chunk.Log, Last: true})
 			})
 		}
-		_, err := c.NewCoordinator(nil).ImportShards(interrupted)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), interrupted)
 		require.ErrorContains(t, err, "not imported yet")
 		target.Start()
 		c.RunFor(3 * time.Second)
 
-		_, err = c.NewCoordinator(nil).ImportShards(options)
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 	})
 }
 
 func TestRestartCompletesImportWhoseImageIsDurable(t *testing.T) {
-	runImportOverVoter(t, func(c *sim.Cluster, _, target *sim.Process, options failover.ImportOptions) {
+	runImportOverVoter(t, func(c *sim.Cluster, _, target *sim.Process, options shardrecovery.ImportOptions) {
 		id, index := target.GetGroup(0).GetID(), target.GetGroup(0).GetLastID().Index
 		var pollDisk func()
 		pollDisk = func() {
@@ -178,7 +180,7 @@ func TestRestartCompletesImportWhoseImageIsDurable(t *testing.T) {
 			}
 		}
 		pollDisk()
-		_, err := c.NewCoordinator(nil).ImportShards(options)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.ErrorContains(t, err, "not imported yet")
 		target.Start()
 		require.EqualValues(t, 1, target.GetGroup(0).GetLastID().Term.GetRecoveryNumber())
@@ -194,12 +196,12 @@ func TestImportCombinesCorruptStoreWithShorterLog(t *testing.T) {
 	}
 	simtest.RunPreparedLateNodeTest(t, flushStates, func(c *sim.Cluster, _, learner *sim.Process) {
 		for _, store := range c.MakeImportOptions().Stores {
-			hasShard := slices.ContainsFunc(store.Logs, func(log failover.ReplicaLog) bool { return log.Shard == 0 })
+			hasShard := slices.ContainsFunc(store.Logs, func(log lineage.ReplicaLog) bool { return log.Shard == 0 })
 			if p := c.GetProcess(store.ID.GetNode()); hasShard && p != learner {
 				p.DamageValue(0, 0)
 			}
 		}
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
 }
@@ -230,8 +232,8 @@ func TestImportSalvagesShardWithoutIntactReplica(t *testing.T) {
 
 		options := c.MakeImportOptions()
 		options.ConfirmLoss = "0123"
-		report, err := c.NewCoordinator(nil).ImportShards(options)
-		var unconfirmed *failover.UnconfirmedLossError
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+		var unconfirmed *shardrecovery.UnconfirmedLossError
 		require.ErrorAs(t, err, &unconfirmed)
 		require.Equal(t, []string{`key "` + string(c.GetKey(0, 0)) + `"`}, report.Shards[0].LostRecords)
 		c.RunFor(sim.RecordDelay)

@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -69,7 +70,7 @@ func TestLateNodeOffersStoreBeforeCorruptStore(t *testing.T) {
 		require.NoError(t, runResumerRound(learner, learner.NewResumer(nil)))
 		require.Zero(t, c.GetTopology().Layouts[0])
 		require.ErrorContains(t, simtest.ReadmitNode(c, voter), "may have been replaced")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
 }
@@ -83,7 +84,7 @@ func TestGrantIsReleasedIfOfferedStoreMayBeCorrupt(t *testing.T) {
 		c.RunFor(time.Second)
 		require.ErrorContains(t, runResumerRound(voter, newResumerWithUnreadableStore(voter, wal.ErrCorrupt)), "dr import")
 		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
 }
@@ -114,7 +115,7 @@ func runReplacedStoreTest(t *testing.T, script func(c *sim.Cluster, voter, learn
 		script(c, voter, learner)
 		c.RunResumers(10*time.Second, nil)
 		require.Zero(t, c.GetTopology().Layouts[0])
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
 }
@@ -243,7 +244,7 @@ func TestGrantIsReleasedIfStoreIsDamagedAfterOffer(t *testing.T) {
 				}
 				require.ErrorContains(t, runResumerRound(voter, resumer), "dr import")
 				require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
-				_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+				_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 				require.NoError(t, err)
 			}, 0)
 		})
@@ -289,7 +290,7 @@ func TestUnreadableSectorReleasesImportGrant(t *testing.T) {
 			c.Logf("round with a failed read: error=%v", runResumerRound(voter, resumer))
 		}
 		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
 }
@@ -310,7 +311,7 @@ func TestUnreadableLogReleasesImportGrant(t *testing.T) {
 			require.ErrorIs(t, runResumerRound(voter, resumer), disk.ErrReadFailed)
 		}
 		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
 }
@@ -364,7 +365,7 @@ func TestGrantIsReleasedIfOnlyReplacedStoreRemains(t *testing.T) {
 		isImported := voter.GetGroup(0) != nil
 		require.False(t, isImported, "shard=0 continues from the replaced store")
 		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	})
 }
@@ -374,7 +375,7 @@ func TestGrantIsReleasedIfNoQuarantinedStoreRemains(t *testing.T) {
 		voter.Call(voter.GetNode().ForgetQuarantinedStores)
 		c.RunFor(3 * time.Second)
 		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	})
 }
@@ -391,7 +392,7 @@ func TestGrantIsReleasedIfOfferedDirectoryIsDeleted(t *testing.T) {
 		c.RunFor(time.Second)
 		source = offline.MakeUnreadableSource("deleted", fs.ErrNotExist)
 		require.ErrorContains(t, runResumerRound(voter, resumer), "dr import")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
 }
@@ -401,7 +402,7 @@ func TestReadmissionRefusesReplacedStoreUnknownToSurvivors(t *testing.T) {
 		simtest.Release(voter)
 		c.RunResumers(10*time.Second, nil)
 		require.ErrorContains(t, simtest.ReadmitNode(c, voter), "dr import")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	})
 }
@@ -412,7 +413,7 @@ func TestReadmissionRefusesReplacedStoreKnownOnlyToControllers(t *testing.T) {
 		simtest.Release(voter)
 		c.RunResumers(10*time.Second, nil)
 		require.ErrorContains(t, simtest.ReadmitNode(c, voter), "dr import")
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	})
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -93,7 +94,7 @@ func TestAppendOfRemovedLeaderAfterBarrierIsNotRetained(t *testing.T) {
 
 		u.FencePrimary()
 		c.Network.Filter = nil
-		report, err := u.PromoteConsistently(failover.PromoteOptions{})
+		report, err := u.PromoteConsistently(promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.True(t, report.Consistent)
 		require.Zero(t, u.GetVersion(0))
@@ -140,7 +141,7 @@ func TestSnapshotRequestEndsAtFence(t *testing.T) {
 		})
 		require.Nil(t, response)
 		report, _ := c.Promote(evidence)
-		require.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict)
+		require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
 		c.WaitUntil("the response", time.Second, func() bool { return response != nil })
 		require.Equal(t, command.CodeNotServing, response.Code)
 	})

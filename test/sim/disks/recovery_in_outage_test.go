@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -112,14 +113,14 @@ func TestRecoveryRefusesToDeleteLogOfThirdVoter(t *testing.T) {
 		c.RunFor(2 * sim.MaxRetransmissionTime)
 		heal()
 		c.RunFor(10 * time.Second)
-		_, err := c.NewCoordinator(nil).RecoverShards(options)
-		require.ErrorIs(t, err, failover.ErrLogDisconnected)
+		_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
+		require.ErrorIs(t, err, shardrecovery.ErrLogDisconnected)
 		require.ErrorContains(t, err, third.Spec.Name)
 		options.ConfirmDataLoss = "other"
-		_, err = c.NewCoordinator(nil).RecoverShards(options)
+		_, err = shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 		require.ErrorContains(t, err, `names cluster "other"`)
 		options.ConfirmDataLoss, options.DryRun = "", true
-		report, err := c.NewCoordinator(nil).RecoverShards(options)
+		report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		require.Contains(t, report.Summary, "deletes any later writes of 1 shards from the third voters on "+third.Spec.Name)
 		require.Contains(t, report.Shards[0].MissingMembers, third.Spec.Name)
@@ -132,9 +133,9 @@ func TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy(t *testing.T) {
 	err := recoverAfterLogGap(t, replaceThirdVoterWithoutCopy, func(c *sim.Cluster, deadNodes []string) {
 		options := c.MakeRecoverOptions(deadNodes...)
 		options.ConfirmDataLoss = sim.ClusterName
-		report, err := c.NewCoordinator(nil).RecoverShards(options)
+		report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
-		require.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict)
+		require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
 		require.Len(t, report.Shards, 1)
 	})
 	if err != nil {

@@ -9,8 +9,11 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -55,7 +58,7 @@ func TestDamagedPartnerCopiesFromLeaderOutsideItsConfig(t *testing.T) {
 		partner.Storage.State.StartScrub()
 		s.RunFor(2 * sim.MaxRetransmissionTime)
 		heal()
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		require.Nil(t, partner.GetGroup(0).GetConfig().FindNode(newVoter.Spec.ID))
 		require.False(t, s.RepairSite(simtest.West))
 		s.CheckSalvagedShards(simtest.West)
@@ -84,7 +87,7 @@ func TestSalvageUsesLaggingPartnerAcrossPromotion(t *testing.T) {
 		layout[2].Storage.State.StartScrub()
 		s.RunFor(2 * sim.MaxRetransmissionTime)
 		heal()
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		s.RunFor(sim.RepairRoundDuration)
 		losses := layout[2].FindLosses()
 		require.NoError(t, losses[0].Refusal)
@@ -186,13 +189,13 @@ func TestPromotionOfOutdatedReplicaNeedsConfirmation(t *testing.T) {
 		}
 		simtest.Release(outdated[0])
 		c.RunFor(time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
-		require.ErrorIs(t, err, failover.ErrReplicasOutdated)
-		_, err = c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: sim.ClusterName, ConfirmDataLoss: sim.ClusterName})
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
+		require.ErrorIs(t, err, promotion.ErrReplicasOutdated)
+		_, err = promotion.FencePrimary(c.NewCoordinator(nil), promotion.FenceOptions{ClusterName: sim.ClusterName, ConfirmDataLoss: sim.ClusterName})
 		require.NoError(t, err)
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrReplicasOutdated)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: sim.ClusterName})
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.ErrorIs(t, err, promotion.ErrReplicasOutdated)
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{ConfirmDataLoss: sim.ClusterName})
 		require.NoError(t, err)
 		require.Subset(t, report.Shards[0].MissingMembers, successorNames)
 		require.Len(t, c.CheckPromotion(report), 3)
@@ -213,7 +216,7 @@ func TestLateNodeImportsDrainedShardOnce(t *testing.T) {
 		voter.Kill()
 		voter.Start()
 		c.RunResumers(5*time.Second, func(request *failoverpb.Request) bool {
-			logs, _ := failover.DecodeLogs(request.GetImport().GetLog(), c.Options.ShardCount)
+			logs, _ := lineage.DecodeLogs(request.GetImport().GetLog(), c.Options.ShardCount)
 			require.False(t, len(logs) > 0 && logs[0].Shard == 0, "shard 0 is imported again")
 			return false
 		})
@@ -244,9 +247,9 @@ func TestLossOfEarlierSurvivorListsNoEarlierRecovery(t *testing.T) {
 		deadNodes = simtest.HoldDownNodes(layout[2])
 		for range 2 { // Before and after the retirement of its disk.
 			c.RunFor(10 * time.Second)
-			report, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+			report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(deadNodes...))
 			require.NoError(t, err)
-			require.Equal(t, failover.VerdictNoDataLoss, report.Verdict)
+			require.Equal(t, verdict.NoDataLoss, report.Verdict)
 			c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: deadNodes})
 		}
 	})

@@ -8,8 +8,8 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/test/sim"
@@ -125,9 +125,9 @@ func TestSalvageOfOnlyCopyAfterPromotion(t *testing.T) {
 		voter.DamageValue(0, 1)
 		c.RestoreSite(simtest.West)
 		c.RunFor(time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		c.RunFor(sim.RepairRoundDuration)
 		require.False(t, voter.GetGroup(0).HasCommittedInTerm())
@@ -160,13 +160,14 @@ func TestSalvageSkipsUndoWithoutHistory(t *testing.T) {
 		removed := u.RunOperation(u.NewPut(u.CurrentShard, 0))
 		layout := u.GetLayout(u.CurrentShard)
 		u.FencePrimary()
-		report, err := u.NewCoordinator(func(request *failoverpb.Request) bool {
+		report, err := promotion.PromoteSecondary(u.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetAccept() != nil {
 				simtest.DamageRecords(t, layout[topology.SlotSecondaryVoter], 'u')
 				layout[topology.SlotLearner].DamageValue(u.CurrentShard, 0)
 			}
 			return false
-		}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.Removals.CreateExport})
+		}), promotion.PromoteOptions{CreateExport: u.Removals.CreateExport})
+
 		require.NoError(t, err)
 		require.EqualValues(t, 1, report.Removal.KeyCount)
 		u.RunFor(3 * sim.RepairRoundDuration)
@@ -205,9 +206,9 @@ func TestReportStaysConsistentIfSalvageExecutesUndo(t *testing.T) {
 		voter.DamageValue(u.CurrentShard, 1)
 		u.RestoreSite(simtest.West)
 		u.RunFor(time.Second)
-		_, err := u.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(u.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
-		_, err = u.PromoteConsistently(failover.PromoteOptions{ConfirmDisksIntact: true})
+		_, err = u.PromoteConsistently(promotion.PromoteOptions{ConfirmDisksIntact: true})
 		require.NoError(t, err)
 		u.RunFor(sim.RepairRoundDuration)
 		loss := voter.FindLosses()[0]
@@ -315,9 +316,9 @@ func TestReportAndExportHoldAfterSalvage(t *testing.T) {
 		voter.DamageValue(0, 1)
 		c.RestoreSite(simtest.West)
 		c.RunFor(time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.True(t, c.RepairSite(simtest.West))
 		lost := c.CheckConsistentPromotion(report)

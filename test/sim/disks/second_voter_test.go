@@ -13,8 +13,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -103,7 +103,7 @@ func TestImportedShardKeepsMajorityAfterLinkCut(t *testing.T) {
 	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
 		options := simtest.MakeImportOptionsWithout(c, layout[:topology.SlotSecondaryVoter]...)
 		blockPrimaryCopies(c)
-		_, err := c.NewCoordinator(nil).ImportShards(options)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		c.RunFor(10 * time.Second)
 		c.Network.CutLink()
@@ -136,14 +136,15 @@ func TestSecondVoterAvoidsUnfitHost(t *testing.T) {
 				}
 				c.RunFor(2 * time.Second)
 				requestCount := 0
-				_, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+				_, err := shardrecovery.RecoverShards(c.NewCoordinator(func(request *failoverpb.Request) bool {
 					if request.GetSecondVoters() != nil {
 						if requestCount++; requestCount == 1 {
 							impairHost(spares[0])
 						}
 					}
 					return false
-				}).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+				}), c.MakeRecoverOptions(deadNodes...))
+
 				require.Equal(t, name == "hung", err != nil, "every node must confirm the last step: %v", err)
 				require.Equal(t, 2, requestCount)
 				require.True(t, layout[0].GetGroup(0).GetConfig().FindNode(spares[1].Spec.ID).Voter)
@@ -164,9 +165,9 @@ func TestUnusedSecondVoterNeedsNoConfirmation(t *testing.T) {
 		c.RunFor(2 * sim.MaxRetransmissionTime)
 		c.Network.Filter = nil
 		for index := range options.Stores {
-			options.Stores[index].SendShards = func([]base.ShardID, failover.ChunkSender) ([]uint32, error) { return nil, sim.ErrCommandKilled }
+			options.Stores[index].SendShards = func([]base.ShardID, shardrecovery.ChunkSender) ([]uint32, error) { return nil, sim.ErrCommandKilled }
 		}
-		_, err := c.NewCoordinator(nil).ImportShards(options)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.ErrorIs(t, err, sim.ErrCommandKilled)
 		require.True(t, layout[topology.SlotSecondaryVoter].GetGroup(0).GetLastID().IsBehind(findSecondVoter(c).GetGroup(0).GetLastID()))
 		simtest.RecoverShards(c, t, options.DeadNodes)
@@ -200,7 +201,7 @@ func TestSnapshotsContinueAfterRecoveryOfAllPrimaryNodes(t *testing.T) {
 		c.WaitUntilSettled()
 		deadNodes := simtest.HoldDownNodes(c.GetSiteNodes(simtest.East)...)
 		c.RunFor(3 * time.Second)
-		_, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+		_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(deadNodes...))
 		require.NoError(t, err)
 		c.CreateSnapshot(20 * time.Second)
 	})

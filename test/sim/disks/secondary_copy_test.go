@@ -12,7 +12,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -22,7 +23,7 @@ func TestImportKeepsSecondaryCopies(t *testing.T) {
 		index := blockImageTransfers(c)
 		options := simtest.MakeImportOptionsWithout(c, layout[:topology.SlotSecondaryVoter]...)
 		require.True(t, hasSecondaryCopy(c, index))
-		_, err := c.NewCoordinator(nil).ImportShards(options)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		c.RunFor(30 * time.Second)
 		require.True(t, hasSecondaryCopy(c, index))
@@ -39,7 +40,7 @@ func TestImportKeepsLaggingSecondaryCopy(t *testing.T) {
 		options := simtest.MakeImportOptionsWithout(c, layout[:topology.SlotSecondaryVoter]...)
 		heal()
 		c.RunFor(3 * time.Second)
-		_, err := c.NewCoordinator(nil).ImportShards(options)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		c.RunFor(30 * time.Second)
 		require.True(t, hasSecondaryCopy(c, index))
@@ -61,12 +62,12 @@ func TestSecondImportKeepsSecondaryCopy(t *testing.T) {
 		options := simtest.MakeImportOptionsWithout(c, layout[:topology.SlotSecondaryVoter]...)
 		heal()
 		c.RunFor(3 * time.Second)
-		_, err := c.NewCoordinator(nil).ImportShards(options)
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		c.RunFor(30 * time.Second)
 		options = simtest.MakeImportOptionsWithout(c, layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter], c.FindLeader(0))
 		require.True(t, hasSecondaryCopy(c, index))
-		_, err = c.NewCoordinator(nil).ImportShards(options)
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		c.RunFor(30 * time.Second)
 		require.True(t, hasSecondaryCopy(c, index))
@@ -141,7 +142,7 @@ func detachSecondaryReplicas(c *sim.Cluster, t *testing.T, layout simtest.ShardL
 	for _, p := range layout[:topology.SlotSecondaryVoter] {
 		p.DamageValue(0, 0)
 	}
-	_, err := c.NewCoordinator(nil).ImportShards(simtest.MakeImportOptionsWithout(c, layout[:topology.SlotSecondaryVoter]...))
+	_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), simtest.MakeImportOptionsWithout(c, layout[:topology.SlotSecondaryVoter]...))
 	require.NoError(t, err)
 	c.RunFor(30 * time.Second)
 	for _, p := range layout[topology.SlotSecondaryVoter:] {
@@ -177,7 +178,7 @@ func TestPromotionContinuesFromDetachedReplicas(t *testing.T) {
 				evidence := c.DestroySite(simtest.East)
 				c.Network.Filter = nil
 				report, lost := c.Promote(evidence)
-				require.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict)
+				require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
 				require.Zero(t, report.UnavailableShardCount)
 				require.Len(t, lost, 1, "only the async write")
 			})

@@ -15,8 +15,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -30,18 +31,19 @@ func TestConsistentPromotionRemovesDependentWrite(t *testing.T) {
 		u.RunOperation(u.NewPut(u.CurrentShard, 0))
 		u.FencePrimary()
 
-		report, err := u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{DryRun: true})
+		report, err := promotion.PromoteSecondary(u.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true})
 		require.NoError(t, err)
 		require.False(t, report.Consistent)
 		require.EqualValues(t, 1, report.Removal.KeyCount)
 
 		errDiskFull := errors.New("no space for the export")
-		_, err = u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{
-			CreateExport: func(string, *topology.Topology) (failover.RemovalExport, error) { return nil, errDiskFull },
+		_, err = promotion.PromoteSecondary(u.NewCoordinator(nil), promotion.PromoteOptions{
+			CreateExport: func(string, *topology.Topology) (promotion.RemovalExport, error) { return nil, errDiskFull },
 		})
+
 		require.ErrorIs(t, err, errDiskFull)
 
-		report, err = u.PromoteConsistently(failover.PromoteOptions{})
+		report, err = u.PromoteConsistently(promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.True(t, report.Consistent)
 		require.Equal(t, syncWrite.Response.Result.Version, u.GetVersion(0))
@@ -59,7 +61,7 @@ func TestConsistentPromotionKeepsSyncWrite(t *testing.T) {
 		require.Equal(t, base.InitialStateID, syncWrite.StateID)
 		u.RunOperation(u.NewPut(u.CutShard, 0))
 		u.FencePrimary()
-		report, err := u.PromoteConsistently(failover.PromoteOptions{})
+		report, err := u.PromoteConsistently(promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.EqualValues(t, 2, report.ConsistentBeforeStateId)
 		require.Equal(t, syncWrite.Result.Version, u.GetVersion(0))
@@ -92,7 +94,7 @@ func TestExportsAreAppliedOnceAndInOrder(t *testing.T) {
 			dropped.Writes[index].Key = fmt.Append(u.GetKeyPrefix(u.CurrentShard), "large", index)
 		}
 		u.FencePrimary()
-		report, err := u.PromoteConsistently(failover.PromoteOptions{HoldWrites: true})
+		report, err := u.PromoteConsistently(promotion.PromoteOptions{HoldWrites: true})
 		require.NoError(t, err)
 		require.Zero(t, u.GetVersion(0))
 		require.Equal(t, command.CodeWritesHeld, simtest.RunAttempt(u.Cluster, u.NewPut(u.CurrentShard, 1)))
@@ -143,7 +145,7 @@ func TestConflictStopsDependentTransactions(t *testing.T) {
 					makeTransaction(u.RunOperation(u.NewPut(shard, 2))),
 				}
 				u.FencePrimary()
-				_, err := u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+				_, err := promotion.PromoteSecondary(u.NewCoordinator(nil), promotion.PromoteOptions{})
 				require.NoError(t, err)
 				expectedReason := reconcile.ReasonKeyChanged
 				switch change {
@@ -181,7 +183,7 @@ func TestExportDoesNotRestoreKeyDeletedAfterPromotion(t *testing.T) {
 			transactions = append(transactions, makeTransaction(u.RunOperation(u.NewPut(shard, index))))
 		}
 		u.FencePrimary()
-		_, err := u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err := promotion.PromoteSecondary(u.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		u.RunOperation(u.NewPut(shard, 0))
 		for index := range 2 {
@@ -217,13 +219,13 @@ func TestConsistentPromotionRefusesUnappliedOverwriteOfDamagedValue(t *testing.T
 		require.Less(t, group.GetCommitIndex(), overwriteIndex)
 		voter.DamageValue(shard, 0)
 
-		report, err := u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{DryRun: true})
+		report, err := promotion.PromoteSecondary(u.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true})
 		require.NoError(t, err)
 		require.Contains(t, report.Removal.Refusal, "the chosen replica is damaged")
-		_, err = u.PromoteConsistently(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrInconsistent)
+		_, err = u.PromoteConsistently(promotion.PromoteOptions{})
+		require.ErrorIs(t, err, proof.ErrInconsistent)
 
-		report, err = u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		report, err = promotion.PromoteSecondary(u.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.False(t, report.Consistent)
 		require.Equal(t, overwrite.Response.Result.Version, u.GetVersion(0))
@@ -256,8 +258,9 @@ func TestRemovalExportUsesOtherReplica(t *testing.T) {
 					}
 					return false
 				})
-				report, err := coordinator.PromoteSecondary(
-					failover.PromoteOptions{AllowMissingNodes: true, CreateExport: u.Removals.CreateExport})
+				report, err := promotion.PromoteSecondary(coordinator,
+					promotion.PromoteOptions{AllowMissingNodes: true, CreateExport: u.Removals.CreateExport})
+
 				require.NoError(t, err)
 				require.True(t, report.Consistent)
 				require.EqualValues(t, 1, report.Removal.KeyCount)

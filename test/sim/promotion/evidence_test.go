@@ -12,6 +12,9 @@ import (
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -20,15 +23,15 @@ import (
 func TestRefusedFenceStoresPrimaryStateID(t *testing.T) {
 	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
 		defer simtest.LoseWriteBehindCutLink(c)()
-		_, err := c.NewCoordinator(nil).FencePrimary(staleStateID)
-		require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), staleStateID)
+		require.ErrorIs(t, err, proof.ErrEvidenceRefused)
 		c.DestroySite(simtest.East)
 		for _, p := range c.GetSiteNodes(simtest.West) {
 			p.Kill()
 			p.Start()
 		}
-		_, err = c.NewCoordinator(nil).FencePrimary(staleStateID)
-		require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+		_, err = promotion.FencePrimary(c.NewCoordinator(nil), staleStateID)
+		require.ErrorIs(t, err, proof.ErrEvidenceRefused)
 		report, _ := c.Promote(simtest.NoEvidence)
 		simtest.RequireVerdict(t, report, 2)
 	})
@@ -37,15 +40,15 @@ func TestRefusedFenceStoresPrimaryStateID(t *testing.T) {
 // A refused fence has seen the primary site serve after the stated stop time, but still in state 1.
 func TestRefusedFenceStoresPrimaryServingTime(t *testing.T) {
 	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
-		cutTime := failover.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+		cutTime := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 		defer c.Network.CutLink()()
 		c.RunFor(time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(cutTime)
-		require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), cutTime)
+		require.ErrorIs(t, err, proof.ErrEvidenceRefused)
 		defer simtest.LoseWriteBehindCutLink(c)()
 		trueStopTime := c.DestroySite(simtest.East)
-		_, err = c.NewCoordinator(nil).FencePrimary(cutTime)
-		require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+		_, err = promotion.FencePrimary(c.NewCoordinator(nil), cutTime)
+		require.ErrorIs(t, err, proof.ErrEvidenceRefused)
 		report, _ := c.Promote(trueStopTime)
 		simtest.RequireVerdict(t, report, 2)
 	})
@@ -134,8 +137,8 @@ func TestVerdictUsesClientReportAboveRolledBackDisks(t *testing.T) {
 			c.RunFor(2 * sim.MaxRetransmissionTime)
 			rollBack(simtest.West)
 			c.ReportState(simtest.West, 1, c.MakeClientEvidence().HighestAckedStateID)
-			_, err := c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 2})
-			require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+			_, err := promotion.FencePrimary(c.NewCoordinator(nil), promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 2})
+			require.ErrorIs(t, err, proof.ErrEvidenceRefused)
 			require.ErrorContains(t, err, "a client has told")
 			report, _ := c.Promote(simtest.NoEvidence)
 			require.True(t, report.LaterStatesPossiblyMissing)
@@ -159,8 +162,8 @@ func TestKnownIssueFalseClientReportAmendsVerdict(t *testing.T) {
 		report, _ := c.Promote(c.DestroySite(simtest.East))
 		simtest.RequireVerdict(t, report)
 		c.ReportState(simtest.West, 1, 2)
-		verdict := c.ReadPlan().Report.Verdict
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, failover.VerdictNoDataLoss, verdict) })
+		actual := c.ReadPlan().Report.Verdict
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, verdict.NoDataLoss, actual) })
 	})
 }
 
@@ -173,23 +176,24 @@ func TestCorrectedFenceReplacesFailedOne(t *testing.T) {
 		c.RunOperations(time.Minute, c.NewPut(0, 0))
 		c.DestroySite(simtest.East)
 		nodes := c.GetSiteNodes(simtest.West)
-		_, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+		_, err := promotion.FencePrimary(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetFence() != nil {
 				nodes[1].Kill()
 				nodes[2].Kill()
 			}
 			return false
-		}).FencePrimary(failover.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 1})
+		}), promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 1})
+
 		require.ErrorIs(t, err, failover.ErrNoMajority)
 
 		nodes[0].Kill()
 		sim.MakeGroupStart(nodes[1:])()
 		c.RunFor(time.Second)
-		_, err = c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err = promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
 		nodes[0].Start()
 		c.RunFor(time.Second)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report, 2)
 	})
@@ -207,7 +211,7 @@ func TestStateThatNoNodeUsedAmendsNothing(t *testing.T) {
 		}
 		simtest.WaitForState(c, 2)
 		report, _ := c.Promote(simtest.NoEvidence)
-		require.Equal(t, failover.VerdictNoDataLoss, report.Verdict)
+		require.Equal(t, verdict.NoDataLoss, report.Verdict)
 		c.Network.GetExtraDelay = nil
 		healLink()
 		c.RunFor(10 * time.Second)

@@ -15,13 +15,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
 // promoteWithoutVoter loses the secondary voter of currentShard together with the primary site.
-func promoteWithoutVoter(u *simtest.UnevenCluster, voter *sim.Process, options failover.PromoteOptions) (*twinkvv1.PromotionReport, error) {
+func promoteWithoutVoter(u *simtest.UnevenCluster, voter *sim.Process, options promotion.PromoteOptions) (*twinkvv1.PromotionReport, error) {
 	voter.HoldDown()
 	u.DestroySite(simtest.East)
 	u.FencePrimary()
@@ -104,7 +105,7 @@ func TestConsistentPromotionKeepsWhatBothSitesRequestReturned(t *testing.T) {
 					u.RunOperation(u.NewPut(u.CutShard, 0))
 					expected := runRequest(u, u.RunOperation(u.NewPut(u.CurrentShard, 0)))
 
-					report, err := promoteWithoutVoter(u, u.GetSiteNodes(simtest.West)[missingIndex], failover.PromoteOptions{})
+					report, err := promoteWithoutVoter(u, u.GetSiteNodes(simtest.West)[missingIndex], promotion.PromoteOptions{})
 					require.NoError(t, err)
 					require.True(t, report.Consistent)
 					require.Equal(t, expected, u.GetVersion(0))
@@ -133,7 +134,7 @@ func TestStaleFloorRefusesBeforeAppendAndFailuresPreventNoPromotion(t *testing.T
 		}
 
 		u.FencePrimary()
-		report, err := u.PromoteConsistently(failover.PromoteOptions{})
+		report, err := u.PromoteConsistently(promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.True(t, report.Consistent)
 		require.Equal(t, covered, u.GetVersion(0))
@@ -188,7 +189,7 @@ func TestFloorWaitsForLearnerThatIsUp(t *testing.T) {
 		voter, learner := enterConnectedAsync(u)
 		simtest.DropReplicationTo(u.Cluster, learner)
 		require.Equal(t, command.CodeLeadershipLost, simtest.RunSingleAttempt(u.Cluster, u.NewPut(u.CurrentShard, 0).RequireBothSites()).Response.Code)
-		report, err := promoteWithoutVoter(u, voter, failover.PromoteOptions{})
+		report, err := promoteWithoutVoter(u, voter, promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.True(t, report.Consistent)
 	})
@@ -202,7 +203,7 @@ func TestFloorPassesStalledNode(t *testing.T) {
 		u.RunFor(timing.FloorStallTimeout + 2*timing.MaxFloorLag)
 		requireBothSitesWritesWithin(u, 2*time.Second)
 		expected := u.GetVersion(0)
-		report, err := promoteWithoutVoter(u, learner, failover.PromoteOptions{})
+		report, err := promoteWithoutVoter(u, learner, promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.True(t, report.Consistent)
 		require.Equal(t, expected, u.GetVersion(0))
@@ -246,8 +247,8 @@ func TestConsistentPromotionKeepsSyncWriteWithoutItsVoter(t *testing.T) {
 			return learner.HoldsEntry(u.CurrentShard, write.Attempts[len(write.Attempts)-1].Entry)
 		})
 
-		_, err := promoteWithoutVoter(u, voter, failover.PromoteOptions{HoldWrites: true})
-		require.ErrorIs(t, err, failover.ErrMissingSyncWrite)
+		_, err := promoteWithoutVoter(u, voter, promotion.PromoteOptions{HoldWrites: true})
+		require.ErrorIs(t, err, proof.ErrMissingSyncWrite)
 	})
 }
 
@@ -323,8 +324,8 @@ func TestConsistentPromotionRefusesDisksThatForgotFloor(t *testing.T) {
 		}
 		u.RestoreSite(simtest.West)
 		u.FencePrimary()
-		_, err := u.PromoteConsistently(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrBelowFloor)
+		_, err := u.PromoteConsistently(promotion.PromoteOptions{})
+		require.ErrorIs(t, err, proof.ErrBelowFloor)
 		require.ErrorContains(t, err, "most disks are missing or may be old copies")
 	})
 }

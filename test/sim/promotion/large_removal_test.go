@@ -11,9 +11,11 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -30,8 +32,8 @@ func TestSalvageAbandonsRemoval(t *testing.T) {
 		for _, p := range l.ListReplicas() {
 			p.DamageValue(u.CurrentShard, 0)
 		}
-		_, err := u.NewCoordinator(nil).PromoteSecondary(l.Options)
-		require.ErrorIs(t, err, failover.ErrRemovalIncomplete)
+		_, err := promotion.PromoteSecondary(u.NewCoordinator(nil), l.Options)
+		require.ErrorIs(t, err, promotion.ErrRemovalIncomplete)
 		u.RunFor(3 * sim.RepairRoundDuration)
 		leader := u.FindLeader(u.CurrentShard)
 		losses := leader.FindLosses()
@@ -42,7 +44,7 @@ func TestSalvageAbandonsRemoval(t *testing.T) {
 		isLost := func(item command.Item) bool { return losses[0].Plan.Loss.ContainsKey(item.Key) }
 		require.Equal(t, slices.DeleteFunc(l.Latest, isLost), l.ScanItems())
 		l.Options.CreateExport = nil
-		report, err := u.NewCoordinator(nil).PromoteSecondary(l.Options)
+		report, err := promotion.PromoteSecondary(u.NewCoordinator(nil), l.Options)
 		require.NoError(t, err)
 		require.False(t, report.Consistent)
 		// The shard accepts a dropped write only after the position of its removed ones.
@@ -65,8 +67,8 @@ func TestKnownDamageOfLargeShardRefusesPromotion(t *testing.T) {
 		connected.DamageValue(u.CurrentShard, sim.KeyCount-1)
 		connected.Storage.State.StartScrub()
 		u.RunFor(sim.RepairRoundDuration)
-		_, err := u.NewCoordinator(nil).PromoteSecondary(l.Options)
-		require.ErrorIs(t, err, failover.ErrIncompleteShard)
+		_, err := promotion.PromoteSecondary(u.NewCoordinator(nil), l.Options)
+		require.ErrorIs(t, err, proof.ErrIncompleteShard)
 		require.EqualValues(t, 1, u.Generation)
 	})
 }
@@ -83,13 +85,14 @@ func TestRemovalExportRestartsAtPartnerAfterFirstPage(t *testing.T) {
 		u.Network.CutLink()
 		u.FencePrimary()
 		isDamaged := false
-		report, err := u.NewCoordinator(func(request *failoverpb.Request) bool {
+		report, err := promotion.PromoteSecondary(u.NewCoordinator(func(request *failoverpb.Request) bool {
 			if cursors := request.GetReadChanges().GetCursors(); len(cursors) == 1 && cursors[0].PageIndex == 1 && !isDamaged {
 				isDamaged = true
 				u.GetProcess(base.StoreID(cursors[0].Store).GetNode()).DamageValue(u.CurrentShard, 2)
 			}
 			return false
-		}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.Removals.CreateExport, RemovalPageSize: 1})
+		}), promotion.PromoteOptions{CreateExport: u.Removals.CreateExport, RemovalPageSize: 1})
+
 		require.NoError(t, err)
 		require.True(t, isDamaged)
 		require.EqualValues(t, 3, report.Removal.KeyCount)
@@ -106,7 +109,7 @@ func TestLargeRemovalResumesAfterEachRequest(t *testing.T) {
 			t.Run(fmt.Sprint(victim, "/", faultIndex), func(t *testing.T) {
 				simtest.RunSerialUnevenScenario(t, sim.Options{}, func(u *simtest.UnevenCluster) {
 					l := simtest.PrepareLargeRemoval(u)
-					_, _ = u.NewCoordinator(func(request *failoverpb.Request) bool {
+					_, _ = promotion.PromoteSecondary(u.NewCoordinator(func(request *failoverpb.Request) bool {
 						if request.Step == nil {
 							return false
 						}
@@ -115,7 +118,8 @@ func TestLargeRemovalResumesAfterEachRequest(t *testing.T) {
 							restartSite(l.UnevenCluster, func(p *sim.Process) { p.Kill() })
 						}
 						return requestCount == faultIndex+1 && victim == "command"
-					}).PromoteSecondary(l.Options)
+					}), l.Options)
+
 					l.CheckResult()
 				})
 			})
@@ -142,7 +146,7 @@ func stopReplicas(l *simtest.LargeRemoval, survivor *sim.Process) {
 }
 
 func recoverShards(l *simtest.LargeRemoval) {
-	_, err := l.NewCoordinator(nil).RecoverShards(l.MakeImportOptions().RecoverOptions)
+	_, err := shardrecovery.RecoverShards(l.NewCoordinator(nil), l.MakeImportOptions().RecoverOptions)
 	require.NoError(l.T, err)
 }
 
@@ -155,9 +159,9 @@ func TestRemovalResumesInEachPhase(t *testing.T) {
 		"import": func(l *simtest.LargeRemoval, _ *sim.Process) {
 			stopReplicas(l, nil)
 			options := l.MakeImportOptions()
-			options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.Generation == 1 })
+			options.Stores = slices.DeleteFunc(options.Stores, func(store shardrecovery.StoppedStore) bool { return store.Generation == 1 })
 			options.ConfirmDataLoss = sim.ClusterName // The replicas that were being added have no copy yet.
-			_, err := l.NewCoordinator(nil).ImportShards(options)
+			_, err := shardrecovery.ImportShards(l.NewCoordinator(nil), options)
 			require.NoError(l.T, err)
 			recoverShards(l)
 		},
@@ -205,7 +209,7 @@ func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 			p.Kill()
 		})
 		u.FencePrimary()
-		report, err := u.PromoteConsistently(failover.PromoteOptions{})
+		report, err := u.PromoteConsistently(promotion.PromoteOptions{})
 		require.NoError(t, err)
 		changed := u.RunOperation(u.NewPut(shard, 1))
 		summary, err := u.ApplyTransactions(u.Removals[report.Removal.ExportPath], false)

@@ -13,8 +13,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -47,7 +47,7 @@ func TestPromotionAdoptsRemovedNode(t *testing.T) {
 				removed.Start()
 				c.RunFor(3 * time.Second)
 				if spareReturns {
-					_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+					_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 					require.NoError(t, err)
 					caller := &sim.RecoveryCaller{Cluster: c}
 					caller.BeforeStep = func(request *failoverpb.Request) bool {
@@ -56,7 +56,7 @@ func TestPromotionAdoptsRemovedNode(t *testing.T) {
 					}
 					coordinator := c.NewCoordinator(nil)
 					coordinator.Caller = caller
-					_, err = coordinator.PromoteSecondary(failover.PromoteOptions{})
+					_, err = promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 					require.ErrorIs(t, err, sim.ErrCommandKilled)
 					c.RestoreSite(simtest.West)
 					c.RunFor(3 * time.Second)
@@ -115,7 +115,7 @@ func TestPromotionUsesNewestSurvivingSettings(t *testing.T) {
 					p.Start()
 				}
 				s.RunFor(time.Second)
-				s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+				s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 				require.Equal(t, informedIndex < 0, s.ReadPlan().Report.HoldWrites)
 				if informedIndex < 0 {
 					s.ResumeWrites()
@@ -193,7 +193,7 @@ func TestKnownIssuePromotionForgetsNodeRemoval(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		s.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name})
 		require.Equal(t, topology.NodeRemoved, s.GetTopology().FindNode(removed.Spec.ID).State)
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		restoreLink()
 		s.Rejoin(simtest.East)
 		s.RunFor(time.Minute)

@@ -10,7 +10,8 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -21,7 +22,7 @@ type pointOutcome int
 const (
 	succeedsWithoutAnyNode pointOutcome = iota
 	succeedsWithWholeSite
-	// lacksOrderProof expects failover.ErrUnprovenOrder from the whole site.
+	// lacksOrderProof expects proof.ErrUnprovenOrder from the whole site.
 	lacksOrderProof
 )
 
@@ -70,7 +71,7 @@ func checkOutcome(s *simtest.PointCluster, missingIndex int, expected pointOutco
 	switch {
 	case missingIndex >= 0 && expected != succeedsWithoutAnyNode:
 	case expected == lacksOrderProof:
-		require.ErrorIs(s.T, err, failover.ErrUnprovenOrder)
+		require.ErrorIs(s.T, err, proof.ErrUnprovenOrder)
 	default:
 		require.NoError(s.T, err)
 	}
@@ -85,11 +86,11 @@ func promoteWithoutEvidence(c *sim.Cluster) (*twinkvv1.PromotionReport, error) {
 	c.DestroySite(simtest.East)
 	c.Network.Filter, c.Network.GetExtraDelay = nil, nil
 	c.RunFor(fenceDelay)
-	if _, err := c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: sim.ClusterName}); err != nil {
+	if _, err := promotion.FencePrimary(c.NewCoordinator(nil), promotion.FenceOptions{ClusterName: sim.ClusterName}); err != nil {
 		c.Failf("fence: %v", err)
 	}
 	removals, startedAt := sim.RemovalRecorder{}, c.GetTime()
-	report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{CreateExport: removals.CreateExport})
+	report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{CreateExport: removals.CreateExport})
 	if err != nil {
 		c.CheckRefusal(simtest.West, startedAt, err)
 		if c.RunFor(time.Second); c.Generation != 1 {
@@ -146,9 +147,9 @@ func TestConsistentPromotionAfterRestartWithEmptyLearner(t *testing.T) {
 		c.RunFor(2 * sim.MaxRetransmissionTime)
 		added.Start()
 		c.RunFor(time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{CreateExport: sim.RemovalRecorder{}.CreateExport})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{CreateExport: sim.RemovalRecorder{}.CreateExport})
 		require.NoError(t, err)
 		require.True(t, report.Consistent)
 		require.Empty(t, report.RestartedNodes)

@@ -21,6 +21,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -282,7 +284,7 @@ func TestPointBelowFloorIsRefused(t *testing.T) {
 		layout[topology.SlotSecondaryVoter].HoldDown()
 		layout[topology.SlotLearner].Start()
 		_, err := promoteWithoutEvidence(c)
-		require.ErrorIs(t, err, failover.ErrBelowFloor)
+		require.ErrorIs(t, err, proof.ErrBelowFloor)
 	})
 }
 
@@ -292,24 +294,26 @@ func TestConsistentPromotionRefusesEarlierPlan(t *testing.T) {
 		u.RunOperation(u.NewPut(u.CutShard, 0))
 		u.RunOperation(u.NewPut(u.CurrentShard, 0))
 		u.FencePrimary()
-		_, err := u.NewCoordinator(func(request *failoverpb.Request) bool {
+		_, err := promotion.PromoteSecondary(u.NewCoordinator(func(request *failoverpb.Request) bool {
 			for _, p := range u.GetSiteNodes(simtest.West) {
 				if request.GetActivate() != nil {
 					p.Kill()
 				}
 			}
 			return false
-		}).PromoteSecondary(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrNodesMissing)
+		}), promotion.PromoteOptions{})
+
+		require.ErrorIs(t, err, promotion.ErrNodesMissing)
 		u.RestoreSite(simtest.West)
 		// The nodes activate the plan by themselves, before or during the first run.
 		for range 2 {
-			_, err = u.NewCoordinator(func(request *failoverpb.Request) bool {
+			_, err = promotion.PromoteSecondary(u.NewCoordinator(func(request *failoverpb.Request) bool {
 				require.Nil(t, request.GetActivate())
 				return false
-			}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.Removals.CreateExport})
-			require.ErrorIs(t, err, failover.ErrInconsistentPlan)
-			_, err = u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+			}), promotion.PromoteOptions{CreateExport: u.Removals.CreateExport})
+
+			require.ErrorIs(t, err, proof.ErrInconsistentPlan)
+			_, err = promotion.PromoteSecondary(u.NewCoordinator(nil), promotion.PromoteOptions{})
 			require.NoError(t, err)
 		}
 	})
@@ -322,22 +326,24 @@ func TestConsistentPromotionDoesNotChooseEarlierPlan(t *testing.T) {
 		u.RunOperation(u.NewPut(u.CutShard, 0))
 		u.RunOperation(u.NewPut(u.CurrentShard, 0))
 		u.FencePrimary()
-		_, err := u.NewCoordinator(func(request *failoverpb.Request) bool {
+		_, err := promotion.PromoteSecondary(u.NewCoordinator(func(request *failoverpb.Request) bool {
 			for _, p := range u.GetSiteNodes(simtest.West)[1:] {
 				if request.GetAccept() != nil {
 					p.Kill()
 				}
 			}
 			return false
-		}).PromoteSecondary(failover.PromoteOptions{})
+		}), promotion.PromoteOptions{})
+
 		require.ErrorIs(t, err, failover.ErrNoMajority)
 		u.RestoreSite(simtest.West)
 		u.RunFor(time.Second)
-		_, err = u.NewCoordinator(func(request *failoverpb.Request) bool {
+		_, err = promotion.PromoteSecondary(u.NewCoordinator(func(request *failoverpb.Request) bool {
 			require.Nil(t, request.GetAccept())
 			return false
-		}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.Removals.CreateExport})
-		require.ErrorIs(t, err, failover.ErrInconsistentPlan)
+		}), promotion.PromoteOptions{CreateExport: u.Removals.CreateExport})
+
+		require.ErrorIs(t, err, proof.ErrInconsistentPlan)
 		require.EqualValues(t, 1, u.GetSiteNodes(simtest.West)[0].GetNode().GetIdentity().Generation)
 	})
 }
@@ -450,7 +456,7 @@ func TestRandomOutagePromotions(t *testing.T) {
 		sinceHeal := c.GetTime() - healedAt
 		if report, err := promoteWithoutEvidence(c); err == nil {
 			c.Counts[fmt.Sprintf("consistent promotion in %s: snapshot=%t", report.LastMode, report.Snapshot != "")]++
-		} else if sinceHeal < -fenceDelay || sinceHeal > timing.ReportTimeout || !errors.Is(err, failover.ErrUnprovenOrder) {
+		} else if sinceHeal < -fenceDelay || sinceHeal > timing.ReportTimeout || !errors.Is(err, proof.ErrUnprovenOrder) {
 			c.Failf("I14: %s after the end of the outage: %v", sinceHeal, err)
 		}
 	})

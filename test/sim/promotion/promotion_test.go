@@ -12,8 +12,10 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -26,8 +28,8 @@ func TestPromotionInSyncLosesNothing(t *testing.T) {
 	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
 		evidence := c.DestroySite(simtest.East)
 		c.RunFor(time.Minute)
-		_, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrNotFenced)
+		_, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.ErrorIs(t, err, promotion.ErrNotFenced)
 		require.EqualValues(t, 1, c.GetStateID())
 		report, lost := c.Promote(evidence)
 		simtest.RequireVerdict(t, report)
@@ -72,14 +74,14 @@ func TestPromotionAfterAsyncNamesItsState(t *testing.T) {
 
 func TestFenceRefusesContradictedEvidence(t *testing.T) {
 	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
-		tooEarly := failover.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime()}
-		_, err := c.NewCoordinator(nil).FencePrimary(tooEarly)
+		tooEarly := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime()}
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), tooEarly)
 		require.ErrorContains(t, err, "is serving")
 		c.RunFor(3 * time.Second)
 		evidence := c.DestroySite(simtest.East)
-		for _, refused := range []failover.FenceOptions{tooEarly, {ClusterName: sim.ClusterName, HighestAckedStateID: 3}} {
-			_, err = c.NewCoordinator(nil).FencePrimary(refused)
-			require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+		for _, refused := range []promotion.FenceOptions{tooEarly, {ClusterName: sim.ClusterName, HighestAckedStateID: 3}} {
+			_, err = promotion.FencePrimary(c.NewCoordinator(nil), refused)
+			require.ErrorIs(t, err, proof.ErrEvidenceRefused)
 		}
 		require.False(t, slices.ContainsFunc(c.GetNodes(), func(p *sim.Process) bool { return p.InspectDisk().Identity.Fenced }))
 		c.Promote(evidence)
@@ -128,17 +130,17 @@ func TestPromotionSurvivesCrashAtEveryStep(t *testing.T) {
 						}
 						return victim == "command"
 					})
-					if _, err := coordinator.FencePrimary(evidence); err == nil && c.GetSiteNodes(simtest.West)[0].IsRunning() {
-						_, _ = coordinator.PromoteSecondary(failover.PromoteOptions{})
+					if _, err := promotion.FencePrimary(coordinator, evidence); err == nil && c.GetSiteNodes(simtest.West)[0].IsRunning() {
+						_, _ = promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 					}
 					require.Greater(t, stepCount, step)
 					c.RunFor(time.Second)
 					c.RestoreSite(simtest.West)
-					_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+					_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 					require.NoError(t, err)
 					// From step 5 on, the stored fence proves that a rebooted node's disk is current.
-					options := failover.PromoteOptions{ConfirmDisksIntact: victim != "command" && step < 5}
-					report, err := c.NewCoordinator(nil).PromoteSecondary(options)
+					options := promotion.PromoteOptions{ConfirmDisksIntact: victim != "command" && step < 5}
+					report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), options)
 					require.NoError(t, err)
 					c.CheckPromotion(report)
 					simtest.RequireVerdict(t, report)
@@ -153,15 +155,16 @@ func TestPromotionFailsIfNoNodeStartsPlan(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
-		_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(simtest.East))
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
 		require.NoError(t, err)
-		_, err = c.NewCoordinator(func(request *failoverpb.Request) bool {
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetActivate() != nil {
 				c.DestroySite(simtest.West)
 			}
 			return false
-		}).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: true})
-		require.ErrorIs(t, err, failover.ErrNodesMissing)
+		}), promotion.PromoteOptions{AllowMissingNodes: true})
+
+		require.ErrorIs(t, err, promotion.ErrNodesMissing)
 	})
 }
 
@@ -171,24 +174,25 @@ func TestAcceptedPlanIsFinal(t *testing.T) {
 	simtest.RunScenario(t, sim.Options{Seed: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.RunFor(time.Second) // A new cluster has no leases yet, so a stop time would prove nothing.
-		_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(simtest.East))
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
 		require.NoError(t, err)
 		absent := c.GetSiteNodes(simtest.West)[0]
 		absent.CutPower()
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrNodesMissing)
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.ErrorIs(t, err, promotion.ErrNodesMissing)
 		absent.Start()
-		_, err = c.NewCoordinator(func(request *failoverpb.Request) bool {
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetActivate() != nil {
 				c.DestroySite(simtest.West)
 			}
 			return false
-		}).PromoteSecondary(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrNodesMissing)
+		}), promotion.PromoteOptions{})
+
+		require.ErrorIs(t, err, promotion.ErrNodesMissing)
 		c.RunFor(time.Second) // The requests in flight are lost.
 		c.RestoreSite(simtest.West)
 		absent.CutPower()
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: true})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{AllowMissingNodes: true})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report)
 		absent.Start()
@@ -205,11 +209,11 @@ func TestRolledBackNodeCountsAsMissing(t *testing.T) {
 		backup := p.CopyDisk()
 		c.RunFor(2 * time.Second)
 		evidence := c.DestroySite(simtest.East)
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
 		p.RestoreDisk(backup)
 		p.Start()
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: true})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{AllowMissingNodes: true})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report, 1)
 		require.Equal(t, []string{p.Spec.Name}, report.RolledBackNodes)
@@ -361,12 +365,12 @@ func TestRecoverShardsWithoutMajority(t *testing.T) {
 				options := c.MakeRecoverOptions()
 				layout := c.GetLayout(0)
 				options.DeadNodes = []string{layout[0].Spec.Name}
-				_, err := c.NewCoordinator(nil).RecoverShards(options)
+				_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 				require.ErrorContains(t, err, "answers with an intact disk")
 				for _, slot := range slots {
 					layout[slot].HoldDown()
 				}
-				_, err = c.NewCoordinator(nil).RecoverShards(options)
+				_, err = shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 				require.ErrorContains(t, err, "not named as dead")
 				for _, slot := range slots {
 					options.DeadNodes = append(options.DeadNodes, layout[slot].Spec.Name)
@@ -376,16 +380,17 @@ func TestRecoverShardsWithoutMajority(t *testing.T) {
 				for _, operation := range c.Operations {
 					earlier[operation.Response] = true
 				}
-				report, err := c.NewCoordinator(nil).RecoverShards(options)
+				report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 				require.NoError(t, err)
 				require.NotNil(t, sim.FindAffectedShard(report.Shards, 0))
 				for _, write := range c.FindLostWrites(report.Shards, func(response *command.Response) bool { return earlier[response] }) {
 					require.NotNil(t, sim.FindAffectedShard(report.Shards, write.Operation.Shard))
 				}
-				rerun, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+				rerun, err := shardrecovery.RecoverShards(c.NewCoordinator(func(request *failoverpb.Request) bool {
 					require.Nil(t, request.GetForce())
 					return false
-				}).RecoverShards(options)
+				}), options)
+
 				require.NoError(t, err)
 				require.Len(t, rerun.Shards, len(report.Shards))
 				c.AllowsRebuilds = true

@@ -13,7 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -53,9 +53,9 @@ func TestRejoinAfterAttestedDisksNeedsExport(t *testing.T) {
 		simtest.LoseUnwitnessedWrites(c, s, 50)
 		c.DestroySite(simtest.East)
 		c.RestoreSite(simtest.West)
-		_, err := c.NewCoordinator(nil).FencePrimary(c.MakeClientEvidence())
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.MakeClientEvidence())
 		require.NoError(t, err)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: true})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{ConfirmDisksIntact: true})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report)
 		c.RestoreSite(simtest.East)

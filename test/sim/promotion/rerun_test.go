@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -33,9 +34,9 @@ func TestPromotionRerunToleratesLateRequest(t *testing.T) {
 				interrupted := u.NewCoordinator(nil)
 				caller := interrupted.Caller
 				interrupted.Caller = interruptingCaller{caller, isLate, &late}
-				_, err := interrupted.PromoteSecondary(failover.PromoteOptions{})
+				_, err := promotion.PromoteSecondary(interrupted, promotion.PromoteOptions{})
 				require.Error(t, err)
-				_, err = u.NewCoordinator(func(request *failoverpb.Request) bool {
+				_, err = promotion.PromoteSecondary(u.NewCoordinator(func(request *failoverpb.Request) bool {
 					if request.Step != nil && late != nil {
 						for _, p := range u.GetSiteNodes(simtest.West) {
 							require.NoError(t, caller.CallNodes([]topology.Node{p.Spec}, late, time.Second)[0].Err)
@@ -43,7 +44,8 @@ func TestPromotionRerunToleratesLateRequest(t *testing.T) {
 						late = nil
 					}
 					return false
-				}).PromoteSecondary(failover.PromoteOptions{})
+				}), promotion.PromoteOptions{})
+
 				require.NoError(t, err)
 				require.Equal(t, written.Response.Result.Version, u.GetVersion(0))
 			})
@@ -58,12 +60,12 @@ type interruptingCaller struct {
 	late   **failoverpb.Request
 }
 
-func (c interruptingCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failover.Reply {
+func (c interruptingCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failoverpb.Reply {
 	if *c.late == nil && c.isLate(request) {
 		*c.late = request
 	}
 	if *c.late != nil {
-		return slices.Repeat([]failover.Reply{{Err: sim.ErrCommandKilled}}, len(nodes))
+		return slices.Repeat([]failoverpb.Reply{{Err: sim.ErrCommandKilled}}, len(nodes))
 	}
 	return c.Caller.CallNodes(nodes, request, timeout)
 }
@@ -88,11 +90,11 @@ func hangAllQueues(p *sim.Process) {
 // promoteDespiteHungDisk is Promote with at most one step timeout in each of the two commands.
 func promoteDespiteHungDisk(t *testing.T, c *sim.Cluster) *twinkvv1.PromotionReport {
 	startedAt := c.GetWallTime()
-	_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+	_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 	require.NoError(t, err)
 	fencedAt := c.GetWallTime()
 	require.Less(t, fencedAt.Sub(startedAt), 2*timing.PromotionStepTimeout)
-	report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+	report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 	require.NoError(t, err)
 	require.Less(t, c.GetWallTime().Sub(fencedAt), 2*timing.PromotionStepTimeout)
 	c.CheckPromotion(report)
@@ -120,12 +122,12 @@ func TestPromotionWithHungDisk(t *testing.T) {
 	})
 	for name, allowsMissing := range map[string]bool{"after the fence": false, "after the fence, missing nodes allowed": true} {
 		runHungDiskTest(t, name, func(t *testing.T, c *sim.Cluster) {
-			_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(simtest.East))
+			_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
 			require.NoError(t, err)
 			hangAllQueues(c.GetSiteNodes(simtest.West)[0])
-			report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: allowsMissing})
+			report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{AllowMissingNodes: allowsMissing})
 			if !allowsMissing {
-				require.ErrorIs(t, err, failover.ErrNodesMissing)
+				require.ErrorIs(t, err, promotion.ErrNodesMissing)
 				return
 			}
 			require.NoError(t, err)
@@ -145,11 +147,12 @@ func TestFenceCountsNoReplicaOnHungDisk(t *testing.T) {
 			if isPrimaryLost {
 				c.DestroySite(simtest.East)
 			}
-			_, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+			_, err := promotion.FencePrimary(c.NewCoordinator(func(request *failoverpb.Request) bool {
 				require.Nil(t, request.GetFence())
 				return false
-			}).FencePrimary(simtest.NoEvidence)
-			require.ErrorIs(t, err, failover.ErrShardsUncovered)
+			}), simtest.NoEvidence)
+
+			require.ErrorIs(t, err, promotion.ErrShardsUncovered)
 			require.ErrorContains(t, err, "node "+layout[topology.SlotSecondaryVoter].Spec.Name+": "+sim.ErrNoReply.Error())
 		})
 	}
@@ -160,13 +163,14 @@ func TestFenceIncludesNodeReservedByConcurrentFence(t *testing.T) {
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 5}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.DestroySite(simtest.East)
-		fence, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+		fence, err := promotion.FencePrimary(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetObserve().GetFenceRevision() != 0 {
 				replies := c.NewCoordinator(nil).Caller.CallNodes([]topology.Node{c.GetSiteNodes(simtest.West)[0].Spec}, request, timing.PromotionStepTimeout)
 				require.NoError(t, replies[0].Err)
 			}
 			return false
-		}).FencePrimary(simtest.NoEvidence)
+		}), simtest.NoEvidence)
+
 		require.NoError(t, err)
 		require.Empty(t, fence.MissingNodes)
 		c.Promote(simtest.NoEvidence)
@@ -179,12 +183,13 @@ func TestFenceListsNodeThatFailsLastStep(t *testing.T) {
 		c.WaitUntilSettled()
 		c.DestroySite(simtest.East)
 		failed := c.GetSiteNodes(simtest.West)[0]
-		fence, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+		fence, err := promotion.FencePrimary(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetFence() != nil {
 				failed.HoldDown()
 			}
 			return false
-		}).FencePrimary(simtest.NoEvidence)
+		}), simtest.NoEvidence)
+
 		require.NoError(t, err)
 		require.Equal(t, []string{failed.Spec.Name}, fence.MissingNodes)
 	})
@@ -216,14 +221,15 @@ func TestPlannedNodeStartsPromotionAfterRejoin(t *testing.T) {
 		simtest.WriteAllKeys(c, 100)
 		c.RunFor(time.Second)
 		absent := c.GetLayout(0)[topology.SlotSecondaryVoter]
-		_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(simtest.East))
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
 		require.NoError(t, err)
-		report, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
 			if request.GetAccept() != nil && absent.IsRunning() {
 				absent.Kill()
 			}
 			return false
-		}).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: true})
+		}), promotion.PromoteOptions{AllowMissingNodes: true})
+
 		require.NoError(t, err)
 		c.RunFor(5 * time.Second)
 		c.Rejoin(simtest.East)
@@ -232,12 +238,12 @@ func TestPlannedNodeStartsPromotionAfterRejoin(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		require.Empty(t, absent.Quarantined)
 		require.Contains(t, c.GetSummary().GetWaitingFor(), "`twinkv dr promote`, which has not finished on "+absent.Spec.Name)
-		repeated, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		repeated, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.Equal(t, report.PlannedAt.AsTime(), repeated.PlannedAt.AsTime())
 		c.Converge()
 		require.Empty(t, absent.Quarantined)
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrNotFenced)
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.ErrorIs(t, err, promotion.ErrNotFenced)
 	})
 }

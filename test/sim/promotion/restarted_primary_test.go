@@ -13,7 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -106,7 +106,7 @@ func restartAfterFence(t *testing.T, options sim.Options, selectKilled func(layo
 		for _, p := range paused {
 			p.Pause()
 		}
-		_, err := c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: sim.ClusterName})
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), promotion.FenceOptions{ClusterName: sim.ClusterName})
 		require.NoError(t, err)
 		for _, p := range paused {
 			p.Resume()
@@ -215,7 +215,7 @@ func TestConfirmationCoversNoMuchLaterStart(t *testing.T) {
 		c.Network.CutLink()
 		sim.MakeGroupStart(secondaryMajority)()
 		c.RunFor(15 * time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
 		sim.MakeGroupStart(nodes)()
 		c.RunFor(5 * time.Second)
@@ -241,7 +241,7 @@ func TestDelayedReportsReadmitNoOldPrimary(t *testing.T) {
 		for _, p := range nodes {
 			p.Kill()
 		}
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
 		sim.MakeGroupStart(nodes)()
 		require.False(t, c.RunUntil(15*time.Second, func() bool { return isAnyNodeServing(nodes) }))

@@ -16,8 +16,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -119,7 +121,7 @@ func TestMemberWithoutImageKeepsVerdict(t *testing.T) {
 		require.NotNil(t, voter.GetGroup(0).GetConfig().FindNode(added.Spec.ID))
 		require.Zero(t, added.GetGroup(0).GetCommitIndex())
 		report, _ := c.Promote(c.DestroySite(simtest.East))
-		require.Equal(t, failover.VerdictNoDataLoss, report.Verdict)
+		require.Equal(t, verdict.NoDataLoss, report.Verdict)
 		c.Network.Filter = nil
 	})
 }
@@ -195,7 +197,7 @@ func TestLeasesResumeWithoutAbsentController(t *testing.T) {
 		}
 		c.RunFor(10 * time.Second)
 		report, _ := c.Promote(c.DestroySite(simtest.East))
-		require.Equal(t, failover.VerdictNoDataLoss, report.Verdict)
+		require.Equal(t, verdict.NoDataLoss, report.Verdict)
 	})
 }
 
@@ -216,7 +218,7 @@ func hasUncommittedMarker(p *sim.Process) bool {
 	if group == nil {
 		return false
 	}
-	log, _ := failover.DescribeLog(0, group)
+	log, _ := lineage.DescribeLog(0, group)
 	return slices.ContainsFunc(log.Tail, func(entry raft.Entry) bool { return entry.Kind == raft.EntryMarker })
 }
 
@@ -260,7 +262,7 @@ func TestUncommittedMarkerDoesNotProveSuspension(t *testing.T) {
 		simtest.WaitForState(c, 4)
 		require.True(t, hasUncommittedMarker(voter))
 		_, err := promoteWithoutEvidence(c)
-		require.ErrorIs(t, err, failover.ErrMissingSyncWrite)
+		require.ErrorIs(t, err, proof.ErrMissingSyncWrite)
 	})
 }
 
@@ -279,7 +281,7 @@ func TestReplacedDiskJustifiesRefusalForMemberWithoutReplica(t *testing.T) {
 		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: learner.Spec.Name})
 		c.WaitUntil("the new member", time.Minute, func() bool { return hasSpare(voter) })
 		_, err := promoteWithoutEvidence(c)
-		require.ErrorIs(t, err, failover.ErrMissingSyncWrite)
+		require.ErrorIs(t, err, proof.ErrMissingSyncWrite)
 	})
 }
 

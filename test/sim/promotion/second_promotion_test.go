@@ -14,6 +14,8 @@ import (
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -28,11 +30,11 @@ func TestObservedGenerationRefusesRecoveryAfterRestart(t *testing.T) {
 		c.DestroySite(simtest.East)
 		c.RestoreSite(simtest.East)
 		c.RunFor(10 * time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.ErrorIs(t, err, failover.ErrGenerationSuperseded)
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.ErrorIs(t, err, failover.ErrGenerationSuperseded)
-		_, err = c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(c.GetSiteNodes(simtest.West)[0].Spec.Name))
+		_, err = shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(c.GetSiteNodes(simtest.West)[0].Spec.Name))
 		require.ErrorIs(t, err, failover.ErrGenerationSuperseded)
 		c.RestoreSite(simtest.West)
 		c.Rejoin(simtest.East)
@@ -55,10 +57,10 @@ func TestFenceInSwitchoverRequiresNoPromotionConfirmation(t *testing.T) {
 				c.RunFor(3 * time.Second)
 				coordinator := c.NewCoordinator(nil)
 				coordinator.ConfirmNoPromotion = ""
-				_, err := coordinator.FencePrimary(simtest.NoEvidence)
-				require.ErrorIs(t, err, failover.ErrPromotionPossible)
-				_, err = coordinator.PromoteSecondary(failover.PromoteOptions{})
-				require.ErrorIs(t, err, failover.ErrNotFenced)
+				_, err := promotion.FencePrimary(coordinator, simtest.NoEvidence)
+				require.ErrorIs(t, err, promotion.ErrPromotionPossible)
+				_, err = promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
+				require.ErrorIs(t, err, promotion.ErrNotFenced)
 				c.RestoreSite(firstLost.GetOther())
 				c.RunFor(3 * time.Second)
 				c.Rejoin(firstLost)
@@ -99,9 +101,9 @@ func TestKnownIssueSecondPromotionReusesStateIDs(t *testing.T) {
 		c.RunFor(5 * time.Second)
 		c.RestoreSite(simtest.East)
 		c.RunFor(time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
-		second, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{DryRun: true, ConfirmDisksIntact: true})
+		second, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true, ConfirmDisksIntact: true})
 		require.NoError(t, err)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, second.StateId, first.StateId) })
 		c.RestoreSite(simtest.West)
@@ -152,13 +154,13 @@ func TestSilentSiteThatHasRejoinedIsRequired(t *testing.T) {
 
 		options := c.MakeImportOptions()
 		options.DeadNodes = []string{leader.Spec.Name}
-		_, err := c.NewCoordinator(nil).RecoverShards(options.RecoverOptions)
+		_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options.RecoverOptions)
 		require.ErrorContains(t, err, "not named as dead")
-		_, err = c.NewCoordinator(nil).ImportShards(options)
+		_, err = shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.ErrorContains(t, err, "not named as dead")
-		_, err = c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: sim.ClusterName})
+		_, err = promotion.FencePrimary(c.NewCoordinator(nil), promotion.FenceOptions{ClusterName: sim.ClusterName})
 		require.ErrorIs(t, err, failover.ErrNoMajority)
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.ErrorIs(t, err, failover.ErrNoMajority)
 
 		c.RestoreSite(simtest.East)
@@ -170,7 +172,7 @@ func TestSilentSiteThatHasRejoinedIsRequired(t *testing.T) {
 // version3Caller models nodes that have started on disks of cluster version 3, which record no rejoin.
 type version3Caller struct{ failover.Caller }
 
-func (c version3Caller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failover.Reply {
+func (c version3Caller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failoverpb.Reply {
 	replies := c.Caller.CallNodes(nodes, request, timeout)
 	for _, reply := range replies {
 		if state := reply.Response.GetState(); state != nil {
@@ -190,13 +192,13 @@ func TestVersion3NodesNeedSilentSiteThatHasRejoined(t *testing.T) {
 		coordinator, options := c.NewCoordinator(nil), c.MakeImportOptions()
 		coordinator.Caller, options.DeadNodes = version3Caller{coordinator.Caller}, deadNodes
 
-		_, err := coordinator.RecoverShards(options.RecoverOptions)
+		_, err := shardrecovery.RecoverShards(coordinator, options.RecoverOptions)
 		require.ErrorContains(t, err, "not named as dead")
-		_, err = coordinator.ImportShards(options)
+		_, err = shardrecovery.ImportShards(coordinator, options)
 		require.ErrorContains(t, err, "not named as dead")
-		_, err = coordinator.FencePrimary(simtest.NoEvidence)
+		_, err = promotion.FencePrimary(coordinator, simtest.NoEvidence)
 		require.ErrorIs(t, err, failover.ErrNoMajority)
-		_, err = coordinator.PromoteSecondary(failover.PromoteOptions{})
+		_, err = promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 		require.ErrorIs(t, err, failover.ErrNoMajority)
 	})
 }

@@ -10,7 +10,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -38,9 +39,9 @@ func promoteOldDisks(c *sim.Cluster, t *testing.T) (report *twinkvv1.PromotionRe
 	simtest.CutPowerOfAll(c.GetControllers())
 	c.RunFor(2 * sim.MaxRetransmissionTime)
 	rollBack(simtest.West)
-	_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+	_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 	require.NoError(t, err)
-	report, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+	report, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 	require.NoError(t, err)
 	require.True(t, report.LaterStatesPossiblyMissing)
 	require.Greater(t, uint64(write.Response.StateID), report.HighestAckedStateId)
@@ -68,7 +69,7 @@ func TestPromotionOfOldDisksReusesNoStateID(t *testing.T) {
 		rejoinAfterOldDisks(c, t)
 		c.WaitUntilSettled()
 		second, lost := c.Promote(c.DestroySite(simtest.West))
-		require.Equal(t, failover.VerdictNoDataLoss, second.Verdict)
+		require.Equal(t, verdict.NoDataLoss, second.Verdict)
 		require.Empty(t, lost)
 		require.Equal(t, report.SkippedStateIds[0].String(), second.SkippedStateIds[0].String())
 		require.Len(t, second.SkippedStateIds, 1)
@@ -92,9 +93,9 @@ func TestLaterReportOmitsSkippedStateIDs(t *testing.T) {
 		c.RunFor(5 * time.Second)
 		evidence := c.DestroySite(simtest.West)
 		evidence.ConfirmDataLoss = sim.ClusterName
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
-		second, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: sim.ClusterName})
+		second, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{ConfirmDataLoss: sim.ClusterName})
 		require.NoError(t, err)
 		require.Subset(t, second.PossiblyMissingStateIds, []uint64{1, first.SkippedStateIds[0].First - 1, first.StateId})
 		require.Less(t, len(second.PossiblyMissingStateIds), 200)
@@ -119,9 +120,9 @@ func TestStatedStateIDDoesNotLimitSkip(t *testing.T) {
 		rollBack(simtest.West)
 		evidence := simtest.NoEvidence
 		evidence.HighestAckedStateID = write.Response.StateID
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.False(t, report.LaterStatesPossiblyMissing)
 		require.Greater(t, report.StateId, uint64(3*forgottenOutageCount+1), "I5")

@@ -13,7 +13,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -46,12 +48,12 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 		writeInAsync(t, c)
 		report, lost := c.Promote(evidence)
 		require.Empty(t, lost)
-		require.Equal(t, failover.BasisAttested, report.Basis)
+		require.Equal(t, verdict.BasisAttested, report.Basis)
 		require.EqualValues(t, 1, report.HighestFencedSiteStateId)
 		c.ReportState(simtest.East, 1, 2)
 		c.Rejoin(simtest.West)
 		c.Converge()
-		require.Equal(t, failover.VerdictNoDataLoss, c.ReadPlan().Report.Verdict)
+		require.Equal(t, verdict.NoDataLoss, c.ReadPlan().Report.Verdict)
 	})
 	runStalledSwitchover(t, "a delayed frame reaches a returning disk", func(t *testing.T, c *sim.Cluster) {
 		evidence := c.DestroySite(simtest.West)
@@ -61,7 +63,7 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 		c.Promote(evidence)
 		c.RestoreSite(simtest.West)
 		c.RunFor(3*time.Second + 2*sim.RecordDelay)
-		require.Equal(t, failover.VerdictNoDataLoss, c.ReadPlan().Report.Verdict)
+		require.Equal(t, verdict.NoDataLoss, c.ReadPlan().Report.Verdict)
 	})
 	runStalledSwitchover(t, "a survivor is missing", func(t *testing.T, c *sim.Cluster) {
 		evidence := c.DestroySite(simtest.West)
@@ -71,7 +73,7 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 		require.Len(t, report.Shards, c.Options.ShardCount)
 	})
 	runStalledSwitchover(t, "a heartbeat refutes the stop time", func(t *testing.T, c *sim.Cluster) {
-		evidence := failover.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+		evidence := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 		heal := c.DropCrossSiteFrames()
 		writeInAsync(t, c)
 		heal()
@@ -81,7 +83,7 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 		require.Equal(t, []uint64{2}, report.PossiblyMissingStateIds)
 	})
 	runStalledSwitchover(t, "a returning disk refutes the stop time", func(t *testing.T, c *sim.Cluster) {
-		evidence := failover.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+		evidence := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 		c.Network.Filter = func(frame *sim.Frame) bool {
 			return frame.From.Spec.Site == simtest.East || frame.To.Spec.Site == simtest.West
 		}
@@ -90,7 +92,7 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 		c.DestroySite(simtest.West)
 		c.Network.Filter = nil
 		report, _ := c.Promote(evidence)
-		require.Equal(t, failover.VerdictNoDataLoss, report.Verdict)
+		require.Equal(t, verdict.NoDataLoss, report.Verdict)
 		c.RestoreSite(simtest.West)
 		c.RunFor(2 * sim.RecordDelay)
 		require.Equal(t, []uint64{2}, c.ReadPlan().Report.PossiblyMissingStateIds)
@@ -124,11 +126,11 @@ func TestConsistentPromotionDuringSwitchoverKeepsBothSitesWrite(t *testing.T) {
 			p.Start()
 		}
 		c.RunFor(4 * time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
-		_, err = u.PromoteConsistently(failover.PromoteOptions{})
-		require.ErrorIs(t, err, failover.ErrBelowFloor)
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err = u.PromoteConsistently(promotion.PromoteOptions{})
+		require.ErrorIs(t, err, proof.ErrBelowFloor)
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.Equal(t, write.Response.Result.Version, u.GetVersion(0))
 	})
@@ -165,7 +167,7 @@ func fenceWestWithoutConfirmation(c *sim.Cluster) error {
 	c.RunFor(300 * time.Millisecond) // The nodes have not detected the loss of the leader yet.
 	coordinator := c.NewCoordinator(nil)
 	coordinator.ConfirmNoPromotion = ""
-	_, err := coordinator.FencePrimary(evidence)
+	_, err := promotion.FencePrimary(coordinator, evidence)
 	c.Promote(evidence)
 	c.RestoreSite(simtest.West)
 	c.Rejoin(simtest.West)
@@ -180,7 +182,7 @@ func TestFenceInNextSwitchoverOfEarlierLeaderNeedsConfirmation(t *testing.T) {
 		agent := c.GetSiteNodes(simtest.West)[0].GetNode().GetAgent()
 		c.WaitUntil("a node set in west", time.Minute, func() bool { return len(agent.GetSiteSet().GetNodes()) > 0 })
 		require.Equal(t, simtest.West, c.GetTopology().PrimarySite)
-		require.ErrorIs(t, fenceWestWithoutConfirmation(c), failover.ErrPromotionPossible)
+		require.ErrorIs(t, fenceWestWithoutConfirmation(c), promotion.ErrPromotionPossible)
 	})
 }
 
@@ -209,6 +211,6 @@ func TestRestartedSiteNeedsConfirmationAfterNextSwitchover(t *testing.T) {
 		c.DestroySite(simtest.West)
 		c.RestoreSite(simtest.East)
 		c.RunFor(5 * time.Second)
-		require.ErrorIs(t, fenceWestWithoutConfirmation(c), failover.ErrPromotionPossible)
+		require.ErrorIs(t, fenceWestWithoutConfirmation(c), promotion.ErrPromotionPossible)
 	})
 }

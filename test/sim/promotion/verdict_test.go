@@ -9,9 +9,11 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -85,22 +87,22 @@ func TestDroppedWriteBelowLastRetainedVersion(t *testing.T) {
 	})
 }
 
-var staleStateID = failover.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 1}
+var staleStateID = promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 1}
 
 func TestReachablePrimaryRefutesLowerStateID(t *testing.T) {
 	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
 		defer simtest.LoseWriteBehindCutLink(c)()
-		_, err := c.NewCoordinator(nil).FencePrimary(staleStateID)
-		require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), staleStateID)
+		require.ErrorIs(t, err, proof.ErrEvidenceRefused)
 		report, _ := c.Promote(simtest.NoEvidence)
 		simtest.RequireVerdict(t, report, 2)
-		require.Equal(t, failover.BasisProven, report.Basis)
+		require.Equal(t, verdict.BasisProven, report.Basis)
 	})
 }
 
 func TestClientReportRefutesEvidenceAfterRestart(t *testing.T) {
 	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
-		cutTime := failover.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime()}
+		cutTime := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime()}
 		defer simtest.LoseWriteBehindCutLink(c)()
 		c.ReportState(simtest.West, 1, 1<<40) // An impossible report must not hide the true one.
 		c.ReportState(simtest.West, 1, 2)
@@ -110,8 +112,8 @@ func TestClientReportRefutesEvidenceAfterRestart(t *testing.T) {
 			p.Start()
 			require.EqualValues(t, 1, p.GetNode().GetIdentity().StateID)
 		}
-		for _, refuted := range []failover.FenceOptions{staleStateID, cutTime} {
-			_, err := c.NewCoordinator(nil).FencePrimary(refuted)
+		for _, refuted := range []promotion.FenceOptions{staleStateID, cutTime} {
+			_, err := promotion.FencePrimary(c.NewCoordinator(nil), refuted)
 			require.ErrorContains(t, err, "a client has told node")
 		}
 		report, _ := c.Promote(simtest.NoEvidence)
@@ -137,10 +139,10 @@ func TestStopTimeCountsWithinMeasuredOffset(t *testing.T) {
 				c.SkewSiteClocks(simtest.West, offsets.secondaryAtFence)
 				coordinator := c.NewCoordinator(nil)
 				coordinator.GetWallTime = func() time.Time { return c.GetWallTime().Add(offsets.operator) }
-				fence, err := coordinator.FencePrimary(evidence)
+				fence, err := promotion.FencePrimary(coordinator, evidence)
 				require.NoError(t, err)
 				require.InDelta(t, skew.Milliseconds(), fence.ClockOffsetMs, 50)
-				report, err := coordinator.PromoteSecondary(failover.PromoteOptions{})
+				report, err := promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 				require.NoError(t, err)
 				simtest.RequireVerdict(t, report, 2)
 				require.NotEmpty(t, c.CheckPromotion(report))
@@ -161,9 +163,9 @@ func TestControllersExposeRolledBackPartners(t *testing.T) {
 		evidence := c.DestroySite(simtest.East)
 		rollBack(simtest.West)
 		c.RunFor(time.Second)
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: true})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{ConfirmDisksIntact: true})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report, 1, 2, 3, 4, 5) // The old disks hold no lease, and may lack a prepared state.
 		require.Len(t, report.RolledBackNodes, 2)
@@ -184,18 +186,18 @@ func TestUnverifiedDiskSupportsOnlyAttestedVerdict(t *testing.T) {
 	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
 		rebooted := c.GetLayout(0)[2]
 		rebooted.CutPower()
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence) // It reaches the whole primary site.
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence) // It reaches the whole primary site.
 		require.NoError(t, err)
 		rebooted.Start()
-		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{DryRun: true})
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report, 1)
-		require.Equal(t, failover.BasisProven, report.Basis)
+		require.Equal(t, verdict.BasisProven, report.Basis)
 		require.Equal(t, []string{rebooted.Spec.Name}, report.RestartedNodes)
-		report, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: true})
+		report, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{ConfirmDisksIntact: true})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report)
-		require.Equal(t, failover.BasisAttested, report.Basis)
+		require.Equal(t, verdict.BasisAttested, report.Basis)
 		c.CheckPromotion(report)
 	})
 }
@@ -206,16 +208,17 @@ func TestLateClientReportAmendsVerdict(t *testing.T) {
 			simtest.RunDisasterTest(t, func(c *sim.Cluster) {
 				defer simtest.LoseWriteBehindCutLink(c)()
 				c.DestroySite(simtest.East)
-				_, err := c.NewCoordinator(nil).FencePrimary(staleStateID)
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), staleStateID)
 				require.NoError(t, err)
-				report, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+				report, err := promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
 					if isBeforeActivation && request.GetActivate() != nil {
 						c.ReportState(simtest.West, 1, 2)
 					}
 					return false
-				}).PromoteSecondary(failover.PromoteOptions{})
+				}), promotion.PromoteOptions{})
+
 				require.NoError(t, err)
-				require.Equal(t, failover.BasisAttested, report.Basis)
+				require.Equal(t, verdict.BasisAttested, report.Basis)
 				if !isBeforeActivation {
 					c.ReportState(simtest.West, 1, 2)
 				}
@@ -237,9 +240,9 @@ func TestForcedVoterIsNotRemovedByOlderConfig(t *testing.T) {
 		heal := c.Network.Block([]*sim.Process{l, spare}, c.GetNodes())
 		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: l.Spec.Name})
 		c.WaitUntil("the removal", time.Minute, func() bool { return s.GetGroup(0).GetCommittedConfig().FindNode(l.Spec.ID) == nil })
-		_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(simtest.East))
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
 		require.NoError(t, err)
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		c.RunFor(5 * time.Second)
 		s.DiskLatency = 500 * time.Millisecond // The inquiry of L precedes the first commit.
@@ -311,7 +314,7 @@ func TestRemovedNodeDoesNotMakeReportNameSyncState(t *testing.T) {
 
 func TestRepeatedFenceKeepsProofOfFencedPrimary(t *testing.T) {
 	runWithoutCheckpoints(t, func(c *sim.Cluster, _ *sim.Process) {
-		_, err := c.NewCoordinator(nil).FencePrimary(simtest.NoEvidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
 		require.NoError(t, err)
 		c.DestroySite(simtest.East)
 		simtest.RequireProvenVerdict(c, t)
@@ -323,7 +326,7 @@ func TestClientReportDoesNotAmendVerdictOfFencedPrimary(t *testing.T) {
 	runWithoutCheckpoints(t, func(c *sim.Cluster, _ *sim.Process) {
 		simtest.RequireProvenVerdict(c, t)
 		c.ReportState(simtest.West, 1, 2)
-		require.Equal(t, failover.VerdictNoDataLoss, c.ReadPlan().Report.Verdict)
+		require.Equal(t, verdict.NoDataLoss, c.ReadPlan().Report.Verdict)
 	})
 }
 

@@ -11,15 +11,16 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
 // dropTransactions commits a credit, a debit that needs it, and two other additions behind a cut link. It then promotes
 // the secondary site, and returns the export.
-func dropTransactions(s *simtest.ReconciledShard, options failover.PromoteOptions) (file []byte, debit, addition *sim.Operation) {
+func dropTransactions(s *simtest.ReconciledShard, options promotion.PromoteOptions) (file []byte, debit, addition *sim.Operation) {
 	defer simtest.CutLinkUntilAsync(s.Cluster)()
 	s.CommitTransaction(s.MakeAddition("balance0", 100))
 	debit = s.CommitTransaction(s.MakeAddition("balance0", -70), s.MakePut("outbox0", 0))
@@ -38,14 +39,14 @@ func promoteAgain(s *simtest.ReconciledShard, mayLoseWrites bool) {
 		s.Network.CutLink()
 		s.RunFor(time.Minute)
 	}
-	s.PromoteAfterLoss(simtest.West, failover.PromoteOptions{})
+	s.PromoteAfterLoss(simtest.West, promotion.PromoteOptions{})
 }
 
 func TestLateApplyExecutesNoRetriedTransaction(t *testing.T) {
 	for name, hasSecondPromotion := range map[string]bool{"one promotion": false, "two promotions": true} {
 		t.Run(name, func(t *testing.T) {
 			simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
-				file, debit, addition := dropTransactions(s, failover.PromoteOptions{})
+				file, debit, addition := dropTransactions(s, promotion.PromoteOptions{})
 				require.Equal(t, command.StatusOutOfBounds, s.RetryTransaction(debit).Status)
 				require.Equal(t, command.StatusApplied, s.RetryTransaction(addition).Status)
 				if hasSecondPromotion {
@@ -74,7 +75,7 @@ func TestHeldWritesAllowApplyAfterSecondPromotion(t *testing.T) {
 
 func TestSecondPromotionWithLossMakesEarlierExportConflict(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
-		file, _, _ := dropTransactions(s, failover.PromoteOptions{})
+		file, _, _ := dropTransactions(s, promotion.PromoteOptions{})
 		promoteAgain(s, true)
 		reasons := s.ApplyExport(file)
 		require.Len(t, reasons, 4)
@@ -99,13 +100,13 @@ func TestDroppedRestoreIsConflict(t *testing.T) {
 // The transaction exceeds what apply keeps in memory, and only its last key can have a conflict.
 func TestLargeTransactionIsAppliedWholeOrNotAtAll(t *testing.T) {
 	for name, test := range map[string]struct {
-		options    failover.PromoteOptions
+		options    promotion.PromoteOptions
 		isDiverged bool
 		expected   []reconcile.Reason
 	}{
 		"held":     {simtest.HeldPromotion, false, nil},
 		"diverged": {simtest.HeldPromotion, true, []reconcile.Reason{reconcile.ReasonKeyDiverged, reconcile.ReasonEarlierConflict}},
-		"not held": {failover.PromoteOptions{}, false, nil},
+		"not held": {promotion.PromoteOptions{}, false, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simtest.RunReconcileTest(t, sim.Options{CheckpointSize: 64 << 20}, func(s *simtest.ReconciledShard) {
@@ -141,7 +142,7 @@ func TestInterruptedLargeTransactionIsCompletedAfterWritesResume(t *testing.T) {
 
 func TestApplyAfterPromotedDisksAreReplaced(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
-		file, _, _ := dropTransactions(s, failover.PromoteOptions{})
+		file, _, _ := dropTransactions(s, promotion.PromoteOptions{})
 		s.Rejoin(simtest.East)
 		for _, p := range s.GetSiteNodes(simtest.West) {
 			s.WaitUntilSettled()
@@ -161,7 +162,7 @@ func TestExportOfUnavailableShardIsNeverApplied(t *testing.T) {
 		require.Equal(t, 2, summary.WriteCount, string(file))
 		reasons := s.ApplyExport(file)
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonShardUnavailable}, slices.Compact(slices.Clone(reasons)))
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 		applied, err := s.TryApply(file, false)
 		require.NoError(t, err)
@@ -262,7 +263,7 @@ func TestApplyBehindCutLinkReturnsItsStateID(t *testing.T) {
 		s.CreateHolds()
 		heal := simtest.CutLinkUntilAsync(s.Cluster)
 		s.CommitTransaction(s.MakePut("payment0", 0))
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 		heal()
 		s.Rejoin(simtest.East)
@@ -275,9 +276,9 @@ func TestApplyBehindCutLinkReturnsItsStateID(t *testing.T) {
 		require.Equal(t, 1, summary.AppliedCount)
 		s.DestroySite(simtest.West)
 		coordinator := s.NewCoordinator(nil)
-		_, err = coordinator.FencePrimary(failover.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: max(clientID, summary.HighestStateID)})
+		_, err = promotion.FencePrimary(coordinator, promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: max(clientID, summary.HighestStateID)})
 		require.NoError(t, err)
-		report, err := coordinator.PromoteSecondary(failover.PromoteOptions{})
+		report, err := promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 		require.NoError(t, err)
 		simtest.RequireVerdict(t, report, uint64(clientID+1))
 	})
@@ -302,7 +303,7 @@ func TestReportDecidesVersionsOfReappliedWrites(t *testing.T) {
 				require.Empty(s.T, s.ApplyExport(file))
 				require.True(s.T, s.RetryTransaction(payment).Replayed)
 				s.RunFor(100 * time.Millisecond)
-				var options failover.PromoteOptions
+				var options promotion.PromoteOptions
 				if outcome == "removed" {
 					options.CreateExport = sim.RemovalRecorder{}.CreateExport
 				}

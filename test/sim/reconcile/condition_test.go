@@ -11,7 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/test/sim"
@@ -48,7 +48,7 @@ func runForEachExportKind(t *testing.T, script func(*simtest.ReconciledShard, wr
 	dropWrites := func(s *simtest.ReconciledShard, commitWrites func()) []byte {
 		defer simtest.CutLinkUntilAsync(s.Cluster)()
 		commitWrites()
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 		return file
 	}
@@ -103,7 +103,7 @@ func TestWriteOfKeyInLaterConditionIsConflict(t *testing.T) {
 		holdVersion := s.CommitTransaction(hold).Response.Result.Version
 		simtest.CutLinkUntilAsync(s.Cluster)
 		commitConditionalPut(s, "paid0", "hold0", holdVersion)
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		s.RunFor(30 * time.Second)
 		require.Empty(t, s.ReadContents())
 		commitConditionalPut(s, "canceled0", "paid0", 0)
@@ -173,7 +173,7 @@ func TestRerunNamesSameConflictingKey(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 		simtest.CutLinkUntilAsync(s.Cluster)
 		s.CommitTransaction(s.MakePut("first0", 0), s.MakePut("second0", 0))
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 		for _, changedName := range []string{"second0", "first0"} {
 			s.CommitTransaction(s.MakePut(changedName, 0))
@@ -254,7 +254,7 @@ func applyAfterMergedConflict(s *simtest.ReconciledShard) (summary *reconcile.Ap
 	}
 	rebuildNode(s, rebuilt)
 	third := simtest.WaitForThirdVoter(s.Cluster)
-	s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+	s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 	s.CommitTransaction(s.MakePut("first0", 0))
 	mergedFile, merged := s.ExportDisks(rebuilt, third)
 	require.NotEmpty(s.T, merged.MergedShards)
@@ -304,7 +304,7 @@ func TestExpiredWriteIsConflictInRestoredCluster(t *testing.T) {
 
 // exportBeforeClientWrite promotes the secondary site without a hold, exports the primary's disks, and writes an unrelated key.
 func exportBeforeClientWrite(s *simtest.ReconciledShard) []byte {
-	s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+	s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 	s.RunFor(5 * time.Second)
 	file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 	s.CommitTransaction(s.MakePut("unrelated0", 0))

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -34,7 +34,7 @@ func TestLegacyPartsAreExportedWholeOrUnproven(t *testing.T) {
 					if hasLastPart {
 						commitLegacyPart(s, "debit0", 0)
 					}
-					s.PromoteAfterLoss(simtest.West, failover.PromoteOptions{})
+					s.PromoteAfterLoss(simtest.West, promotion.PromoteOptions{})
 					file, export := s.ExportDisks(s.GetSiteNodes(simtest.West)...)
 					summary, err := s.TryApply(file, false)
 					require.NoError(t, err)
@@ -58,7 +58,7 @@ func TestExportOfEarlierReleaseNeedsHeldWrites(t *testing.T) {
 			simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 				simtest.CutLinkUntilAsync(s.Cluster)
 				commitConditionalPut(s, "paid0", "paid0", 0)
-				s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{HoldWrites: isHeld})
+				s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{HoldWrites: isHeld})
 				file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 				earlierFile := bytes.ReplaceAll(file, []byte(`"lists_conditions":true,`), nil)
 				if _, err := s.TryApply(earlierFile, false); isHeld {

@@ -12,8 +12,10 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -104,7 +106,7 @@ func TestExportWithoutLogAndHistoryHasDeletes(t *testing.T) {
 func TestComparedExportConflictsWithAnyClientWrite(t *testing.T) {
 	simtest.RunReconcileTest(t, simtest.MakeForgetfulOptions(), func(s *simtest.ReconciledShard) {
 		outliveLogAndHistory(s)
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		s.States = s.States[:2]
 		s.CommitTransaction(s.MakePut("other0", 0))
 		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
@@ -267,7 +269,7 @@ func replacePromotedDisks(s *simtest.ReconciledShard) {
 
 func TestExportAfterPromotedDisksAreReplaced(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
-		dropTransactions(s, failover.PromoteOptions{})
+		dropTransactions(s, promotion.PromoteOptions{})
 		replacePromotedDisks(s)
 		for _, p := range s.GetSite(simtest.West) {
 			p.CutPower()
@@ -319,13 +321,13 @@ func TestExportIsOutdatedAfterPromotedDisksAreReplaced(t *testing.T) {
 
 func TestShorterImportAmendsReport(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{NodeCount: 4}, func(s *simtest.ReconciledShard) {
-		require.Equal(t, failover.VerdictPossibleDataLoss, importShorterLog(s, true).Verdict)
+		require.Equal(t, verdict.PossibleDataLoss, importShorterLog(s, true).Verdict)
 	})
 }
 
 func TestShorterImportAmendsReportWithoutPromotedDisk(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{NodeCount: 4}, func(s *simtest.ReconciledShard) {
-		require.Equal(t, failover.VerdictPossibleDataLoss, importShorterLog(s, false).Verdict)
+		require.Equal(t, verdict.PossibleDataLoss, importShorterLog(s, false).Verdict)
 	})
 }
 
@@ -337,9 +339,9 @@ func importShorterLog(s *simtest.ReconciledShard, keepsPromotedDisk bool) *twink
 	outdated.HoldDown()
 	s.RunFor(3 * time.Second)
 	s.CommitTransaction(s.MakePut("second0", 0))
-	s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+	s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 	s.RunFor(30 * time.Second)
-	require.Equal(s.T, failover.VerdictNoDataLoss, s.ReadPlan().Report.Verdict)
+	require.Equal(s.T, verdict.NoDataLoss, s.ReadPlan().Report.Verdict)
 
 	var members []*sim.Process
 	for _, member := range simtest.GetLeaderConfig(s.Cluster).Members {
@@ -357,9 +359,9 @@ func importShorterLog(s *simtest.ReconciledShard, keepsPromotedDisk bool) *twink
 	}
 	s.RunFor(10 * time.Second)
 	options := s.MakeImportOptions()
-	options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return s.GetProcess(store.ID.GetNode()) != outdated })
+	options.Stores = slices.DeleteFunc(options.Stores, func(store shardrecovery.StoppedStore) bool { return s.GetProcess(store.ID.GetNode()) != outdated })
 	options.ConfirmDataLoss = options.ClusterName
-	imported, err := s.NewCoordinator(nil).ImportShards(options)
+	imported, err := shardrecovery.ImportShards(s.NewCoordinator(nil), options)
 	require.NoError(s.T, err)
 	require.Len(s.T, imported.Shards, 1)
 	s.RunFor(10 * time.Second)

@@ -13,15 +13,16 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
 func recoverWithout(s *simtest.ReconciledShard, deadNodes ...string) {
 	s.RunFor(10 * time.Second)
-	report, err := s.NewCoordinator(nil).RecoverShards(s.MakeRecoverOptions(deadNodes...))
+	report, err := shardrecovery.RecoverShards(s.NewCoordinator(nil), s.MakeRecoverOptions(deadNodes...))
 	require.NoError(s.T, err)
 	require.Len(s.T, report.Shards, 1)
 }
@@ -189,7 +190,7 @@ func TestStoresOfUnavailableShardDoNotCountAsExported(t *testing.T) {
 		for _, store := range summary.ExportedStores {
 			require.Nil(t, c.GetProcess(store.GetNode()).InspectDisk().RecoverGroup(0), "store=%s", store)
 		}
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
 		require.NoError(t, err)
 	}, 0)
 }
@@ -257,7 +258,7 @@ func TestRetainedImportDoesNotConflictWithMergedExport(t *testing.T) {
 					s.RunFor(10 * time.Second)
 				}
 				simtest.WaitForThirdVoter(s.Cluster).WipeDisk()
-				s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+				s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 				file, summary := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 				require.NotEmpty(t, summary.MergedShards)
 				if s.CommitTransaction(s.MakeAddition("unrelated0", 1)); !test.isInLaterSlot {

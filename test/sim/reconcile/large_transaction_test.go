@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -69,7 +69,7 @@ func TestSecondPromotionExportsPartsAsOneTransaction(t *testing.T) {
 	runLargeTransactionTest(t, func(s *simtest.ReconciledShard, file []byte) {
 		rejoinAndCutLink(s)
 		requireLargeTransaction(s, file)
-		s.PromoteAfterLoss(simtest.West, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.West, promotion.PromoteOptions{})
 		file, _ = s.ExportDisks(s.GetSiteNodes(simtest.West)...)
 		summary, err := s.TryApply(file, true)
 		require.NoError(t, err)
@@ -157,7 +157,7 @@ func TestStagedPartsAreInNoExport(t *testing.T) {
 				if applyFirstParts(s, file); isMerged {
 					discardLogEntries(s)
 				}
-				s.PromoteAfterLoss(simtest.West, failover.PromoteOptions{})
+				s.PromoteAfterLoss(simtest.West, promotion.PromoteOptions{})
 				file, summary := s.ExportDisks(s.GetSiteNodes(simtest.West)...)
 				require.Empty(t, summary.Unreadable)
 				require.Empty(t, file)

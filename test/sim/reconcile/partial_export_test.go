@@ -9,7 +9,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -104,9 +104,9 @@ func TestExportNamesShardWhoseCommittedEntriesAreUnreadable(t *testing.T) {
 			c.RunOperations(time.Minute, c.NewPut(1, 0))
 		}
 		c.DestroySite(simtest.East)
-		_, err := c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: sim.ClusterName})
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), promotion.FenceOptions{ClusterName: sim.ClusterName})
 		require.NoError(t, err)
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		damaged := leader.Storage.State.Clone()
 		damaged.DamageValue([]byte{'m'})

@@ -10,7 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
@@ -80,11 +80,11 @@ func TestSecondPromotionCarriesRemovedWrites(t *testing.T) {
 		u.CheckReplicas()
 		fence := u.DestroySite(simtest.West)
 		u.RunFor(3 * time.Second)
-		_, err := u.NewCoordinator(nil).PromoteSecondary(l.Options)
-		require.ErrorIs(t, err, failover.ErrNotFenced, "a missing export must not make the command report the first promotion")
-		_, err = u.NewCoordinator(nil).FencePrimary(fence)
+		_, err := promotion.PromoteSecondary(u.NewCoordinator(nil), l.Options)
+		require.ErrorIs(t, err, promotion.ErrNotFenced, "a missing export must not make the command report the first promotion")
+		_, err = promotion.FencePrimary(u.NewCoordinator(nil), fence)
 		require.NoError(t, err)
-		_, err = u.NewCoordinator(nil).PromoteSecondary(l.Options)
+		_, err = promotion.PromoteSecondary(u.NewCoordinator(nil), l.Options)
 		require.NoError(t, err)
 		l.CheckStoredWrites()
 	})
@@ -116,9 +116,9 @@ func TestSecondPromotionContinuesRemoval(t *testing.T) {
 		u.RunFor(5 * time.Second)
 		require.True(t, isRunningOn(l, u.FindLeader(u.CurrentShard)))
 		disks := l.ListReplicas()
-		_, err := u.NewCoordinator(nil).FencePrimary(u.DestroySite(simtest.West))
+		_, err := promotion.FencePrimary(u.NewCoordinator(nil), u.DestroySite(simtest.West))
 		require.NoError(t, err)
-		_, err = u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err = promotion.PromoteSecondary(u.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
 		for _, disk := range disks {
 			_, summary := (&simtest.ReconciledShard{Cluster: u.Cluster, T: t}).ExportDisks(disk)
@@ -182,7 +182,7 @@ func TestSalvageOfRemovedWriteKeepsEarlierTransactions(t *testing.T) {
 		}
 		for _, needsSalvage := range []bool{true, false} {
 			readable, summary, err := u.ExportRemovedWrites(0)
-			require.ErrorIs(t, err, failover.ErrRemovalIncomplete)
+			require.ErrorIs(t, err, promotion.ErrRemovalIncomplete)
 			require.Equal(t, []uint32{uint32(u.CurrentShard)}, summary.UnreadableShards)
 			require.Subset(t, complete, readable)
 			require.Less(t, len(readable), len(complete))

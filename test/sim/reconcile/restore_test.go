@@ -12,7 +12,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/test/sim"
@@ -53,7 +53,7 @@ func startRestore(s *simtest.ReconciledShard) (omitted *sim.Operation, finishRes
 // exportRemoval promotes consistently, and returns the export of the removed writes.
 func exportRemoval(s *simtest.ReconciledShard) []byte {
 	removals := sim.RemovalRecorder{}
-	s.PromoteAfterLoss(s.GetTopology().PrimarySite, failover.PromoteOptions{HoldWrites: true, CreateExport: removals.CreateExport})
+	s.PromoteAfterLoss(s.GetTopology().PrimarySite, promotion.PromoteOptions{HoldWrites: true, CreateExport: removals.CreateExport})
 	var file bytes.Buffer
 	plan := s.ReadPlan()
 	writer := exportfile.NewWriter(&file, exportfile.MakeOrigin(plan))

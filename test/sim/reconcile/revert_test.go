@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -153,7 +153,7 @@ func TestEndOfRefusedRevertIsRefused(t *testing.T) {
 		simtest.CutLinkUntilAsync(s.Cluster)
 		commitRewindWrites(s, command.Write{Key: s.MakeKey("balance0"), Delete: true})
 		finishRewind(s, rewind)
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		s.CommitTransaction(s.MakeAddition("unrelated0", 1))
 		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 		reasons := s.ApplyExport(file)

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/test/sim"
@@ -25,7 +25,7 @@ func exportUncommittedCommand(s *simtest.ReconciledShard, commitDropped func() (
 // exportFromIdleShard is exportTwoPromotions without a committed write between the promotions.
 func exportFromIdleShard(s *simtest.ReconciledShard, commitDropped func() (uncommitted *sim.Operation)) (file, secondFile []byte) {
 	return exportTwoPromotions(s, commitDropped, func() []byte {
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		exported, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 		return exported
 	})
@@ -250,7 +250,7 @@ func exportUncommittedApply(s *simtest.ReconciledShard, file []byte, keyName str
 	s.Rejoin(simtest.West)
 	s.WaitUntilSettled()
 	s.RunFor(5 * time.Second)
-	var evidence failover.FenceOptions
+	var evidence promotion.FenceOptions
 	var restoreLink func()
 	s.BeforeStep = func(request *failoverpb.Request) bool {
 		commands := request.GetReapply().GetCommands()
@@ -264,9 +264,9 @@ func exportUncommittedApply(s *simtest.ReconciledShard, file []byte, keyName str
 	_, err := s.TryApply(file, false)
 	require.Error(s.T, err)
 	s.BeforeStep = nil
-	_, err = s.NewCoordinator(nil).FencePrimary(evidence)
+	_, err = promotion.FencePrimary(s.NewCoordinator(nil), evidence)
 	require.NoError(s.T, err)
-	_, err = s.NewCoordinator(nil).PromoteSecondary(simtest.HeldPromotion)
+	_, err = promotion.PromoteSecondary(s.NewCoordinator(nil), simtest.HeldPromotion)
 	require.NoError(s.T, err)
 	restoreLink()
 	thirdFile, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)

@@ -11,8 +11,8 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -121,7 +121,7 @@ func TestExportWithoutMajorityAppliesNoUncommittedWrite(t *testing.T) {
 
 // loseSiteBeforeCommit promotes east in sync, after only west has appended the transactions of file.
 func loseSiteBeforeCommit(s *simtest.ReconciledShard, file []byte) {
-	var evidence failover.FenceOptions
+	var evidence promotion.FenceOptions
 	var restoreLink func()
 	isCut := false
 	s.BeforeStep = func(request *failoverpb.Request) bool {
@@ -136,9 +136,9 @@ func loseSiteBeforeCommit(s *simtest.ReconciledShard, file []byte) {
 	_, err := s.TryApply(file, false)
 	require.Error(s.T, err)
 	s.BeforeStep = nil
-	_, err = s.NewCoordinator(nil).FencePrimary(evidence)
+	_, err = promotion.FencePrimary(s.NewCoordinator(nil), evidence)
 	require.NoError(s.T, err)
-	_, err = s.NewCoordinator(nil).PromoteSecondary(simtest.HeldPromotion)
+	_, err = promotion.PromoteSecondary(s.NewCoordinator(nil), simtest.HeldPromotion)
 	require.NoError(s.T, err)
 	require.Empty(s.T, s.ReadContents())
 	restoreLink()
@@ -185,7 +185,7 @@ func TestClientWriteInSecondExportHidesNoDroppedWrite(t *testing.T) {
 		restoreLink := simtest.CutLinkUntilAsync(s.Cluster)
 		s.CommitTransaction(s.MakePut("reapplied0", 0))
 		s.CommitTransaction(s.MakeAddition("counter0", 5))
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		restoreLink()
 		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 		rejoinAndCutLink(s)

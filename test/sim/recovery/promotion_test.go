@@ -11,6 +11,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
+	promoter "github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
@@ -116,7 +118,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		fence = append(fence, "--confirm-no-promotion", sim.ClusterName)
 	}
 	result := s.runCommand(fence...)
-	if p.missingNode != nil && s.isMovingReplica() && strings.Contains(result.stderr, failover.ErrShardsUncovered.Error()) {
+	if p.missingNode != nil && s.isMovingReplica() && strings.Contains(result.stderr, promoter.ErrShardsUncovered.Error()) {
 		s.counts["refusal: fence without the node of a moved replica"]++
 		s.startMissingNode(p)
 		result = s.runCommand(fence...)
@@ -231,7 +233,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 		if refusal != nil {
 			s.CheckRefusal(p.fencedSite.GetOther(), s.commandStartedAt, refusal)
 		}
-		if errors.Is(refusal, failover.ErrUnprovenOrder) {
+		if errors.Is(refusal, proof.ErrUnprovenOrder) {
 			s.CheckUnprovenOrder(p.fencedSite.GetOther(), s.commandStartedAt)
 		}
 		switch {
@@ -241,13 +243,13 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 			s.counts["refusal: consistent promotion without a node"]++
 			s.startMissingNode(p)
 			s.requireSuccess(s.runCommand(fence...), nil)
-		case errors.Is(refusal, failover.ErrMissingSyncWrite) && s.hasMemberWithoutReplica(p.fencedSite.GetOther()):
+		case errors.Is(refusal, proof.ErrMissingSyncWrite) && s.hasMemberWithoutReplica(p.fencedSite.GetOther()):
 			s.counts["refusal: consistent promotion during a rebuild"]++ // CheckRefusal requires the replaced disk.
 			isConsistent = false
-		case o.mayLackLease && errors.Is(refusal, failover.ErrUnprovenOrder):
+		case o.mayLackLease && errors.Is(refusal, proof.ErrUnprovenOrder):
 			s.counts["refusal: consistent promotion without a lease or a barrier"]++
 			isConsistent = false
-		case o.isDuringSwitchover && errors.Is(refusal, failover.ErrBelowFloor):
+		case o.isDuringSwitchover && errors.Is(refusal, proof.ErrBelowFloor):
 			s.counts["refusal: consistent promotion below the floor"]++
 			isConsistent = false
 		default:
@@ -265,7 +267,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 
 // findRefusal returns the documented refusal of a consistent promotion that result names, or nil.
 func findRefusal(result commandResult) error {
-	for _, refusal := range []error{failover.ErrUnprovenOrder, failover.ErrMissingSyncWrite, failover.ErrBelowFloor, failover.ErrIncompleteShard} {
+	for _, refusal := range []error{proof.ErrUnprovenOrder, proof.ErrMissingSyncWrite, proof.ErrBelowFloor, proof.ErrIncompleteShard} {
 		if strings.Contains(result.stderr, refusal.Error()) {
 			return refusal
 		}

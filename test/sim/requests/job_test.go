@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/staging"
 	"github.com/puvela/twinkv/test/sim"
@@ -170,7 +170,7 @@ func TestConsistentPromotionLeavesJobWholeOrAbsent(t *testing.T) {
 		s.WaitBetweenSnapshotRounds()
 		commitUntilStep(s, commit, remainingStepCount)
 		s.RunFor(20 * time.Millisecond)
-		s.PromoteAfterLoss(simtest.East, failover.PromoteOptions{HoldWrites: true, CreateExport: sim.RemovalRecorder{}.CreateExport})
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{HoldWrites: true, CreateExport: sim.RemovalRecorder{}.CreateExport})
 		keyCount, status := len(s.ReadContents()), runJobCommand(s, &command.JobCommand{Operation: command.JobQuery, ID: commit.ID}).Status
 		require.Contains(s.T, []int{0, largeJobKeyCount}, keyCount)
 		require.Equal(s.T, keyCount > 0, status == command.StatusApplied, "status=%d", status)

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -121,7 +122,7 @@ func recoverFromSecondarySite(c *sim.Cluster, t *testing.T) time.Duration {
 	deadNodes := simtest.HoldDownNodes(layout[:2]...)
 	c.RunFor(3 * time.Second)
 	startedAt := c.GetTime()
-	_, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+	_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(deadNodes...))
 	require.NoError(t, err)
 	return startedAt
 }

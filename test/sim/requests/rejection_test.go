@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -180,7 +181,7 @@ func TestImportOfRemovedDiskDoesNotReviveRejectedWrite(t *testing.T) {
 		holders := slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *sim.Process) bool { return p.GetGroup(0) == nil })
 		options := simtest.SelectStores(simtest.MakeImportOptionsWithout(c, holders...), layout[0])
 		options.ConfirmDataLoss = sim.ClusterName
-		report, err := c.NewCoordinator(nil).ImportShards(options)
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		require.Len(t, report.Unproven, 1)
 		require.Equal(t, c.GetKey(0, 1), report.Unproven[0].Transaction.Writes[0].Value)
@@ -202,7 +203,7 @@ func TestImportOfRemovedMajorityKeepsLastAcknowledgedWrite(t *testing.T) {
 			c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: p.Spec.Name, ConfirmDataLoss: sim.ClusterName})
 		}
 		options.ConfirmDataLoss = sim.ClusterName
-		report, err := c.NewCoordinator(nil).ImportShards(options)
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		require.Empty(t, report.Unproven)
 		require.Less(t, report.Shards[0].GetLastCommittedVersion(), uint64(put.Response.Result.Version))
@@ -222,7 +223,7 @@ func TestRecoveryFromFormerLeaderReportsUnprovenWrite(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		options := c.MakeRecoverOptions(deadNodes...)
 		options.DryRun = true
-		report, err := c.NewCoordinator(nil).RecoverShards(options)
+		report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 		require.NoError(t, err)
 		require.Contains(t, report.Summary, "1 shards keep writes above their last_committed_version")
 		require.Contains(t, report.Summary, "without if_recovery_token")

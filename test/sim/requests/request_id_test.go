@@ -8,7 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -87,9 +87,9 @@ func TestRevivedEntryDoesNotReuseVersion(t *testing.T) {
 		evidence := c.DestroySite(simtest.East)
 		healLink()
 		coordinator := c.NewCoordinator(nil)
-		_, err := coordinator.FencePrimary(evidence)
+		_, err := promotion.FencePrimary(coordinator, evidence)
 		require.NoError(t, err)
-		report, err := coordinator.PromoteSecondary(failover.PromoteOptions{})
+		report, err := promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 		require.NoError(t, err)
 		read := c.NewGet(0, 0)
 		c.RunOperations(5*time.Second, read)

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -201,7 +202,7 @@ func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 					}
 				}
 			}
-			_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(simtest.East))
+			_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
 			require.NoError(t, err)
 			voter := c.GetLayout(0)[topology.SlotSecondaryVoter]
 			voter.WaitForSnapshotCode(voter.GetNode().CollectReport().StoredFloor, 0, command.CodeNotServing)

@@ -13,7 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -62,13 +62,13 @@ func (u *UnevenCluster) GetVersion(keyIndex int) base.Version {
 
 func (u *UnevenCluster) FencePrimary() {
 	u.RunFor(500 * time.Millisecond)
-	_, err := u.NewCoordinator(nil).FencePrimary(u.DestroySite(East))
+	_, err := promotion.FencePrimary(u.NewCoordinator(nil), u.DestroySite(East))
 	require.NoError(u.T, err)
 }
 
-func (u *UnevenCluster) PromoteConsistently(options failover.PromoteOptions) (*twinkvv1.PromotionReport, error) {
+func (u *UnevenCluster) PromoteConsistently(options promotion.PromoteOptions) (*twinkvv1.PromotionReport, error) {
 	options.CreateExport = u.Removals.CreateExport
-	return u.NewCoordinator(nil).PromoteSecondary(options)
+	return promotion.PromoteSecondary(u.NewCoordinator(nil), options)
 }
 
 func (u *UnevenCluster) ApplyTransactions(transactions []reconcile.Transaction, isDryRun bool) (*reconcile.ApplySummary, error) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -118,9 +118,9 @@ func DivergeSites(c *sim.Cluster, primary base.SiteID, firstKey int) (changedSiz
 	healLink := c.Network.CutLink()
 	changeKeys(firstKey)
 	// Promote would retry the dropped writes in the new generation.
-	_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(primary))
+	_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(primary))
 	if err == nil {
-		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 	}
 	if err != nil {
 		c.Failf("fence and promote: %v", err)

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -30,8 +32,8 @@ func RunPreparedLateNodeTest(t *testing.T, prepareNodes func(*sim.Cluster), scri
 		c.RunOperations(time.Second, c.NewPut(0, 1))
 		layout[2].HoldDown()
 		evidence := c.DestroySite(East)
-		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
-		require.ErrorIs(t, err, failover.ErrShardsUncovered)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+		require.ErrorIs(t, err, promotion.ErrShardsUncovered)
 		require.False(t, slices.ContainsFunc(c.GetNodes(), func(p *sim.Process) bool { return p.InspectDisk().Identity.Fenced }))
 		require.True(t, sim.FindAffectedShard(c.PromoteAfterRefusal(West, evidence).Shards, 0).Unavailable)
 		c.RunFor(sim.RecordDelay)
@@ -52,7 +54,7 @@ func RunPreparedLateNodeTest(t *testing.T, prepareNodes func(*sim.Cluster), scri
 }
 
 func ReadmitNode(c *sim.Cluster, node *sim.Process) error {
-	runningNodes, err := c.NewCoordinator(nil).CheckLateNodes()
+	runningNodes, err := shardrecovery.CheckLateNodes(c.NewCoordinator(nil))
 	if err != nil {
 		return err
 	}
@@ -61,8 +63,8 @@ func ReadmitNode(c *sim.Cluster, node *sim.Process) error {
 }
 
 // SelectStores returns options with only the stores of p.
-func SelectStores(options failover.ImportOptions, p *sim.Process) failover.ImportOptions {
-	options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.ID.GetNode() != p.Spec.ID })
+func SelectStores(options shardrecovery.ImportOptions, p *sim.Process) shardrecovery.ImportOptions {
+	options.Stores = slices.DeleteFunc(options.Stores, func(store shardrecovery.StoppedStore) bool { return store.ID.GetNode() != p.Spec.ID })
 	return options
 }
 
@@ -80,15 +82,15 @@ func RunRecoveryTest(t *testing.T, script func(c *sim.Cluster, layout ShardLayou
 
 // RecoverShards runs `dr recover`, which must list shard 0.
 func RecoverShards(c *sim.Cluster, t *testing.T, deadNodes []string) *twinkvv1.AffectedShard {
-	report, err := c.NewCoordinator(nil).RecoverShards(c.MakeRecoverOptions(deadNodes...))
+	report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(deadNodes...))
 	require.NoError(t, err)
-	require.Equal(t, failover.VerdictPossibleDataLoss, report.Verdict)
+	require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
 	require.Len(t, report.Shards, 1)
 	return report.Shards[0]
 }
 
 // MakeImportOptionsWithout stops nodes before it calls MakeImportOptions.
-func MakeImportOptionsWithout(c *sim.Cluster, nodes ...*sim.Process) failover.ImportOptions {
+func MakeImportOptionsWithout(c *sim.Cluster, nodes ...*sim.Process) shardrecovery.ImportOptions {
 	HoldDownNodes(nodes...)
 	c.RunFor(2 * time.Second)
 	return c.MakeImportOptions()

@@ -9,7 +9,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -55,6 +55,6 @@ func RequireAsyncBlocked(c *sim.Cluster, t *testing.T, reason string) {
 func RequireProvenVerdict(c *sim.Cluster, t *testing.T, missingIDs ...uint64) (*twinkvv1.PromotionReport, int) {
 	report, lost := c.Promote(NoEvidence)
 	RequireVerdict(t, report, missingIDs...)
-	require.Equal(t, failover.BasisProven, report.Basis)
+	require.Equal(t, verdict.BasisProven, report.Basis)
 	return report, len(lost)
 }

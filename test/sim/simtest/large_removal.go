@@ -11,8 +11,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -21,7 +21,7 @@ type LargeRemoval struct {
 	*UnevenCluster
 	// Retained and latest are the items of that shard at the snapshot and at the fence.
 	Retained, Latest    []command.Item
-	Options             failover.PromoteOptions
+	Options             promotion.PromoteOptions
 	expectedLargeShards []uint32
 	HealLink            func()
 }
@@ -59,7 +59,7 @@ func (l *LargeRemoval) CheckResult() {
 	var report *twinkvv1.PromotionReport
 	l.PollUntil("the promotion", 2*time.Minute, func() bool {
 		var err error
-		report, err = l.NewCoordinator(nil).PromoteSecondary(l.Options)
+		report, err = promotion.PromoteSecondary(l.NewCoordinator(nil), l.Options)
 		l.Logf("RECOVERY error=%v", err)
 		return err == nil
 	})
@@ -78,7 +78,7 @@ type fullDisk struct{ sim.RemovalRecorder }
 
 var errNoSpace = errors.New("no space for the export")
 
-func (fullDisk) RecreateExport(*failoverpb.Plan) (failover.RemovalExport, error) {
+func (fullDisk) RecreateExport(*failoverpb.Plan) (promotion.RemovalExport, error) {
 	return nil, errNoSpace
 }
 
@@ -86,7 +86,7 @@ func (fullDisk) RecreateExport(*failoverpb.Plan) (failover.RemovalExport, error)
 func (l *LargeRemoval) PromoteWithoutExport() {
 	options := l.Options
 	options.Exports, options.WaitForRetry = fullDisk{}, func(int) bool { return false }
-	_, err := l.NewCoordinator(nil).PromoteSecondary(options)
+	_, err := promotion.PromoteSecondary(l.NewCoordinator(nil), options)
 	require.ErrorIs(l.T, err, errNoSpace)
 }
 

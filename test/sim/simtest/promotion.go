@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 )
 
-var NoEvidence = failover.FenceOptions{ClusterName: sim.ClusterName}
+var NoEvidence = promotion.FenceOptions{ClusterName: sim.ClusterName}
 
 // RunDisasterTest runs script on a settled cluster under load, and then checks rejoin and convergence.
 func RunDisasterTest(t *testing.T, script func(c *sim.Cluster)) {
@@ -30,9 +31,9 @@ func RunDisasterTest(t *testing.T, script func(c *sim.Cluster)) {
 
 func RequireVerdict(t *testing.T, report *twinkvv1.PromotionReport, missingIDs ...uint64) {
 	t.Helper()
-	expected := failover.VerdictNoDataLoss
+	expected := verdict.NoDataLoss
 	if len(missingIDs) > 0 {
-		expected = failover.VerdictPossibleDataLoss
+		expected = verdict.PossibleDataLoss
 	}
 	require.Equal(t, expected, report.Verdict, "%v", report)
 	require.Equal(t, missingIDs, report.PossiblyMissingStateIds, "%v", report)

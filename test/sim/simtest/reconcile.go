@@ -12,8 +12,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -121,10 +121,10 @@ func (s *ReconciledShard) ReadContents() ShardContents {
 	}
 }
 
-func (s *ReconciledShard) PromoteAfterLoss(site base.SiteID, options failover.PromoteOptions) {
-	_, err := s.NewCoordinator(nil).FencePrimary(s.DestroySite(site))
+func (s *ReconciledShard) PromoteAfterLoss(site base.SiteID, options promotion.PromoteOptions) {
+	_, err := promotion.FencePrimary(s.NewCoordinator(nil), s.DestroySite(site))
 	require.NoError(s.T, err)
-	_, err = s.NewCoordinator(nil).PromoteSecondary(options)
+	_, err = promotion.PromoteSecondary(s.NewCoordinator(nil), options)
 	require.NoError(s.T, err)
 }
 
@@ -148,7 +148,7 @@ func (s *ReconciledShard) ExportSources(sources []offline.Source) ([]byte, *reco
 }
 
 func (s *ReconciledShard) TryApply(file []byte, isDryRun bool) (*reconcile.ApplySummary, error) {
-	plan, err := s.NewCoordinator(nil).ReadPlanOrOutline()
+	plan, err := s.NewCoordinator(nil).ReadPlanOrMembership()
 	require.NoError(s.T, err)
 	index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
 	require.NoError(s.T, index.AddFile("export", bytes.NewReader(file)))
@@ -184,7 +184,7 @@ func (s *ReconciledShard) RequireFullRecovery(nodes ...*sim.Process) *reconcile.
 	return summary
 }
 
-var HeldPromotion = failover.PromoteOptions{HoldWrites: true}
+var HeldPromotion = promotion.PromoteOptions{HoldWrites: true}
 
 // MakeForgetfulOptions returns a cluster that soon trims its archives and expires its history.
 func MakeForgetfulOptions() sim.Options {

@@ -1,0 +1,44 @@
+package failoverpb
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// MaxForgottenStateCount bounds the states that an operator can add to those on old disks. The report lists each
+// of them for every shard, so a mistyped ID must not be accepted.
+const MaxForgottenStateCount = 99
+
+func CheckServing(state *NodeState) error {
+	if state.Fenced || !state.Admitted {
+		return fmt.Errorf("the node does not serve: fenced=%t, admitted=%t", state.Fenced, state.Admitted)
+	}
+	return nil
+}
+
+// ErrRevisionReserved refuses a fence revision that another run has reserved. A Caller must preserve it.
+var ErrRevisionReserved = errors.New("another fence is running")
+
+// FormatOperator returns the Coordinator.Operator of a caller that has certificate.
+func FormatOperator(name, certificate string) string {
+	return name + " (certificate " + certificate + ")"
+}
+
+// Reply is a node's answer to a request. Exactly one field is set.
+type Reply struct {
+	Response *Response
+	Err      error
+}
+
+// ErrNoPromotion reports that no reachable node took part in the promotion of the newest generation.
+var ErrNoPromotion = errors.New("no reachable node holds a promotion report for the current generation")
+
+// MakeKeyQuery returns the read that a command without data stands for.
+func MakeKeyQuery(next *ShardCommand) command.Query {
+	return command.Query{Kind: command.QueryScan, After: next.ListAfter, Limit: command.MaxPageItemCount}
+}
+
+// MaxRemovalPageSize bounds a page of removed writes, and so the time and the memory of one request.
+const MaxRemovalPageSize = 8 << 20

@@ -1,0 +1,61 @@
+package participant
+
+import (
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// reapplyCommands validates commands first: a committed entry that does not decode would stop every replica.
+func (p *Participant) reapplyCommands(
+	state *failoverpb.NodeState, commands []*failoverpb.ShardCommand, response *failoverpb.Response, done func(error),
+) {
+	for _, next := range commands {
+		if err := validateShardCommand(next, state); err != nil {
+			done(fmt.Errorf("invalid transaction of shard=%d: %w", next.Shard, err))
+			return
+		}
+	}
+	p.host.ReapplyCommands(commands, func(result *failoverpb.ReapplyResult) {
+		response.Reapplied = result
+		done(nil)
+	})
+}
+
+func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeState) error {
+	if len(next.Data) == 0 {
+		return command.ValidateQuery(new(failoverpb.MakeKeyQuery(next)))
+	}
+	if clusterVersion := version.DecodeStored(state.Membership.GetTopology().GetClusterVersion()); clusterVersion < version.V5 {
+		return version.MakeFeatureError("this command", clusterVersion, version.V5)
+	}
+	var decoded command.Command
+	if command.GetJobOperation(next.Data) == 0 || command.HasStamp(next.Data) {
+		return validateReapplication(next.Data, state.Generation)
+	} else if err := command.DecodeCommand(next.Data, &decoded); err != nil {
+		return err
+	}
+	switch job := decoded.Job; {
+	case job.Operation == command.JobBegin && job.Kind == command.JobReapplication:
+		return validateReapplication(job.Descriptor, state.Generation)
+	case job.Operation == command.JobStage || job.Operation == command.JobCommit: // The job rejects a malformed part.
+		return nil
+	default:
+		return fmt.Errorf("job operation=%d and kind=%d, expected the begin, a part or the commit of a reapplication", job.Operation, job.Kind)
+	}
+}
+
+func validateReapplication(data []byte, currentGeneration uint32) error {
+	switch decoded, err := command.DecodeReapplication(data); {
+	case err != nil:
+		return err
+	case decoded.Legacy != nil:
+		return fmt.Errorf("%w: the command is from an earlier release; use the twinkv binary of the nodes", version.ErrUnsupported)
+	case decoded.Generation == 0 || uint32(decoded.Generation) >= currentGeneration:
+		return fmt.Errorf("generation=%d, expected at least 1 and below %d", decoded.Generation, currentGeneration)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,267 @@
+package promotion
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/proof"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
+)
+
+// errUnreadable reports a page of removed writes that no retry at the same replica can read.
+var errUnreadable = errors.New("the chosen replica is damaged or lacks the history")
+
+// ExportLocation is where one machine keeps the exports of consistent promotions.
+type ExportLocation interface {
+	// HasExport reports whether the export that the report of plan names exists.
+	HasExport(plan *failoverpb.Plan) bool
+	// RecreateExport starts that export again.
+	RecreateExport(plan *failoverpb.Plan) (RemovalExport, error)
+}
+
+// RemovalExport receives a copy of the writes that a consistent promotion removes.
+type RemovalExport interface {
+	// WriteRemoval takes the next of the kv.RemovalPage.Pieces of shard.
+	WriteRemoval(shard base.ShardID, removed *command.Reapplication) error
+	// DiscardShard drops the pieces of shard, which are the last ones.
+	DiscardShard(shard base.ShardID) error
+	// GetPath returns the path of the complete export.
+	GetPath() string
+	// Commit makes the pieces durable, and returns their path. Unless isComplete is set, that is another one than GetPath's.
+	Commit(isComplete bool) (string, error)
+	// Close discards an export that is not committed.
+	Close()
+}
+
+// shardRemoval is what a consistent promotion removes from one shard.
+type shardRemoval struct {
+	choice *lineage.Choice
+	cursor *failoverpb.ChangeCursor
+	// canUsePartner is set if choice.Partner has the same log, and cursor has not moved to it yet.
+	canUsePartner bool
+	point         *proof.ConsistentPoint
+	// versions is set by the first page.
+	versions *twinkvv1.VersionRange
+	// firstReapplied is the first positive failoverpb.ChangePage.FirstReappliedVersion, or zero.
+	firstReapplied uint64
+}
+
+// makeShardRemovals takes a choice for every shard, unless found is empty.
+func makeShardRemovals(point *proof.ConsistentPoint, found []proof.Removal, choices []lineage.Choice) (removals []*shardRemoval) {
+	for _, removal := range found {
+		choice := &choices[removal.Shard]
+		cursor := &failoverpb.ChangeCursor{Store: uint32(choice.Log.ID.GetStore()), Shard: uint32(removal.Shard), Epoch: uint64(point.Epoch)}
+		removals = append(removals, &shardRemoval{choice: choice, cursor: cursor, canUsePartner: removal.HasEqualPartner, point: point})
+	}
+	return removals
+}
+
+// removalReader passes the removed writes on nodes to export, unless that is nil, and counts them in summary.
+type removalReader struct {
+	coordinator *failover.Coordinator
+	view        *failover.ClusterView
+	nodes       []failover.NodeResponse
+	options     PromoteOptions
+	export      RemovalExport
+	summary     *twinkvv1.Removal
+}
+
+// surveyRemovals reads the writes that the promotion will remove, counts them in summary, and returns the removals that
+// have any. Except in a dry run it also exports them, which saves reading them twice, unless a shard is large.
+func surveyRemovals(
+	c *failover.Coordinator, view *failover.ClusterView, survivors []failover.NodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal, options PromoteOptions,
+) (_ []*shardRemoval, err error) {
+	reader := removalReader{coordinator: c, view: view, nodes: survivors, options: options, summary: summary}
+	if options.DryRun || len(removals) == 0 {
+		err = reader.readRemovals(removals)
+	} else if err = reader.exportRemovals(removals); err != nil {
+		err = fmt.Errorf("export the writes after the snapshot; none is removed: %w", err)
+	}
+	// A locked shard refuses a command without a trace in its history.
+	removals = slices.DeleteFunc(removals, func(removal *shardRemoval) bool { return removal.versions.GetFirst() == 0 })
+	summary.ShardCount = uint32(len(removals))
+	return removals, err
+}
+
+func (r *removalReader) exportRemovals(removals []*shardRemoval) error {
+	// The plan of an earlier ballot can still be chosen, so each ballot has an export of its own.
+	name := fmt.Sprintf("%016x-%d-%d", uint64(r.view.ClusterID), r.view.Generation, r.nodes[0].State.PromisedBallot)
+	export, err := r.options.CreateExport(name, r.view.Topology)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	r.export, r.summary.ExportPath = export, export.GetPath()
+	if err := r.readRemovals(removals); err != nil || len(r.summary.LargeShards) > 0 {
+		return err
+	}
+	_, err = export.Commit(true)
+	return err
+}
+
+func (r *removalReader) readRemovals(removals []*shardRemoval) error {
+	removalsByShard := map[uint32]*shardRemoval{}
+	for _, removal := range removals {
+		removalsByShard[removal.cursor.Shard] = removal
+	}
+	for pending := slices.Clone(removals); len(pending) > 0; {
+		pages, err := r.readPages(r.nodes, pending)
+		if err != nil {
+			return err
+		}
+		for _, page := range pages {
+			if err := r.addFirstPage(removalsByShard[page.Shard], page); err != nil {
+				return fmt.Errorf("shard=%d: %w", page.Shard, err)
+			}
+		}
+		pending = slices.DeleteFunc(pending, func(removal *shardRemoval) bool { return removal.versions != nil })
+	}
+	slices.Sort(r.summary.LargeShards)
+	return nil
+}
+
+// readPages returns the page at the cursor of one or more of removals.
+func (r *removalReader) readPages(nodes []failover.NodeResponse, removals []*shardRemoval) (pages []*failoverpb.ChangePage, err error) {
+	step := &failoverpb.ReadChanges{
+		PageSize: uint32(cmp.Or(r.options.RemovalPageSize, failoverpb.MaxRemovalPageSize)), CountOnly: r.export == nil,
+	}
+	for _, removal := range removals {
+		last := removal.choice.Log.GetLastID()
+		removal.cursor.LastVersion = uint64(base.ComputeVersion(last.Term, last.Index))
+		step.Cursors = append(step.Cursors, removal.cursor)
+	}
+	nodes, err = r.coordinator.RunRead(r.view, nodes, &failoverpb.Request{Step: &failoverpb.Request_ReadChanges{ReadChanges: step}})
+	for _, node := range nodes {
+		pages = append(pages, node.Changes...)
+	}
+	if err == nil && len(pages) == 0 {
+		err = fmt.Errorf("no node has the chosen replica of shard=%d", removals[0].cursor.Shard)
+	}
+	return pages, err
+}
+
+// addFirstPage also reads the later pages that must precede the plan. It sets removal.versions unless the partner must
+// be read instead.
+func (r *removalReader) addFirstPage(removal *shardRemoval, page *failoverpb.ChangePage) (err error) {
+	keyCount, byteCount := r.summary.KeyCount, r.summary.ByteCount
+	if !page.HasMore {
+		err = r.addPage(removal, page)
+	} else if !r.options.DryRun && r.options.Exports != nil && !page.Damaged { // Its export would delay every other shard.
+		r.export, r.summary.LargeShards = nil, append(r.summary.LargeShards, page.Shard)
+		err = r.addPage(removal, page)
+	} else {
+		err = r.readAllPages(removal)
+	}
+	switch {
+	case !errors.Is(err, errUnreadable):
+		removal.versions = &twinkvv1.VersionRange{First: page.FirstVersion, Last: removal.cursor.LastVersion}
+		return err
+	case !removal.canUsePartner:
+		return fmt.Errorf("%w: %w, and no intact replica has the same log", proof.ErrIncompleteShard, err)
+	}
+	removal.cursor.Store, removal.cursor.PageIndex, removal.canUsePartner = uint32(removal.choice.Partner.GetStore()), 0, false
+	r.summary.KeyCount, r.summary.ByteCount = keyCount, byteCount
+	if r.export == nil {
+		return nil
+	}
+	return r.export.DiscardShard(base.ShardID(page.Shard))
+}
+
+// readAllPages reads a removal from the start, because a node continues only a request with one cursor.
+func (r *removalReader) readAllPages(removal *shardRemoval) error {
+	isOther := func(node failover.NodeResponse) bool { return node.State.Store != removal.cursor.Store }
+	for nodes := slices.DeleteFunc(slices.Clone(r.nodes), isOther); ; removal.cursor.PageIndex++ {
+		pages, err := r.readPages(nodes, []*shardRemoval{removal})
+		if err != nil {
+			return err
+		}
+		if err := r.addPage(removal, pages[0]); err != nil || !pages[0].HasMore {
+			return err
+		}
+	}
+}
+
+func (r *removalReader) addPage(removal *shardRemoval, page *failoverpb.ChangePage) error {
+	if page.Unreadable {
+		return fmt.Errorf("%w back to epoch=%d", errUnreadable, removal.cursor.Epoch)
+	}
+	if page.FirstVersion == 0 {
+		return nil
+	}
+	if err := removal.point.CheckRemovable(base.Epoch(page.FirstEpoch)); err != nil {
+		return err
+	}
+	removal.firstReapplied = cmp.Or(removal.firstReapplied, page.FirstReappliedVersion)
+	r.summary.KeyCount += page.GetKeyCount()
+	r.summary.ByteCount += page.ByteCount
+	if r.export == nil {
+		return nil
+	}
+	for _, data := range page.Pieces {
+		piece, err := command.DecodeRemovalPiece(data)
+		if err != nil {
+			return err
+		}
+		if err := r.export.WriteRemoval(base.ShardID(page.Shard), piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordRemovals makes the removals part of the plan. The removed writes carry one of stateIDs.
+func recordRemovals(report *twinkvv1.PromotionReport, removals []*shardRemoval, stateIDs []uint64) {
+	if len(removals) == 0 {
+		return
+	}
+	shards := make([]*twinkvv1.AffectedShard, report.ShardCount)
+	for _, affected := range report.Shards {
+		shards[affected.Shard] = affected
+	}
+	for _, removal := range removals {
+		shard := removal.cursor.Shard
+		removal.choice.Undo = command.Undo{Target: base.Epoch(removal.cursor.Epoch), IsHeld: true}
+		shards[shard] = cmp.Or(shards[shard], lineage.DescribeShard(int(shard), []lineage.ReplicaLog{removal.choice.Log}))
+		shards[shard].PossiblyMissingStateIds = verdict.UniteSets(shards[shard].PossiblyMissingStateIds, stateIDs)
+		removeVersions(shards[shard], removal.versions)
+		shards[shard].RetainedVersions = removal.choice.Log.RemoveReappliedVersions(shards[shard].RetainedVersions, removal.firstReapplied)
+		removal.choice.FirstRemoved = base.Version(removal.versions.First)
+	}
+	report.Shards = slices.DeleteFunc(shards, func(affected *twinkvv1.AffectedShard) bool { return affected == nil })
+	report.PossiblyMissingStateIds = verdict.UniteSets(report.PossiblyMissingStateIds, stateIDs)
+	report.Summary = verdict.SummarizeReport(report)
+}
+
+// listVersionGaps returns the parts of removed that follow one of the ascending ranges, and are in none of them.
+func listVersionGaps(ranges []*twinkvv1.VersionRange, removed *twinkvv1.VersionRange) (gaps []*twinkvv1.VersionRange) {
+	for index, previous := range ranges {
+		gap := &twinkvv1.VersionRange{First: max(previous.Last+1, removed.First), Last: removed.Last}
+		if index+1 < len(ranges) {
+			gap.Last = ranges[index+1].First - 1
+		}
+		if gap.First <= gap.Last {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
+}
+
+// removeVersions ends the retained versions of affected before removed.
+func removeVersions(affected *twinkvv1.AffectedShard, removed *twinkvv1.VersionRange) {
+	affected.RemovedVersionGaps = listVersionGaps(affected.RetainedVersions, removed)
+	isRemoved := func(versions *twinkvv1.VersionRange) bool { return versions.First >= removed.First }
+	ranges := slices.DeleteFunc(affected.RetainedVersions, isRemoved) // The first range starts before every command.
+	last := ranges[len(ranges)-1]
+	last.Last = min(last.Last, removed.First-1)
+	affected.RetainedVersions, affected.RemovedVersions = ranges, removed
+	affected.LastRetainedVersion = new(last.Last)
+	affected.LastCommittedVersion = new(min(affected.GetLastCommittedVersion(), last.Last))
+}

@@ -1,0 +1,93 @@
+package shardrecovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
+)
+
+// A run of `dr recover` or `dr import` can end before it prints its report. The next run rebuilds that part of the report
+// from the raft.Recovery of each shard.
+
+// unfinishedSummary ends the summary of a run that has failed after its first change.
+const unfinishedSummary = " This run has failed, so some of the listed shards may not continue yet; run the command again."
+
+// listDeadStores returns the newest silent store that any log names, for each node or site in names. It omits a store that
+// was not retired at the start of this run, because every run retires the dead stores before it forces a shard.
+func listDeadStores(view *failover.ClusterView, names []string, logsByShard [][]lineage.ReplicaLog) (stores []base.StoreID) {
+	newest := map[base.NodeID]base.StoreID{}
+	addStore := func(store base.StoreID) {
+		if node := store.GetNode(); base.StoreID(view.States[node].GetStore()) != store {
+			newest[node] = max(newest[node], store)
+		}
+	}
+	for _, log := range slices.Concat(logsByShard...) {
+		config := log.ComputeLatest().Config
+		for _, member := range config.Members {
+			addStore(member.ID.GetStore())
+		}
+		for _, recovery := range config.Recoveries {
+			for _, store := range recovery.Voters {
+				addStore(store)
+			}
+		}
+	}
+	for _, node := range view.Nodes {
+		isRetired := node.State == topology.NodeRemoved || newest[node.ID].GetStoreSerial() < node.StoreSerial
+		if isRetired && (slices.Contains(names, node.Name) || slices.Contains(names, view.SiteNames[node.Site])) {
+			stores = append(stores, newest[node.ID])
+		}
+	}
+	return stores
+}
+
+// listRecoveredShards describes each shard whose last recovery is of kind, belongs to the current generation, and replaced
+// a voter that satisfies isSelected.
+func listRecoveredShards(
+	view *failover.ClusterView, logsByShard [][]lineage.ReplicaLog, kind raft.RecoveryKind, isSelected func(voter base.StoreID) bool,
+) (shards []*twinkvv1.AffectedShard) {
+	for shard, logs := range logsByShard {
+		if len(logs) == 0 {
+			continue
+		}
+		newest := slices.MaxFunc(logs, func(a, b lineage.ReplicaLog) int { return cmp.Compare(a.GetRecoveryNumber(), b.GetRecoveryNumber()) })
+		recoveries := newest.ListRecoveries()
+		if len(recoveries) == 0 {
+			continue
+		}
+		last := &recoveries[len(recoveries)-1]
+		if last.Kind != kind || lineage.PrecedesGeneration(last.Term, view.Generation) || !slices.ContainsFunc(last.Voters, isSelected) {
+			continue
+		}
+		affected := &twinkvv1.AffectedShard{
+			Shard: uint32(shard), RetainedVersions: lineage.RemoveDroppedVersions(lineage.ListRecoveredVersions(last), recoveries[:len(recoveries)-1]),
+			LastRetainedVersion: new(lineage.ComputeEntryVersion(last.GetLastID())), LastCommittedVersion: new(lineage.ComputeEntryVersion(last.Committed)),
+		}
+		for _, voter := range last.Voters {
+			if base.StoreID(view.States[voter.GetNode()].GetStore()) != voter && kind == raft.RecoveryMajorityLoss {
+				affected.MissingMembers = append(affected.MissingMembers, view.GetNodeName(voter.GetNode()))
+			}
+		}
+		shards = append(shards, affected)
+	}
+	return shards
+}
+
+// addEarlierRecoveries adds those of shards that report lacks.
+func addEarlierRecoveries(report *twinkvv1.ShardRecoveryReport, shards []*twinkvv1.AffectedShard) {
+	merged := slices.Concat(report.Shards, shards)
+	slices.SortStableFunc(merged, func(a, b *twinkvv1.AffectedShard) int { return cmp.Compare(a.Shard, b.Shard) })
+	merged = slices.CompactFunc(merged, func(a, b *twinkvv1.AffectedShard) bool { return a.Shard == b.Shard })
+	if count := len(merged) - len(report.Shards); count > 0 {
+		report.Shards, report.Verdict = merged, verdict.PossibleDataLoss
+		report.Summary += fmt.Sprintf(" An earlier run has continued %d shards, which may lack writes and are listed too.", count)
+	}
+}

@@ -1,0 +1,210 @@
+package shardrecovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
+)
+
+// RecoverOptions configure RecoverShards.
+type RecoverOptions struct {
+	ClusterName string
+	// DeadNodes names storage nodes, or whole sites, whose disks never return.
+	DeadNodes []string
+	DryRun    bool
+	// ConfirmDataLoss is the cluster's name, to proceed despite ErrLogDisconnected, or to import shards of which only a minority
+	// of the voters was read, or whose undo is held.
+	ConfirmDataLoss string
+	// RetireNodes sends request to the controller, which then rejects the current disks of those nodes for good.
+	RetireNodes func(request *twinkvv1.RetireNodesRequest) error
+	// PlaceShards sends request to the controller, which refuses to place a shard that another node is importing.
+	PlaceShards func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error)
+}
+
+// RecoverShards forces every shard that has lost its majority. Every storage node must either answer or
+// be named as dead. It can be rerun after a crash, but two runs must not overlap. It returns a report with an error if it
+// may have forced some of the shards.
+func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.ShardRecoveryReport, error) {
+	view, deadNodes, logsByShard, err := surveyShards(c, options)
+	if err != nil {
+		return nil, err
+	}
+	isConfirmed, err := view.ParseConfirmation(options.ConfirmDataLoss)
+	if err != nil {
+		return nil, err
+	}
+	if err := readLogStarts(c, view, logsByShard); err != nil {
+		return nil, err
+	}
+	report, choices, err := planRecovery(view, logsByShard)
+	if err != nil {
+		return nil, err
+	}
+	if loss := describeDisconnectedLogs(view, choices, logsByShard); loss != "" {
+		if !isConfirmed && !options.DryRun {
+			return nil, fmt.Errorf("%w, so nothing is forced: %s", ErrLogDisconnected, loss)
+		}
+		report.Summary += " The flag --confirm-data-loss is required, because " + loss + "."
+	}
+	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
+	if !options.DryRun && len(report.Shards) > 0 {
+		reason := c.Operator + " confirmed that they are dead"
+		if view.ClusterVersion < version.V4 { // An earlier controller audits only the retirement.
+			reason += ". " + report.Summary
+		}
+		if err := retireDeadNodes(c, options, deadNodes, reason); err != nil {
+			return nil, err
+		}
+		if err = forceChoices(c, view, choices, options, describeReason(c, report)); err != nil {
+			report.Summary += unfinishedSummary
+			err = errors.Join(errors.New("some shards are not forced yet"), err)
+		}
+	}
+	deadStores := listDeadStores(view, options.DeadNodes, logsByShard)
+	addEarlierRecoveries(report, listRecoveredShards(view, logsByShard, raft.RecoveryMajorityLoss,
+		func(voter base.StoreID) bool { return slices.Contains(deadStores, voter) }))
+	report.Summary += explainRejections(report) + explainManualPolicy(view, report)
+	return report, err
+}
+
+// explainManualPolicy returns sentences after a space, or "" if no shard of report can wait for an operator.
+func explainManualPolicy(view *failover.ClusterView, report *twinkvv1.ShardRecoveryReport) string {
+	isContinued := func(shard *twinkvv1.AffectedShard) bool { return !shard.Unavailable }
+	if view.Settings.AsyncPolicy != topology.AsyncManual || !slices.ContainsFunc(report.Shards, isContinued) {
+		return ""
+	}
+	return fmt.Sprintf(" With async_policy=manual, a shard that continues with voters in only one site serves nothing until an operator starts async. "+
+		"Once `twinkv status` waits for an operator, run `twinkv dr force-async --confirm-no-promotion %s`.", view.Name)
+}
+
+func describeReason(c *failover.Coordinator, report *twinkvv1.ShardRecoveryReport) string {
+	return fmt.Sprintf("%s forced a recovery: %s. %s", c.Operator, report.Verdict, report.Summary)
+}
+
+// surveyShards returns the names of the dead nodes, and the ranked logs of each shard on the others.
+func surveyShards(
+	c *failover.Coordinator, options RecoverOptions,
+) (view *failover.ClusterView, deadNodes []string, logsByShard [][]lineage.ReplicaLog, err error) {
+	view, err = c.ProbeCluster()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if options.ClusterName != view.Name {
+		return nil, nil, nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q",
+			options.ClusterName, view.Name)
+	}
+	if err := view.CheckGenerationCurrent(); err != nil {
+		return nil, nil, nil, err
+	}
+	if err := c.DetectUnrecordedRejoin(view); err != nil {
+		return nil, nil, nil, err
+	}
+	survivors := view.ListIntact(0, 1)
+	deadNodes, err = resolveDeadNodes(view, options.DeadNodes, survivors)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	logsByShard, err = c.ReadLogs(view, survivors, uint32(view.Generation))
+	return view, deadNodes, logsByShard, err
+}
+
+func retireDeadNodes(c *failover.Coordinator, options RecoverOptions, names []string, reason string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	reason = strings.ToValidUTF8(reason[:min(len(reason), controlpb.MaxReasonLength)], "")
+	err := options.RetireNodes(&twinkvv1.RetireNodesRequest{Names: names, ConfirmDataLoss: options.ClusterName, Reason: reason})
+	if err != nil {
+		return fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
+	}
+	return nil
+}
+
+// resolveDeadNodes returns the names of the dead nodes, which must be exactly those that do not answer.
+func resolveDeadNodes(view *failover.ClusterView, names []string, survivors []failover.NodeResponse) ([]string, error) {
+	nodes := view.ListNodes()
+	isNamed := func(node topology.Node, name string) bool {
+		return name == node.Name || name == view.SiteNames[node.Site]
+	}
+	for _, name := range names {
+		// A removed node may be named. It is never admitted again, so it needs no retirement.
+		if !slices.ContainsFunc(view.Nodes, func(node topology.Node) bool {
+			return node.Role == topology.RoleStorage && isNamed(node, name)
+		}) {
+			return nil, fmt.Errorf("dead node %q is neither a storage node nor a site of cluster %q", name, view.Name)
+		}
+	}
+	var dead, silent []string
+	for _, node := range nodes {
+		state := view.States[node.ID]
+		switch {
+		case slices.ContainsFunc(names, func(name string) bool { return isNamed(node, name) }):
+			// A node that returned with an empty disk holds no old replica, and needs no retirement.
+			if failover.ContainsNode(survivors, node.ID) && state.AdmissionStateId == 0 {
+				return nil, fmt.Errorf("node %s is named as dead, but it answers with an intact disk", node.Name)
+			}
+			if !failover.ContainsNode(survivors, node.ID) {
+				dead = append(dead, node.Name)
+			}
+		case failover.ContainsNode(survivors, node.ID) && state.Fenced:
+			return nil, fmt.Errorf("node %s is fenced: finish the promotion first", node.Name)
+		case state == nil && (node.Site == view.PrimarySite || !view.IsAwaitingRejoin()):
+			silent = append(silent, node.Name)
+		}
+	}
+	if len(silent) > 0 {
+		return nil, fmt.Errorf("these nodes do not answer and are not named as dead: %s", strings.Join(silent, ", "))
+	}
+	return dead, nil
+}
+
+func planRecovery(view *failover.ClusterView, logsByShard [][]lineage.ReplicaLog) (*twinkvv1.ShardRecoveryReport, []lineage.Choice, error) {
+	report := &twinkvv1.ShardRecoveryReport{Verdict: verdict.NoDataLoss,
+		Summary: "No shard has lost its majority, so nothing is forced."}
+	var choices []lineage.Choice
+	for shard, logs := range logsByShard {
+		affected := lineage.DescribeShard(shard, logs)
+		if affected.Unavailable {
+			report.UnavailableShardCount++
+			report.Shards = append(report.Shards, affected)
+			continue
+		}
+		if lineage.CanElectLeader(logs) {
+			continue
+		}
+		choice := lineage.MakeRecoveryChoice(logs)
+		choice.ExcludedHosts = lineage.ListExcludedHosts(logs)
+		if choice.HasUnlistedVoter(logs, view.Topology) {
+			choice.Partner = 0
+		}
+		if id := lineage.ChooseSecondaryReplica(&choice.Log, logs, view.GetSecondarySite()); !choice.IsVoter(id) {
+			choice.Learner = id
+		}
+		affected = lineage.DescribeShard(shard, []lineage.ReplicaLog{choice.Log})
+		if err := lineage.CheckRecoveryLimit(shard, choice.ComputeTerm(view.Generation), view.Generation); err != nil {
+			return nil, nil, err
+		}
+		deadVoters, _ := lineage.FindDeadVoters(logs)
+		for _, id := range append(deadVoters, choice.ListDisconnectedVoters(logs)...) {
+			affected.MissingMembers = append(affected.MissingMembers, view.GetNodeName(id))
+		}
+		choices, report.Shards = append(choices, choice), append(report.Shards, affected)
+	}
+	if len(report.Shards) > 0 {
+		report.Verdict = verdict.PossibleDataLoss
+		report.Summary = fmt.Sprintf("%d of %d shards lost their majority, and may lack the last writes that only the dead nodes held. %d more have no surviving replica and are unavailable.",
+			len(choices), len(logsByShard), report.UnavailableShardCount)
+	}
+	return report, choices, nil
+}

@@ -1,0 +1,62 @@
+package lineage
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// SecondVoter describes the log-only replica that a node is asked for.
+type SecondVoter struct {
+	Shard base.ShardID
+	// MinSerial is the lowest serial number of a new replica.
+	MinSerial uint32
+	// Start is the state after the last entry of the chosen log.
+	Start raft.ImageMeta
+	// Term precedes that of the forced configuration, in the same recovery number.
+	Term base.Term
+}
+
+// ListExcludedHosts returns the initial excludedNodes for the ranked logs of a shard.
+func ListExcludedHosts(ranked []ReplicaLog) (nodes []base.NodeID) {
+	for _, longer := range ListLongerLogs(ranked) {
+		nodes = append(nodes, longer.ID.GetNode())
+	}
+	return nodes
+}
+
+// FindOnlyPrimaryVoter returns the node of the choice's voter in the primary site, or zero unless there is exactly one and a
+// log-only voter can join it.
+func (c *Choice) FindOnlyPrimaryVoter(cluster *topology.Topology) base.NodeID {
+	nodes := slices.DeleteFunc([]base.NodeID{c.Log.ID.GetNode(), c.Partner.GetNode()}, func(id base.NodeID) bool {
+		return id == 0 || cluster.FindNode(id).Site != cluster.PrimarySite
+	})
+	if len(nodes) != 1 || c.Log.Committed.IsLogOnly {
+		return 0
+	}
+	return nodes[0]
+}
+
+// appendSecondVoter makes id, unless it is zero, a log-only voter of the forced config.
+func appendSecondVoter(config *raft.Config, id base.ReplicaID, cluster *topology.Topology) {
+	if node := cluster.FindNode(id.GetNode()); node != nil {
+		config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true, LogOnly: true})
+		config.NextSerial = max(config.NextSerial, id.GetSerial()+1)
+	}
+}
+
+// IsUnusedSecondVoter reports whether the log has no entry and no membership, as after a command that was interrupted before
+// it forced the shard.
+func (l *ReplicaLog) IsUnusedSecondVoter() bool {
+	return l.Committed.IsLogOnly && l.FirstIndex > l.GetLastID().Index && l.Committed.Config.NextSerial+SerialGap <= l.ID.GetSerial()
+}
+
+// DemoteUnreachablePartner runs on the chosen node. If that is the only voter which the primary site can provide, a partner behind
+// a cut link becomes a learner: the shard could otherwise elect no leader.
+func (c *Choice) DemoteUnreachablePartner(cluster *topology.Topology, isReachable func(base.ReplicaID) bool) {
+	if c.SecondVoter == 0 && c.Partner != 0 && c.FindOnlyPrimaryVoter(cluster) == c.Log.ID.GetNode() && !isReachable(c.Partner) {
+		c.Partner, c.Learner = 0, c.Partner
+	}
+}
