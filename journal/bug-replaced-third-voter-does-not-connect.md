@@ -10,8 +10,9 @@
 **Fix.** A third voter copies the data at once if its image is beyond the entries that every member holds, or if it has freed the entries of the outage. That also covers a backlog
 above 64 MiB, and the archive limit. Both runs on real processes then dropped no write.
 
-**Open.** The copy still needs a third of the disk to be free, because a full disk would refuse the puts of every shard on that node. It takes time, and a third voter that restarts
-before it ends waits for `repair_after` again. Pulling the earlier entries instead needs space too, and the replay of configurations that precede the member.
+**Open.** The copy still needs a third of the disk to be free, because a full disk would refuse the puts of every shard on that node. It takes time.
+A voter that restarted before it ended used to forget the gap, and waited for `repair_after`. The log now has a bit for each such shard, which is durable before the gap is.
+ Pulling the earlier entries instead needs space too, and the replay of configurations that precede the member.
 Entries cannot be applied without those before them, so no recovery can use such a log. `dr recover` [deletes it only after a confirmation](bug-recovery-deletes-third-voter-log-unconfirmed.md).
 
 **Elsewhere.** A third voter beside a secondary voter is unchanged, because that voter has the data and follows the log.

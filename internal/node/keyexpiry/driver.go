@@ -2,7 +2,8 @@
 //
 // A node passes over the shards that it leads, and reads from memory whether one needs an expiry step. A step lists the
 // due keys on the shard's apply queue, and then proposes expiration commands. Without a due key, its command only
-// records the time that has passed, which a restarted node could not count otherwise.
+// records the time that has passed, which a restarted node could not count otherwise. Such steps have a queue and a budget
+// of their own, so that they delay no removal.
 //
 // The pass also notes when each follower has applied the last such record. As the next leader, it counts from then.
 package keyexpiry
@@ -24,7 +25,7 @@ import (
 
 const (
 	// A pass takes minExpiryPassTickCount ticks. It slows down to at most maxExpiryPassTickCount if more than
-	// minExpiryStepsPerTick shards need a step, so that each command removes more keys.
+	// minExpiryStepsPerTick shards have due keys, so that each command removes more keys.
 	minExpiryPassTickCount = int(time.Second / timing.TickInterval)
 	maxExpiryPassTickCount = 10 * minExpiryPassTickCount
 	minExpiryStepsPerTick  = 5
@@ -79,6 +80,7 @@ type Leadership struct {
 	expirationIndex  base.LogIndex
 	isListingDueKeys bool
 	isClockStarted   bool
+	isStampQueued    bool
 }
 
 // Driver paces the expiry steps of a node.
@@ -89,6 +91,11 @@ type Driver struct {
 	lastShard   int
 	credit      int
 	pausedUntil env.Instant
+	// unpaidStepCount counts the steps that found due keys, less the budget of each tick. The pass waits until it is zero.
+	// A step that finds none has only renewed an outdated earliest deadline, and is free.
+	unpaidStepCount int
+	// stampQueue has the shards that need a step without a due key, oldest first.
+	stampQueue []base.ShardID
 }
 
 // NewDriver returns the driver for the replicas of host, whose applied state is in store.
@@ -108,21 +115,31 @@ func (d *Driver) isPaused() bool {
 func (d *Driver) RunTick() {
 	shardCount, leaderCount := d.host.CountShards()
 	d.credit = min(d.credit+expiryCreditPerTick, maxExpiryCredit)
-	stepCount := max(minExpiryStepsPerTick, leaderCount/maxExpiryPassTickCount+1)
-	for count := 0; stepCount > 0 && count*minExpiryPassTickCount < shardCount; count++ {
+	maxStepCount := max(minExpiryStepsPerTick, leaderCount/maxExpiryPassTickCount+1)
+	d.unpaidStepCount = max(d.unpaidStepCount-maxStepCount, 0)
+	for count := 0; d.unpaidStepCount == 0 && count*minExpiryPassTickCount < shardCount; count++ {
 		// With fewer shards than ticks, the remaining ticks of the pass find no replica.
 		d.lastShard = (d.lastShard + 1) % max(shardCount, minExpiryPassTickCount)
 		switch r := d.host.FindReplica(base.ShardID(d.lastShard)); {
 		case r == nil:
 		case r.GetLeadership() == nil:
 			d.store.PollExpiry(r.GetShard(), 0, d.host.GetMonotonicReading())
-		case d.maybeStartStep(r):
-			stepCount--
+		default:
+			d.maybeStartStep(r, false)
+		}
+	}
+	for stepCount := maxStepCount; stepCount > 0 && len(d.stampQueue) > 0; d.stampQueue = d.stampQueue[1:] {
+		if r := d.host.FindReplica(d.stampQueue[0]); r != nil && r.GetLeadership() != nil {
+			r.GetLeadership().isStampQueued = false
+			if d.maybeStartStep(r, true) {
+				stepCount--
+			}
 		}
 	}
 }
 
-func (d *Driver) maybeStartStep(r Replica) (isStarted bool) {
+// maybeStartStep adds a shard that needs only a stamp to stampQueue, unless isStampTurn says that it has just left that queue.
+func (d *Driver) maybeStartStep(r Replica, isStampTurn bool) (isStarted bool) {
 	l := r.GetLeadership()
 	if l.isListingDueKeys || r.GetGroup().GetAppliedMeta().Index < l.expirationIndex {
 		return false
@@ -144,6 +161,12 @@ func (d *Driver) maybeStartStep(r Replica) (isStarted bool) {
 	if !hasDeadline && !needsClock || !needsStamp && !isDue || !r.CanProposeExpiration() {
 		return false
 	}
+	if !isDue && !isStampTurn {
+		if !l.isStampQueued {
+			l.isStampQueued, d.stampQueue = true, append(d.stampQueue, r.GetShard())
+		}
+		return false
+	}
 	freeCount, creditCount := min(minExpiryStepKeyCount+2*schedule.AddedCount, maxExpiryStepKeyCount), d.credit/2
 	l.isListingDueKeys = true
 	d.credit -= creditCount
@@ -158,7 +181,8 @@ func (d *Driver) maybeStartStep(r Replica) (isStarted bool) {
 			keys = nil
 		}
 		d.credit += creditCount - max(len(keys)-freeCount, 0)
-		if (len(keys) > 0 || (hasDeadline || needsClock) && needsStamp) && r.GetLeadership() == l && r.CanProposeExpiration() {
+		d.unpaidStepCount += min(len(keys), 1)
+		if (len(keys) > 0 || (hasDeadline || needsClock) && needsStamp && isStampTurn) && r.GetLeadership() == l && r.CanProposeExpiration() {
 			d.proposeExpirations(r, keys)
 		}
 	})

@@ -66,8 +66,7 @@ type archiveLimiter struct {
 func (a *archiveLimiter) limitSize() {
 	p := a.partition
 	a.limitedAt = p.now
-	if a.releaseOutageEntries() {
-		p.callAfterApply(a.limitSize)
+	if a.releaseOutageEntries(a.limitSize) {
 		return
 	}
 	var archives []catchup.ArchiveExtent
@@ -100,8 +99,9 @@ func (a *archiveLimiter) limitSize() {
 }
 
 // releaseOutageEntries trims the entries of raft.Group.KeepsOutageEntries if the archives exceed their limit or the disk is
-// low, and reports whether a replica kept any. They are a third copy, whereas each other trim costs an image.
-func (a *archiveLimiter) releaseOutageEntries() (isReleased bool) {
+// low, and reports whether a replica kept any. It then calls done after the trims. They are a third copy, whereas each
+// other trim costs an image.
+func (a *archiveLimiter) releaseOutageEntries(done func()) (isReleased bool) {
 	p := a.partition
 	var totalSize int64
 	for r := range p.iterateReplicas {
@@ -111,14 +111,25 @@ func (a *archiveLimiter) releaseOutageEntries() (isReleased bool) {
 	if totalSize <= p.options.MaxArchiveSize && p.space.GetUsage().Level < space.LevelLow {
 		return false
 	}
+	var released []*replica
 	for r := range p.iterateReplicas {
 		if r.group.KeepsOutageEntries() {
-			r.group.ReleaseOutageEntries()
-			r.retainEntries(0)
-			isReleased = true
+			r.saveLogGap(true)
+			released = append(released, r)
 		}
 	}
-	return isReleased
+	if len(released) == 0 {
+		return false
+	}
+	p.log.CallAfterSync(func() {
+		for _, r := range released {
+			if r.group.ReleaseOutageEntries(); !r.isRemoved && !r.isInstalling {
+				r.retainEntries(0)
+			}
+		}
+		p.callAfterApply(done)
+	})
+	return true
 }
 
 // archiveTrimInterval is how often a node without checkpoints trims its archives.

@@ -131,8 +131,8 @@ func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, retain ba
 			r.archiveCoveredEntries(meta.EntryID)
 		}
 		r.group.InstallImage(term, *meta)
-		if meta.IsLogOnly && meta.Index > retain {
-			r.group.MarkOutageEntriesMissing()
+		if meta.IsLogOnly {
+			r.saveLogGap(meta.Index > retain)
 		}
 		r.invalidateRounds()
 		r.invalidateNeighbors()

@@ -160,6 +160,7 @@ func (p *Partition) recoverReplicas(logged map[base.ShardID]*raftlog.Replica) er
 		if isAheadOfLog {
 			r.recordArrival(0)
 		}
+		r.recoverLogGap(isAheadOfLog)
 		r.startComparison(false)
 	}
 	return cleanup.Commit()

@@ -112,5 +112,8 @@ func (b *Bitmap) Add(index int) {
 	(*b)[index/8] |= 1 << (index % 8)
 }
 
+// Remove deletes index, which must be in the set.
+func (b Bitmap) Remove(index int) { b[index/8] &^= 1 << (index % 8) }
+
 // Contains reports whether index is in the set.
 func (b Bitmap) Contains(index int) bool { return index/8 < len(b) && b[index/8]&(1<<(index%8)) != 0 }

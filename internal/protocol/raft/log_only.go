@@ -71,10 +71,13 @@ func (g *Group) KeepsOutageEntries() bool {
 
 // LacksOutageEntries reports whether the log of such a replica may begin after the end of those learners' logs.
 func (g *Group) LacksOutageEntries() bool {
-	return (g.isMissingOutageEntries || g.hasReleasedOutageEntries) && g.isLogOnlyInOutage()
+	return g.isMissingOutageEntries && g.isLogOnlyInOutage()
 }
 
-// MarkOutageEntriesMissing records, until the replica restarts, that some member may lack an entry of its log-only image.
+// IsMissingOutageEntries reports whether MarkOutageEntriesMissing was called.
+func (g *Group) IsMissingOutageEntries() bool { return g.isMissingOutageEntries }
+
+// MarkOutageEntriesMissing records that some member may lack an entry that precedes the log. The Host repeats it after a restart.
 func (g *Group) MarkOutageEntriesMissing() { g.isMissingOutageEntries = true }
 
 // isLogOnlyInOutage reports whether the replica is log-only, and the other site has learners but no voter.
@@ -92,7 +95,7 @@ func (g *Group) isLogOnlyInOutage() (hasLearner bool) {
 	return hasLearner
 }
 
-// ReleaseOutageEntries makes KeepsOutageEntries false until the replica restarts.
+// ReleaseOutageEntries makes KeepsOutageEntries false until the replica restarts. It must follow MarkOutageEntriesMissing.
 func (g *Group) ReleaseOutageEntries() { g.hasReleasedOutageEntries = true }
 
 // GetLogOnlyStartIndex returns the lowest useful index of the first image of a new log-only member. It is below the

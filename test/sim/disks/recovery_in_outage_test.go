@@ -83,10 +83,27 @@ func recoverAfterLogGap(t *testing.T, causeGap func(c *sim.Cluster, third *sim.P
 	return err
 }
 
+// restartBeforeCopy defers the copy that follows causeGap until the third voter has restarted.
+func restartBeforeCopy(causeGap func(*sim.Cluster, *sim.Process)) func(*sim.Cluster, *sim.Process) {
+	return func(c *sim.Cluster, first *sim.Process) {
+		simtest.PreventOptionalCopies(c)
+		causeGap(c, first)
+		third := simtest.WaitForThirdVoter(c)
+		c.RunFor(5 * time.Second)
+		third.Kill()
+		for _, p := range c.GetNodes() {
+			p.DiskUsage.FreeSize = p.DiskUsage.TotalSize
+		}
+		third.Start()
+	}
+}
+
 func TestRecoveryKeepsOutageWritesAfterLogGap(t *testing.T) {
 	for name, causeGap := range map[string]func(*sim.Cluster, *sim.Process){
 		"replaced third voter": replaceThirdVoter,
 		"archive limit":        func(c *sim.Cluster, _ *sim.Process) { simtest.RunPuts(c, 3000) },
+		"replaced third voter, restart before the copy": restartBeforeCopy(replaceThirdVoter),
+		"archive limit, restart before the copy":        restartBeforeCopy(func(c *sim.Cluster, _ *sim.Process) { simtest.RunPuts(c, 3000) }),
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, recoverAfterLogGap(t, causeGap, func(c *sim.Cluster, deadNodes []string) { simtest.RecoverShards(c, t, deadNodes) }))
@@ -149,6 +166,10 @@ func TestThirdVoterWithoutLogGapCopiesNoData(t *testing.T) {
 		defer c.Network.CutLink()()
 		c.RunOperations(10*time.Second, c.NewPut(0, 2))
 		third := simtest.WaitForThirdVoter(c)
+		c.RunFor(time.Minute)
+		require.True(t, third.GetGroup(0).IsLogOnly())
+		third.Kill()
+		third.Start()
 		c.RunFor(time.Minute)
 		require.True(t, third.GetGroup(0).IsLogOnly())
 	})

@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -100,7 +98,7 @@ func TestPauseDelaysExpiry(t *testing.T) {
 	})
 }
 
-func TestKnownIssueClockStampsDelayExpiry(t *testing.T) {
+func TestClockStampsDoNotDelayExpiry(t *testing.T) {
 	t.Parallel()
 	const shardCount, ttl = 1024, time.Second
 	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: shardCount, NodeCount: 2}, func(c *sim.Cluster) {
@@ -117,7 +115,7 @@ func TestKnownIssueClockStampsDelayExpiry(t *testing.T) {
 			c.PollUntil("the expiry", 12*time.Second, func() bool { return c.CountExpiringKeys(0) == 0 })
 			maxDelay = max(maxDelay, c.GetTime()-put.StartedAt-ttl)
 		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, maxDelay, 1500*time.Millisecond) })
+		require.Less(t, maxDelay, 1500*time.Millisecond)
 	})
 }
 
