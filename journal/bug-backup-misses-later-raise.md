@@ -27,7 +27,7 @@ A restore into a cluster from copied disks raised nothing once that cluster's ve
 
 ## Test
 
-`TestKnownIssueBackupMissesLaterRaiseOfVersions` in test/e2e/snapshots is expected to fail.
+`TestLimitBackupMissesLaterRaiseOfVersions` in test/e2e/snapshots is expected to fail.
 
 ## Cost
 

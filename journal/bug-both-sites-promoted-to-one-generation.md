@@ -33,4 +33,4 @@ misses a site that has not learned of the switchover. IDs from the wall clock wo
 A slower rate lets the first generation overtake the clock. The change was withdrawn.
 
 **Tests.** `TestObservedGenerationRefusesRecoveryAfterRestart`, `TestFenceInSwitchoverRequiresNoPromotionConfirmation`, `TestLaterPromotionToSameGenerationFencesEarlierOne`
-and `TestKnownIssueSecondPromotionReusesStateIDs`.
+and `TestLimitSecondPromotionReusesStateIDs`.

@@ -17,4 +17,4 @@ only a client can expose a forced state.
 Nodes could sign each state ID for the client to pass on. That was not built: the true report of a released client has the same bytes as a false one, so a forger just omits the signature.
 Ignoring unsigned reports is safe only if those clients cannot write outside sync mode, which would stop every released program in each outage.
 
-**Test.** `TestKnownIssueFalseClientReportAmendsVerdict`.
+**Test.** `TestLimitFalseClientReportAmendsVerdict`.

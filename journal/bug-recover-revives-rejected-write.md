@@ -9,6 +9,6 @@
 - **Fix.** In a shard with one site, a rejection is `outcome-unknown` until every member has an entry of the leader's term.
 - **Test.** sim: `TestRejectionInOneSiteIsNotFinalWithoutFormerLeader`.
 - **Cost.** Before a rejoin, that applies to the calls with their own request ID for as long as a member that missed the election is down.
-- **Open.** With both sites current, the same takes the loss of all three other replicas. It also remains once the former leader is no longer a member: `TestKnownIssueRecoveryCanReviveFinalRejection`.
+- **Open.** With both sites current, the same takes the loss of all three other replicas. It also remains once the former leader is no longer a member: `TestLimitRecoveryCanReviveFinalRejection`.
   The recovery must keep the entry, which may have been acknowledged. The only other fix would make no rejection final while any node is down.
   Requiring both sites does not prevent it: in an independent model-labelled test, 10 of 32 such debits were applied after their rejection, in 2 of 2 runs.

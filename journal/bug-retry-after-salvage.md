@@ -17,7 +17,7 @@ expires keys. The leader stamps an entry every 5 s meanwhile, so they also end i
 
 **Tests.** kv: `TestRetryOfLostRequestIDFails`, `TestRetryOfLostRequestIDFailsDespiteClockOffset`. sim: `TestLostRequestIDsEndByElapsedTime`.
 
-**Cost.** A new ID in a lost range is refused too (`TestKnownIssueSalvageRefusesNewRequestIDs`). That can be every ID of the shard. The 11 minutes count from the salvage,
+**Cost.** A new ID in a lost range is refused too (`TestLimitSalvageRefusesNewRequestIDs`). That can be every ID of the shard. The 11 minutes count from the salvage,
 because only a wall clock knows the time since the last write of a stopped shard. The record needs cluster version 4.
 
 [No fix can accept such an ID](limit-new-request-id-after-salvage.md).

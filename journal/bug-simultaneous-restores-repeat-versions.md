@@ -25,7 +25,7 @@ Restores from one directory are separated by its record.
 
 ## Test
 
-`TestSimultaneousRestoresStartAtDifferentTerms` in internal/ops/backup. `TestKnownIssueSimultaneousRestoresShareVersions` shows what remains.
+`TestSimultaneousRestoresStartAtDifferentTerms` in internal/ops/backup. `TestLimitSimultaneousRestoresShareVersions` shows what remains.
 
 ## Cost
 

@@ -65,7 +65,7 @@ They are not in the format of `dr reconcile`, whose files belong to a promotion,
 
 ## Two candidates for limits
 
-Neither argument has been checked by anyone but its author.
+[Both were checked](design-limits.md).
 
 **A late call without a token.** In history A, a caller sends an insert with ID x, a load balancer holds it, and the primary site rejects the retry in async. In history B, nobody has used x.
 In both, the primary site is then destroyed, the other is promoted, and the same bytes arrive on a new connection: in A from the load balancer, in B from a new caller.

@@ -1,6 +1,6 @@
 # A new request ID in a lost range is refused
 
-This argument is model-labelled. Nobody but its author has checked it.
+This argument is model-labelled. [It was checked](design-limits.md).
 
 **Two histories.** In the first, a client debits an account with the ID `a`. In the second, it sends the same debit with the ID `b`. Both IDs fall into one index block.
 The entry leaves the log, the block becomes unreadable on every replica, and an operator salvages the shard. Within the deduplication window, that debit arrives with the ID `b`.
@@ -22,4 +22,4 @@ The shard must not apply the retry, so it must refuse both.
 
 **What the operator is told.** `twinkv salvage` lists the ranges before the confirmation. A refused write has the code `partly_reverted`. The refusals end 20 minutes after the salvage.
 
-**Test.** `TestKnownIssueSalvageRefusesNewRequestIDs`.
+**Test.** `TestLimitSalvageRefusesNewRequestIDs`.

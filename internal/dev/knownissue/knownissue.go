@@ -2,6 +2,7 @@
 //
 // Such a test is named TestKnownIssue..., and the README's known issues name it; test/docs checks that. It builds its
 // scenario with ordinary assertions, so a broken setup fails it, and passes only the broken promise to ExpectFailure.
+// A test named TestLimit... does the same for a case of docs/using/guarantees.md that no implementation could decide.
 package knownissue
 
 import (
@@ -24,7 +25,7 @@ func ExpectFailure(test Reporter, checkPromise func(t assert.TestingT)) {
 	var recorder failureRecorder
 	checkPromise(&recorder)
 	if len(recorder.messages) == 0 {
-		test.Errorf("the known issue did not occur: make this an ordinary test, and remove the issue from README.md")
+		test.Errorf("the known issue did not occur: make this an ordinary test, and remove its entry from README.md or guarantees.md")
 		return
 	}
 	test.Logf("expected failure: %s", recorder.messages[0])

@@ -35,7 +35,7 @@ func TestSimultaneousRestoresStartAtDifferentTerms(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSimultaneousRestoresShareVersions(t *testing.T) {
+func TestLimitSimultaneousRestoresShareVersions(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) {
 		assert.NotEqual(t, computeMinTerm(1, 1, now), computeMinTerm(1, 1+2*targetOffsetCount, now))

@@ -79,7 +79,7 @@ func TestRetryOfLostRequestIDFailsDespiteClockOffset(t *testing.T) {
 	require.Equal(t, command.StatusPartlyReverted, putAfterSalvage(t, "lost-1", 3600))
 }
 
-func TestKnownIssueSalvageRefusesNewRequestIDs(t *testing.T) {
+func TestLimitSalvageRefusesNewRequestIDs(t *testing.T) {
 	status := putAfterSalvage(t, "lost-2", 0)
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplied, status) })
 }

@@ -52,7 +52,7 @@ func TestRestoreRaisesVersionsOfCopiedDisksThatHavePassedBackup(t *testing.T) {
 	require.Less(t, f.issueVersion("lease"), restoredVersion+uint64(base.VersionsPerGeneration), "a repetition raises no version")
 }
 
-func TestKnownIssueBackupMissesLaterRaiseOfVersions(t *testing.T) {
+func TestLimitBackupMissesLaterRaiseOfVersions(t *testing.T) {
 	source, target := startSmallFixture(t, 1), startSmallFixture(t, 1)
 	path := source.backUpKeys()
 	target.RunCommand("restore", path)

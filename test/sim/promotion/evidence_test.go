@@ -156,7 +156,7 @@ func TestLeaseRefutesFalseClientReport(t *testing.T) {
 }
 
 // State 2 never began, but nothing tells this report from a true one.
-func TestKnownIssueFalseClientReportAmendsVerdict(t *testing.T) {
+func TestLimitFalseClientReportAmendsVerdict(t *testing.T) {
 	runWithoutCheckpoints(t, func(c *sim.Cluster, _ *sim.Process) {
 		c.RunFor(sim.RecordDelay)
 		report, _ := c.Promote(c.DestroySite(simtest.East))

@@ -94,7 +94,7 @@ func TestRolledBackSiteIsPromotedInSwitchover(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSecondPromotionReusesStateIDs(t *testing.T) {
+func TestLimitSecondPromotionReusesStateIDs(t *testing.T) {
 	runStalledSwitchover(t, "false confirmation", func(t *testing.T, c *sim.Cluster) {
 		first, _ := c.Promote(c.DestroySite(simtest.East))
 		c.DestroySite(simtest.West)

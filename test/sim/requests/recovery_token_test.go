@@ -207,7 +207,7 @@ func TestLateCallWithTokenDoesNotOutliveRejection(t *testing.T) {
 }
 
 // The forwarding node receives the bytes of a new call, and adds its own token.
-func TestKnownIssueLateCallWithoutTokenOutlivesRejection(t *testing.T) {
+func TestLimitLateCallWithoutTokenOutlivesRejection(t *testing.T) {
 	late := runLateInsert(t, func(_, after recoverytoken.Token) recoverytoken.Claim { return recoverytoken.Claim{Token: after} })
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, late.Result.Status) })
 }
