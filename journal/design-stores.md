@@ -16,9 +16,17 @@ the promotion's plan, although the promoted site's controllers can know of a rep
 | The leader proposes each change of a table | Not built: every decision that changes a node record could omit it |
 | `State.ApplyChange` derives the table from the node records | Chosen. It needs no new log entry, and the entry that finalizes version 5 converts the audit log on every controller |
 
-A promoted generation starts a new table from its plan and the audit log. The plan does not hold it, because storage nodes write the plan without a controller.
+The controller that starts the promoted generation copies its table. The plan does not hold it, because storage nodes write the plan without a controller.
 The loss ledger records exports. Open recovery plans remain in `PromotionState`, which is not trimmed.
 An event that was trimmed before finalization cannot be converted. Its store is then unknown, and needs `dr import`.
+
+## Typed events
+
+Each audit event has an `action`. `controlpb/released_text.go` derives it for the events of earlier binaries, wherever they enter the state, and `test/lint` forbids
+reading message text anywhere else. The two facts that decisions took from the trimmed log are accumulated in `AuditFacts`.
+
+`dr import` does not consult the table. A replaced store leaves each group by a configuration change that a majority of the earlier voters holds, so the best log of
+any such majority has it. The served recovery numbers cover forced changes. The table would be less exact: it also calls a store superseded whose successor never voted.
 
 ## Unreadable sources
 

@@ -4,8 +4,6 @@ The README lists the open bugs. These are the unfinished parts, with what is kno
 
 | Part | State |
 |---|---|
-| The table of stores | A promotion rebuilds it from the plan and the audit log. `CopyHistory` should copy it instead. Only then can the text "joined with a new disk" be corrected for nodes that kept their disks |
-| Decisions on text (I18) | `leader/audit.go`, `backup_audit.go`, `promotion_record.go`, `controlpb/backup_event.go`, `clusterstatus/status.go` and `net/rpc/rpc.go` match text. `cli/salvage.go` reads the trimmed audit log |
 | Jobs | `ChangeGuard` and `deleteFreeEpoch` are dead code. Rewinds, superseded ranges and tombstones are still stored among the request IDs |
 | The ledger of missing writes | `ApplyCoverage` knows only the last promotion's removed writes, which probably explains the entry that stays `exported`. The release of removed writes has only unit tests. Nobody has looked at the dashboard after each step. The next step never names `dr reconcile removed` |
 | Random recoveries | They do not yet assert I16 and I17, or kill each command at every step. On 9f11050d, seed 290 wiped the only current replica with data, and the model did not predict the export's exit code 1 |

@@ -13,7 +13,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
-	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/ops/adminclient"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
@@ -147,29 +146,17 @@ func (r *salvageReport) fillTable(t *cmdutil.Table) {
 	}
 }
 
-// mayHaveReapplied returns false if the current audit log shows no apply, restore or revert since the last promotion.
+// mayHaveReapplied returns false if the controller leader knows that no apply, restore or revert has run since the last promotion.
 func mayHaveReapplied(globals *cmdutil.Globals, command *cobra.Command) bool {
-	event, err := fetchLastEvent(globals, command, adminclient.CallTimeout, controlpb.IsRequestImportEvent)
-	return err != nil || event.GetKind() != controlpb.EventPromotion
-}
-
-// fetchLastEvent returns the last event with isMatch, or nil. With an error, it is that of a stale audit log.
-func fetchLastEvent(
-	globals *cmdutil.Globals, command *cobra.Command, retryTimeout time.Duration, isMatch func(*twinkvv1.AuditEvent) bool,
-) (lastEvent *twinkvv1.AuditEvent, err error) {
-	err = retry.RunAttempts(command.Context(), retryTimeout, func() (isRetryable bool, err error) {
-		history, err := cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
+	var history *twinkvv1.GetHistoryResponse
+	err := retry.RunAttempts(command.Context(), adminclient.CallTimeout, func() (isRetryable bool, err error) {
+		history, err = cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.GetHistoryResponse, error) {
 			return admin.GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
 		})
-		for _, event := range history.GetEvents() {
-			if isMatch(event) {
-				lastEvent = event
-			}
-		}
 		if history.GetStale() {
 			err = errors.New("no controller leader answered")
 		}
-		return retryTimeout > 0, err
+		return true, err
 	})
-	return lastEvent, err
+	return err != nil || !history.HasOnlyClientRequests
 }

@@ -91,8 +91,7 @@ func fillStatusTable(t *cmdutil.Table, current *twinkvv1.Status) {
 		t.AddRow("Mode", fmt.Sprintf("%s, state %d", current.Mode, current.StateId))
 	}
 	if count := len(current.History); count > 0 && current.History[count-1].StateId == current.StateId {
-		cause, _, _ := strings.Cut(current.History[count-1].Cause, ". ") // The history has a promotion's whole summary.
-		t.AddRow("Since", cmdutil.FormatTimestamp(current.History[count-1].Time)+": "+cause)
+		t.AddRow("Since", cmdutil.FormatTimestamp(current.History[count-1].Time)+": "+current.History[count-1].Cause)
 	}
 	addOptionalRow("Waiting for", current.WaitingFor)
 	addOptionalRow("Operation", current.Operation)

@@ -180,7 +180,10 @@ func (c *Controller) receiveAdminRequest(from base.NodeID, message *controlpb.Ad
 	switch {
 	case isHistory && (c.isLeading() || message.AllowStale):
 		state := c.replica.GetState()
-		history := &twinkvv1.GetHistoryResponse{Events: state.Stored.Audit, Stale: !c.isLeading() || state.IsFenced()}
+		history := &twinkvv1.GetHistoryResponse{
+			Events: state.Stored.Audit, Stale: !c.isLeading() || state.IsFenced(),
+			HasOnlyClientRequests: state.Stored.AuditFacts.HasOnlyClientRequests,
+		}
 		c.replica.SendEnvelope(from, controlpb.MakeAdminResponse(message.Id, history, nil))
 	case c.isLeading() && !c.isResuming():
 		c.leader.ReceiveAdminRequest(c.now, from, message)

@@ -3,6 +3,7 @@ package lint
 import (
 	"fmt"
 	"go/ast"
+	"go/token"
 	"go/types"
 	"slices"
 	"strings"
@@ -63,12 +64,7 @@ type violation struct{ position, cause string }
 
 func listViolations(source *packages.Package) (violations []violation) {
 	for _, file := range source.Syntax {
-		justifiedLines := map[int]bool{}
-		for _, comment := range file.Comments {
-			if strings.Contains(comment.Text(), orderComment) {
-				justifiedLines[source.Fset.Position(comment.End()).Line+1] = true
-			}
-		}
+		justifiedLines := listJustifiedLines(source.Fset, file, orderComment)
 		ast.PreorderStack(file, nil, func(node ast.Node, ancestors []ast.Node) bool {
 			position := source.Fset.Position(node.Pos())
 			cause := explainExternalInput(source.TypesInfo, node)
@@ -82,6 +78,17 @@ func listViolations(source *packages.Package) (violations []violation) {
 		})
 	}
 	return violations
+}
+
+// listJustifiedLines returns the lines that follow a comment with marker.
+func listJustifiedLines(fileSet *token.FileSet, file *ast.File, marker string) map[int]bool {
+	lines := map[int]bool{}
+	for _, comment := range file.Comments {
+		if strings.Contains(comment.Text(), marker) {
+			lines[fileSet.Position(comment.End()).Line+1] = true
+		}
+	}
+	return lines
 }
 
 // explainExternalInput returns how node bypasses env.Environment, or an empty string.

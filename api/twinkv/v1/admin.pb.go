@@ -22,6 +22,82 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AuditAction int32
+
+const (
+	// The action is derived from the text of an earlier release.
+	AuditAction_AUDIT_ACTION_UNSPECIFIED AuditAction = 0
+	AuditAction_AUDIT_ACTION_OTHER       AuditAction = 1
+	// A node was admitted with a store that replaces its earlier one.
+	AuditAction_AUDIT_ACTION_NEW_STORE AuditAction = 2
+	// A step of a forced recovery, an import or a salvage, which may drop acknowledged writes.
+	AuditAction_AUDIT_ACTION_RECOVERY     AuditAction = 3
+	AuditAction_AUDIT_ACTION_BACKUP_START AuditAction = 4
+	AuditAction_AUDIT_ACTION_BACKUP_END   AuditAction = 5
+	// A rewind is a restore or a revert.
+	AuditAction_AUDIT_ACTION_REWIND_START AuditAction = 6
+	AuditAction_AUDIT_ACTION_REWIND_END   AuditAction = 7
+	// The start or the end of `dr reconcile apply`.
+	AuditAction_AUDIT_ACTION_APPLY AuditAction = 8
+	// A shard was copied or imported into outside a recorded command.
+	AuditAction_AUDIT_ACTION_SHARD_ACCESS AuditAction = 9
+)
+
+// Enum value maps for AuditAction.
+var (
+	AuditAction_name = map[int32]string{
+		0: "AUDIT_ACTION_UNSPECIFIED",
+		1: "AUDIT_ACTION_OTHER",
+		2: "AUDIT_ACTION_NEW_STORE",
+		3: "AUDIT_ACTION_RECOVERY",
+		4: "AUDIT_ACTION_BACKUP_START",
+		5: "AUDIT_ACTION_BACKUP_END",
+		6: "AUDIT_ACTION_REWIND_START",
+		7: "AUDIT_ACTION_REWIND_END",
+		8: "AUDIT_ACTION_APPLY",
+		9: "AUDIT_ACTION_SHARD_ACCESS",
+	}
+	AuditAction_value = map[string]int32{
+		"AUDIT_ACTION_UNSPECIFIED":  0,
+		"AUDIT_ACTION_OTHER":        1,
+		"AUDIT_ACTION_NEW_STORE":    2,
+		"AUDIT_ACTION_RECOVERY":     3,
+		"AUDIT_ACTION_BACKUP_START": 4,
+		"AUDIT_ACTION_BACKUP_END":   5,
+		"AUDIT_ACTION_REWIND_START": 6,
+		"AUDIT_ACTION_REWIND_END":   7,
+		"AUDIT_ACTION_APPLY":        8,
+		"AUDIT_ACTION_SHARD_ACCESS": 9,
+	}
+)
+
+func (x AuditAction) Enum() *AuditAction {
+	p := new(AuditAction)
+	*p = x
+	return p
+}
+
+func (x AuditAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AuditAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_twinkv_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (AuditAction) Type() protoreflect.EnumType {
+	return &file_api_twinkv_v1_admin_proto_enumTypes[0]
+}
+
+func (x AuditAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AuditAction.Descriptor instead.
+func (AuditAction) EnumDescriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 // ShardCondition is the worst that holds for a shard. Status defines the terms.
 type ShardCondition int32
 
@@ -70,11 +146,11 @@ func (x ShardCondition) String() string {
 }
 
 func (ShardCondition) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_twinkv_v1_admin_proto_enumTypes[0].Descriptor()
+	return file_api_twinkv_v1_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (ShardCondition) Type() protoreflect.EnumType {
-	return &file_api_twinkv_v1_admin_proto_enumTypes[0]
+	return &file_api_twinkv_v1_admin_proto_enumTypes[1]
 }
 
 func (x ShardCondition) Number() protoreflect.EnumNumber {
@@ -83,7 +159,7 @@ func (x ShardCondition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShardCondition.Descriptor instead.
 func (ShardCondition) EnumDescriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 type GetStatusRequest struct {
@@ -1749,9 +1825,11 @@ type GetHistoryResponse struct {
 	// Oldest first.
 	Events []*AuditEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Set if no controller leader answered, so that the latest events may be absent.
-	Stale         bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stale bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Set if a promotion started this generation, and no apply, restore or revert has run in it.
+	HasOnlyClientRequests bool `protobuf:"varint,3,opt,name=has_only_client_requests,json=hasOnlyClientRequests,proto3" json:"has_only_client_requests,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
@@ -1798,6 +1876,13 @@ func (x *GetHistoryResponse) GetStale() bool {
 	return false
 }
 
+func (x *GetHistoryResponse) GetHasOnlyClientRequests() bool {
+	if x != nil {
+		return x.HasOnlyClientRequests
+	}
+	return false
+}
+
 // AuditEvent is one record of the audit log, which the controllers of both sites store.
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1815,6 +1900,16 @@ type AuditEvent struct {
 	// Set if the action may drop acknowledged writes: for each storage node, its ID times 65536 plus the lowest disk epoch
 	// that was not retired afterwards.
 	CurrentStores []uint32 `protobuf:"varint,20,rep,packed,name=current_stores,json=currentStores,proto3" json:"current_stores,omitempty"`
+	// What happened. A program reads this field and the following ones, never detail.
+	Action AuditAction `protobuf:"varint,21,opt,name=action,proto3,enum=twinkv.v1.AuditAction" json:"action,omitempty"`
+	// The node of AUDIT_ACTION_NEW_STORE, or the method of AUDIT_ACTION_SHARD_ACCESS.
+	Subject string `protobuf:"bytes,22,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The disk epoch of AUDIT_ACTION_NEW_STORE.
+	StoreSerial uint32 `protobuf:"varint,23,opt,name=store_serial,json=storeSerial,proto3" json:"store_serial,omitempty"`
+	// Set if the generation ended before the event was known to be committed.
+	Unconfirmed bool `protobuf:"varint,24,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// If not empty, a short form of detail that no later event can disprove.
+	Headline      string `protobuf:"bytes,25,opt,name=headline,proto3" json:"headline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1998,41 @@ func (x *AuditEvent) GetCurrentStores() []uint32 {
 		return x.CurrentStores
 	}
 	return nil
+}
+
+func (x *AuditEvent) GetAction() AuditAction {
+	if x != nil {
+		return x.Action
+	}
+	return AuditAction_AUDIT_ACTION_UNSPECIFIED
+}
+
+func (x *AuditEvent) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetStoreSerial() uint32 {
+	if x != nil {
+		return x.StoreSerial
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *AuditEvent) GetHeadline() string {
+	if x != nil {
+		return x.Headline
+	}
+	return ""
 }
 
 type ListShardsRequest struct {
@@ -3319,7 +3449,10 @@ type RecordBackupEventRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Detail string                 `protobuf:"bytes,1,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The event is one of `dr reconcile apply`.
-	Reconcile     bool `protobuf:"varint,2,opt,name=reconcile,proto3" json:"reconcile,omitempty"`
+	Reconcile bool `protobuf:"varint,2,opt,name=reconcile,proto3" json:"reconcile,omitempty"`
+	// Otherwise the start or the end of a backup or a rewind, or a shard access with its method.
+	Action        AuditAction `protobuf:"varint,3,opt,name=action,proto3,enum=twinkv.v1.AuditAction" json:"action,omitempty"`
+	Method        string      `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3366,6 +3499,20 @@ func (x *RecordBackupEventRequest) GetReconcile() bool {
 		return x.Reconcile
 	}
 	return false
+}
+
+func (x *RecordBackupEventRequest) GetAction() AuditAction {
+	if x != nil {
+		return x.Action
+	}
+	return AuditAction_AUDIT_ACTION_UNSPECIFIED
+}
+
+func (x *RecordBackupEventRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
 }
 
 type GetUsageRequest struct {
@@ -4146,10 +4293,11 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"writesHeld\x88\x01\x01B\x12\n" +
 	"\x10_arbiter_addressB\x0e\n" +
 	"\f_writes_held\"\x13\n" +
-	"\x11GetHistoryRequest\"Y\n" +
+	"\x11GetHistoryRequest\"\x92\x01\n" +
 	"\x12GetHistoryResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\bR\x05stale\"\xf4\x01\n" +
+	"\x05stale\x18\x02 \x01(\bR\x05stale\x127\n" +
+	"\x18has_only_client_requests\x18\x03 \x01(\bR\x15hasOnlyClientRequests\"\x9f\x03\n" +
 	"\n" +
 	"AuditEvent\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
@@ -4161,7 +4309,12 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05actor\x18\x06 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12%\n" +
-	"\x0ecurrent_stores\x18\x14 \x03(\rR\rcurrentStores\"-\n" +
+	"\x0ecurrent_stores\x18\x14 \x03(\rR\rcurrentStores\x12.\n" +
+	"\x06action\x18\x15 \x01(\x0e2\x16.twinkv.v1.AuditActionR\x06action\x12\x18\n" +
+	"\asubject\x18\x16 \x01(\tR\asubject\x12!\n" +
+	"\fstore_serial\x18\x17 \x01(\rR\vstoreSerial\x12 \n" +
+	"\vunconfirmed\x18\x18 \x01(\bR\vunconfirmed\x12\x1a\n" +
+	"\bheadline\x18\x19 \x01(\tR\bheadline\"-\n" +
 	"\x11ListShardsRequest\x12\x18\n" +
 	"\alagging\x18\x01 \x01(\bR\alagging\"\xc5\x01\n" +
 	"\x12ListShardsResponse\x12.\n" +
@@ -4271,10 +4424,12 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"H\n" +
 	"\x16FinalizeUpgradeRequest\x12.\n" +
-	"\x13allow_missing_nodes\x18\x01 \x01(\bR\x11allowMissingNodes\"P\n" +
+	"\x13allow_missing_nodes\x18\x01 \x01(\bR\x11allowMissingNodes\"\x98\x01\n" +
 	"\x18RecordBackupEventRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\tR\x06detail\x12\x1c\n" +
-	"\treconcile\x18\x02 \x01(\bR\treconcile\"F\n" +
+	"\treconcile\x18\x02 \x01(\bR\treconcile\x12.\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x16.twinkv.v1.AuditActionR\x06action\x12\x16\n" +
+	"\x06method\x18\x04 \x01(\tR\x06method\"F\n" +
 	"\x0fGetUsageRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
@@ -4328,7 +4483,18 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"stateBytes\x122\n" +
 	"\x15compaction_debt_bytes\x18\x05 \x01(\x03R\x13compactionDebtBytes\x122\n" +
 	"\x15level0_sublevel_count\x18\x06 \x01(\rR\x13level0SublevelCountB\r\n" +
-	"\v_used_bytes*\xf0\x01\n" +
+	"\v_used_bytes*\xa9\x02\n" +
+	"\vAuditAction\x12\x1c\n" +
+	"\x18AUDIT_ACTION_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12AUDIT_ACTION_OTHER\x10\x01\x12\x1a\n" +
+	"\x16AUDIT_ACTION_NEW_STORE\x10\x02\x12\x19\n" +
+	"\x15AUDIT_ACTION_RECOVERY\x10\x03\x12\x1d\n" +
+	"\x19AUDIT_ACTION_BACKUP_START\x10\x04\x12\x1b\n" +
+	"\x17AUDIT_ACTION_BACKUP_END\x10\x05\x12\x1d\n" +
+	"\x19AUDIT_ACTION_REWIND_START\x10\x06\x12\x1b\n" +
+	"\x17AUDIT_ACTION_REWIND_END\x10\a\x12\x16\n" +
+	"\x12AUDIT_ACTION_APPLY\x10\b\x12\x1d\n" +
+	"\x19AUDIT_ACTION_SHARD_ACCESS\x10\t*\xf0\x01\n" +
 	"\x0eShardCondition\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNAVAILABLE\x10\x00\x12\x1b\n" +
 	"\x17SHARD_CONDITION_HEALTHY\x10\x01\x12$\n" +
@@ -4382,139 +4548,142 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_admin_proto_rawDescData
 }
 
-var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
-	(ShardCondition)(0),               // 0: twinkv.v1.ShardCondition
-	(*GetStatusRequest)(nil),          // 1: twinkv.v1.GetStatusRequest
-	(*Status)(nil),                    // 2: twinkv.v1.Status
-	(*Alarm)(nil),                     // 3: twinkv.v1.Alarm
-	(*PromotionStatus)(nil),           // 4: twinkv.v1.PromotionStatus
-	(*MissingWrites)(nil),             // 5: twinkv.v1.MissingWrites
-	(*LossAcceptance)(nil),            // 6: twinkv.v1.LossAcceptance
-	(*LinkStatus)(nil),                // 7: twinkv.v1.LinkStatus
-	(*CatchUpStatus)(nil),             // 8: twinkv.v1.CatchUpStatus
-	(*NodeStatus)(nil),                // 9: twinkv.v1.NodeStatus
-	(*ModeChange)(nil),                // 10: twinkv.v1.ModeChange
-	(*LaggingShard)(nil),              // 11: twinkv.v1.LaggingShard
-	(*Settings)(nil),                  // 12: twinkv.v1.Settings
-	(*GetHistoryRequest)(nil),         // 13: twinkv.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),        // 14: twinkv.v1.GetHistoryResponse
-	(*AuditEvent)(nil),                // 15: twinkv.v1.AuditEvent
-	(*ListShardsRequest)(nil),         // 16: twinkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 17: twinkv.v1.ListShardsResponse
-	(*ShardStatus)(nil),               // 18: twinkv.v1.ShardStatus
-	(*OperationResponse)(nil),         // 19: twinkv.v1.OperationResponse
-	(*NodeSpec)(nil),                  // 20: twinkv.v1.NodeSpec
-	(*AddNodeRequest)(nil),            // 21: twinkv.v1.AddNodeRequest
-	(*DrainNodeRequest)(nil),          // 22: twinkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 23: twinkv.v1.RemoveNodeRequest
-	(*RetireNodesRequest)(nil),        // 24: twinkv.v1.RetireNodesRequest
-	(*PlaceShardsRequest)(nil),        // 25: twinkv.v1.PlaceShardsRequest
-	(*SetMaintenanceRequest)(nil),     // 26: twinkv.v1.SetMaintenanceRequest
-	(*ForceAsyncRequest)(nil),         // 27: twinkv.v1.ForceAsyncRequest
-	(*UpdateSettingsRequest)(nil),     // 28: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 29: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 30: twinkv.v1.RejoinRequest
-	(*RecordExportRequest)(nil),       // 31: twinkv.v1.RecordExportRequest
-	(*RecordApplyRequest)(nil),        // 32: twinkv.v1.RecordApplyRequest
-	(*AcceptLossRequest)(nil),         // 33: twinkv.v1.AcceptLossRequest
-	(*CheckPurgeRequest)(nil),         // 34: twinkv.v1.CheckPurgeRequest
-	(*ConfirmNoPromotionRequest)(nil), // 35: twinkv.v1.ConfirmNoPromotionRequest
-	(*TrustDiskRequest)(nil),          // 36: twinkv.v1.TrustDiskRequest
-	(*FinalizeUpgradeRequest)(nil),    // 37: twinkv.v1.FinalizeUpgradeRequest
-	(*RecordBackupEventRequest)(nil),  // 38: twinkv.v1.RecordBackupEventRequest
-	(*GetUsageRequest)(nil),           // 39: twinkv.v1.GetUsageRequest
-	(*Usage)(nil),                     // 40: twinkv.v1.Usage
-	(*RequestRate)(nil),               // 41: twinkv.v1.RequestRate
-	(*HotShard)(nil),                  // 42: twinkv.v1.HotShard
-	(*HotKey)(nil),                    // 43: twinkv.v1.HotKey
-	(*ShardSize)(nil),                 // 44: twinkv.v1.ShardSize
-	(*NodeUsage)(nil),                 // 45: twinkv.v1.NodeUsage
-	(*DiskUsage)(nil),                 // 46: twinkv.v1.DiskUsage
-	(*timestamppb.Timestamp)(nil),     // 47: google.protobuf.Timestamp
+	(AuditAction)(0),                  // 0: twinkv.v1.AuditAction
+	(ShardCondition)(0),               // 1: twinkv.v1.ShardCondition
+	(*GetStatusRequest)(nil),          // 2: twinkv.v1.GetStatusRequest
+	(*Status)(nil),                    // 3: twinkv.v1.Status
+	(*Alarm)(nil),                     // 4: twinkv.v1.Alarm
+	(*PromotionStatus)(nil),           // 5: twinkv.v1.PromotionStatus
+	(*MissingWrites)(nil),             // 6: twinkv.v1.MissingWrites
+	(*LossAcceptance)(nil),            // 7: twinkv.v1.LossAcceptance
+	(*LinkStatus)(nil),                // 8: twinkv.v1.LinkStatus
+	(*CatchUpStatus)(nil),             // 9: twinkv.v1.CatchUpStatus
+	(*NodeStatus)(nil),                // 10: twinkv.v1.NodeStatus
+	(*ModeChange)(nil),                // 11: twinkv.v1.ModeChange
+	(*LaggingShard)(nil),              // 12: twinkv.v1.LaggingShard
+	(*Settings)(nil),                  // 13: twinkv.v1.Settings
+	(*GetHistoryRequest)(nil),         // 14: twinkv.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),        // 15: twinkv.v1.GetHistoryResponse
+	(*AuditEvent)(nil),                // 16: twinkv.v1.AuditEvent
+	(*ListShardsRequest)(nil),         // 17: twinkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 18: twinkv.v1.ListShardsResponse
+	(*ShardStatus)(nil),               // 19: twinkv.v1.ShardStatus
+	(*OperationResponse)(nil),         // 20: twinkv.v1.OperationResponse
+	(*NodeSpec)(nil),                  // 21: twinkv.v1.NodeSpec
+	(*AddNodeRequest)(nil),            // 22: twinkv.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 23: twinkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 24: twinkv.v1.RemoveNodeRequest
+	(*RetireNodesRequest)(nil),        // 25: twinkv.v1.RetireNodesRequest
+	(*PlaceShardsRequest)(nil),        // 26: twinkv.v1.PlaceShardsRequest
+	(*SetMaintenanceRequest)(nil),     // 27: twinkv.v1.SetMaintenanceRequest
+	(*ForceAsyncRequest)(nil),         // 28: twinkv.v1.ForceAsyncRequest
+	(*UpdateSettingsRequest)(nil),     // 29: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 30: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 31: twinkv.v1.RejoinRequest
+	(*RecordExportRequest)(nil),       // 32: twinkv.v1.RecordExportRequest
+	(*RecordApplyRequest)(nil),        // 33: twinkv.v1.RecordApplyRequest
+	(*AcceptLossRequest)(nil),         // 34: twinkv.v1.AcceptLossRequest
+	(*CheckPurgeRequest)(nil),         // 35: twinkv.v1.CheckPurgeRequest
+	(*ConfirmNoPromotionRequest)(nil), // 36: twinkv.v1.ConfirmNoPromotionRequest
+	(*TrustDiskRequest)(nil),          // 37: twinkv.v1.TrustDiskRequest
+	(*FinalizeUpgradeRequest)(nil),    // 38: twinkv.v1.FinalizeUpgradeRequest
+	(*RecordBackupEventRequest)(nil),  // 39: twinkv.v1.RecordBackupEventRequest
+	(*GetUsageRequest)(nil),           // 40: twinkv.v1.GetUsageRequest
+	(*Usage)(nil),                     // 41: twinkv.v1.Usage
+	(*RequestRate)(nil),               // 42: twinkv.v1.RequestRate
+	(*HotShard)(nil),                  // 43: twinkv.v1.HotShard
+	(*HotKey)(nil),                    // 44: twinkv.v1.HotKey
+	(*ShardSize)(nil),                 // 45: twinkv.v1.ShardSize
+	(*NodeUsage)(nil),                 // 46: twinkv.v1.NodeUsage
+	(*DiskUsage)(nil),                 // 47: twinkv.v1.DiskUsage
+	(*timestamppb.Timestamp)(nil),     // 48: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	47, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
-	11, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
-	9,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
-	10, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
-	7,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
-	8,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
-	12, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
-	3,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
-	5,  // 9: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
-	47, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	47, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
-	6,  // 12: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
-	47, // 13: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
-	47, // 14: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
-	3,  // 15: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	47, // 16: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
-	15, // 17: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	47, // 18: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	18, // 19: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
-	0,  // 20: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
-	20, // 21: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
-	12, // 22: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	42, // 23: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
-	43, // 24: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
-	44, // 25: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
-	45, // 26: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
-	41, // 27: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
-	41, // 28: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
-	41, // 29: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
-	46, // 30: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
-	1,  // 31: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	13, // 32: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	16, // 33: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	39, // 34: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
-	21, // 35: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	22, // 36: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	23, // 37: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	24, // 38: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	25, // 39: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	26, // 40: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	27, // 41: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
-	28, // 42: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	29, // 43: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	30, // 44: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	35, // 45: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	38, // 46: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	31, // 47: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
-	32, // 48: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
-	33, // 49: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
-	34, // 50: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
-	36, // 51: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	37, // 52: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
-	2,  // 53: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	14, // 54: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	17, // 55: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	40, // 56: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
-	19, // 57: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	19, // 58: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	19, // 59: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	19, // 60: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	19, // 61: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	19, // 62: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	19, // 63: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	19, // 64: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	19, // 65: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	19, // 66: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	19, // 67: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	19, // 68: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	19, // 69: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
-	19, // 70: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
-	19, // 71: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
-	19, // 72: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
-	19, // 73: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	19, // 74: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
-	53, // [53:75] is the sub-list for method output_type
-	31, // [31:53] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	48, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	12, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
+	10, // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
+	11, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
+	8,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
+	9,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
+	13, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
+	4,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
+	5,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
+	6,  // 9: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
+	48, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	48, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
+	7,  // 12: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
+	48, // 13: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
+	48, // 14: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	4,  // 15: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
+	48, // 16: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	16, // 17: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
+	48, // 18: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	0,  // 19: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
+	19, // 20: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
+	1,  // 21: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
+	21, // 22: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
+	13, // 23: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
+	0,  // 24: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
+	43, // 25: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	44, // 26: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	45, // 27: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	46, // 28: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	42, // 29: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	42, // 30: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	42, // 31: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	47, // 32: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	2,  // 33: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	14, // 34: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	17, // 35: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	40, // 36: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	22, // 37: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	23, // 38: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	24, // 39: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	25, // 40: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	26, // 41: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	27, // 42: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	28, // 43: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	29, // 44: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	30, // 45: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	31, // 46: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	36, // 47: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	39, // 48: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	32, // 49: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
+	33, // 50: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
+	34, // 51: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
+	35, // 52: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
+	37, // 53: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	38, // 54: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
+	3,  // 55: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	15, // 56: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	18, // 57: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	41, // 58: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	20, // 59: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	20, // 60: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	20, // 61: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	20, // 62: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	20, // 63: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	20, // 64: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	20, // 65: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	20, // 66: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	20, // 67: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	20, // 68: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	20, // 69: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	20, // 70: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	20, // 71: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
+	20, // 72: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
+	20, // 73: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
+	20, // 74: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
+	20, // 75: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	20, // 76: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
+	55, // [55:77] is the sub-list for method output_type
+	33, // [33:55] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }
@@ -4532,7 +4701,7 @@ func file_api_twinkv_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -37,8 +37,8 @@ func (g *Globals) ResolveBackupCluster(command *cobra.Command) (backup.Cluster, 
 		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) {
 			return g.MakeAdminClient().FetchShardMap(ctx, endpoints)
 		},
-		RecordEvent: func(ctx context.Context, detail string) (isRetryable bool, err error) {
-			request := &twinkvv1.RecordBackupEventRequest{Detail: detail}
+		RecordEvent: func(ctx context.Context, action twinkvv1.AuditAction, detail string) (isRetryable bool, err error) {
+			request := &twinkvv1.RecordBackupEventRequest{Action: action, Detail: detail}
 			if paths := command.Flags().Args(); len(paths) > 0 {
 				request.Detail += fmt.Sprintf(" (directory %.200q)", paths[len(paths)-1])
 			}

@@ -34,24 +34,37 @@ func (g *Gate) findRefusal(node *topology.Node) string {
 	}
 }
 
-// evaluateDisk returns why a storage node must wait, or why it must discard its disk. Both are empty if it may be admitted.
-func (g *Gate) evaluateDisk(node *topology.Node, s *session.Session) (refusal, rebuildReason string) {
+// outcome is the decision on one process of a storage node.
+type outcome uint8
+
+const (
+	outcomeAdmit outcome = iota
+	outcomeRebuild
+	outcomeWait
+	outcomeWaitForColdStart
+	outcomeWaitForEarlierDisk
+)
+
+// evaluateDisk returns the decision on the process of s, and its cause unless that is outcomeAdmit.
+func (g *Gate) evaluateDisk(node *topology.Node, s *session.Session) (outcome, string) {
 	record, storeSerial, generation := g.state.FindRecord(node.ID), s.Header.From.GetStoreSerial(), s.Header.Generation
-	isOldGeneration := generation != 0 && generation < g.state.Topology.Generation
-	refusal = g.findRefusal(node)
-	switch {
+	switch refusal := g.findRefusal(node); {
 	case refusal != "":
-		return refusal, ""
-	case isOldGeneration:
-		return g.host.EvaluateEarlierDisk(node, s)
+		return outcomeWait, refusal
+	case generation != 0 && generation < g.state.Topology.Generation:
+		refusal, rebuildReason := g.host.EvaluateEarlierDisk(node, s)
+		if refusal != "" {
+			return outcomeWait, refusal
+		}
+		return outcomeRebuild, rebuildReason
 	case storeSerial != 0 && storeSerial < node.StoreSerial, storeSerial == node.StoreSerial && record.DiskId != 0 && record.DiskId != s.Report.DiskId:
-		return "", fmt.Sprintf("the disk with epoch=%d was replaced; the node's current epoch is %d", storeSerial, node.StoreSerial)
+		return outcomeRebuild, fmt.Sprintf("the disk with epoch=%d was replaced; the node's current epoch is %d", storeSerial, node.StoreSerial)
 	case !g.ColdStart.IsPromotionRuledOut():
-		return ColdStartRefusal, ""
+		return outcomeWaitForColdStart, ColdStartRefusal
 	case g.isReplacement(node, s) && g.IsEarlierDiskNeeded(node):
-		return replacementRefusal, ""
+		return outcomeWaitForEarlierDisk, replacementRefusal
 	default:
-		return "", ""
+		return outcomeAdmit, ""
 	}
 }
 
@@ -68,9 +81,11 @@ func (g *Gate) AddAdmission(node *topology.Node, s *session.Session, directive *
 		}
 		return true
 	}
-	directive.Refusal, directive.RebuildReason = g.evaluateDisk(node, s)
-	if directive.Refusal == ColdStartRefusal && g.sessions.GetNow().Sub(readyAt) < timing.ColdStartGrace {
-		directive.Refusal = ""
+	switch decision, cause := g.evaluateDisk(node, s); {
+	case decision == outcomeRebuild:
+		directive.RebuildReason = cause
+	case decision != outcomeWaitForColdStart || g.sessions.GetNow().Sub(readyAt) >= timing.ColdStartGrace:
+		directive.Refusal, directive.Removed = cause, node.State == topology.NodeRemoved
 	}
 	directive.Challenge, directive.Witness = g.sessions.GetChallenge(record), record.Witness
 	isNewer := record.Witness.GetDiskId() != s.Report.DiskId || s.Witness.GetSequence() > record.Witness.GetSequence()
@@ -90,12 +105,13 @@ func (g *Gate) DecideAdmissions() *controlpb.Change {
 		if s.IsAdmitted || !g.sessions.IsFresh(s) || s.Report.Challenge != g.sessions.GetChallenge(record) || g.sessions.HasAdmission(node, s) {
 			continue
 		}
-		if refusal, rebuildReason := g.evaluateDisk(node, s); refusal == "" && rebuildReason == "" && !g.ColdStart.needsLaterReport(node, s) {
-			next := g.admitProcess(change, record, s.Report.DiskId, s.Header.From.GetStoreSerial(), s.Header.Incarnation)
+		if decision, _ := g.evaluateDisk(node, s); decision == outcomeAdmit && !g.ColdStart.needsLaterReport(node, s) {
+			next := g.admitProcess(change, record, s.Report.DiskId, s.Header.From.GetStoreSerial(), s.Header.Incarnation,
+				s.Report.Disk.GetHasQuarantinedStore())
 			// This exposes every copy of the disk that lacks the process, and withdraws the evidence of the last one.
 			next.Witness = controlpb.EncodeWitness(&s.Header, s.Report.DiskId)
 			g.reserveEpoch(next, s.Report.Disk)
-		} else if refusal == replacementRefusal {
+		} else if decision == outcomeWaitForEarlierDisk {
 			waitingNames = append(waitingNames, node.Name)
 		}
 	}
@@ -104,7 +120,7 @@ func (g *Gate) DecideAdmissions() *controlpb.Change {
 		id := peer.Node.ID
 		challenge := g.GetControllerChallenge(id)
 		if challenge != 0 && challenge == peer.Message.Challenge && peer.IsLive && g.group.HasQuorumWithout(id) {
-			g.admitProcess(change, g.state.FindRecord(id), peer.Message.DiskId, 0, peer.Header.Incarnation)
+			g.admitProcess(change, g.state.FindRecord(id), peer.Message.DiskId, 0, peer.Header.Incarnation, peer.Header.Generation != 0)
 			g.audit.MergeEvents(change, peer.Message.AuditTail)
 			g.mergeLosses(change, losses.Decode(peer.Message.Losses))
 		}
@@ -115,13 +131,10 @@ func (g *Gate) DecideAdmissions() *controlpb.Change {
 	return change
 }
 
-// newDiskDetail is between the node's name and its store serial in an audit event. mayBeReplacedStore also reads those of earlier releases.
-const newDiskDetail = " joined with a new disk, epoch "
-
-// admitProcess adds an admission to change. epoch is zero if the disk has none in this generation.
+// admitProcess adds an admission to change. storeSerial is zero if the disk has none in this generation.
 func (g *Gate) admitProcess(
 	change *controlpb.Change, record *controlpb.NodeRecord, diskID uint64, storeSerial base.StoreSerial,
-	incarnation base.IncarnationID,
+	incarnation base.IncarnationID, keepsDisk bool,
 ) *controlpb.NodeRecord {
 	next := proto.CloneOf(record)
 	switch {
@@ -131,8 +144,7 @@ func (g *Gate) admitProcess(
 		g.RetireStore(next)
 	}
 	if diskID != record.DiskId && storeSerial == 0 && next.Node.StoreSerial > 1 {
-		g.audit.AddEvent(change, controlpb.EventNode, "%s"+newDiskDetail+"%d",
-			record.Node.Spec.Name, next.Node.StoreSerial)
+		g.audit.AddNewStore(change, next, keepsDisk)
 	}
 	next.DiskId, next.StoreSerialUnused, next.Retired = diskID, false, false
 	next.Incarnation, next.AdmissionCount = uint64(incarnation), record.AdmissionCount+1

@@ -32,25 +32,30 @@ func PlanBackupEvent(request *twinkvv1.RecordBackupEventRequest) (*controlpb.Cha
 		return nil, "", status.Errorf(codes.InvalidArgument, "detail size=%d, expected from 1 to %d",
 			len(detail), maxBackupDetailSize)
 	}
+	isBackupAction := request.Action >= twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_START && request.Action <= twinkvv1.AuditAction_AUDIT_ACTION_SHARD_ACCESS
+	if request.Action != twinkvv1.AuditAction_AUDIT_ACTION_UNSPECIFIED && !isBackupAction || len(request.Method) > maxBackupDetailSize {
+		return nil, "", status.Errorf(codes.InvalidArgument, "action=%s with method size=%d, expected that of a backup, a rewind, an apply or a shard access with at most %d",
+			request.Action, len(request.Method), maxBackupDetailSize)
+	}
 	return &controlpb.Change{}, prefix + detail, nil
 }
 
-// IsAccessCovered reports whether detail has controlpb.ShardAccessPrefix, and events already account for that call of actor.
-func IsAccessCovered(events []*twinkvv1.AuditEvent, now time.Time, actor, detail string) bool {
-	if !strings.HasPrefix(detail, controlpb.ShardAccessPrefix) {
+// IsAccessCovered reports whether access is a shard access for which events already account. If those are trimmed, the
+// log only gains a redundant event.
+func IsAccessCovered(events []*twinkvv1.AuditEvent, access *twinkvv1.AuditEvent) bool {
+	if access.Action != twinkvv1.AuditAction_AUDIT_ACTION_SHARD_ACCESS {
 		return false
 	}
-	caller := actor[:strings.LastIndexByte(actor, ':')+1] // Each connection has another port.
+	caller := access.Actor[:strings.LastIndexByte(access.Actor, ':')+1] // Each connection has another port.
 	runningCount := 0
 	for _, event := range events {
-		recorded, isBackupEvent := strings.CutPrefix(event.Detail, controlpb.BackupEventPrefix)
-		switch age := now.Sub(event.Time.AsTime()); {
-		case !isBackupEvent || !strings.HasPrefix(event.Actor, caller) || age > maxCommandDuration:
-		case recorded == detail && age < accessEventInterval:
+		switch age := access.Time.AsTime().Sub(event.Time.AsTime()); {
+		case !strings.HasPrefix(event.Actor, caller) || age > maxCommandDuration:
+		case event.Action == access.Action && event.Subject == access.Subject && age < accessEventInterval:
 			return true
-		case strings.HasPrefix(recorded, controlpb.BackupStartPrefix):
+		case event.Action == twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_START, event.Action == twinkvv1.AuditAction_AUDIT_ACTION_REWIND_START:
 			runningCount++
-		case strings.HasPrefix(recorded, controlpb.BackupSuccessPrefix), strings.HasPrefix(recorded, controlpb.BackupFailurePrefix):
+		case event.Action == twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_END, event.Action == twinkvv1.AuditAction_AUDIT_ACTION_REWIND_END:
 			if age < maxAccessReportDelay {
 				return true
 			}

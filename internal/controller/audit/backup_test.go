@@ -14,15 +14,18 @@ import (
 func TestShardAccessIsAuditedOnlyOutsideRecordedCommand(t *testing.T) {
 	var events []*twinkvv1.AuditEvent
 	now := time.Unix(1_800_000_000, 0)
-	addEvent := func(detail string) {
-		events = append(events, &twinkvv1.AuditEvent{Time: timestamppb.New(now), Actor: "a@host:1", Detail: controlpb.BackupEventPrefix + detail})
+	makeEvent := func(actor, detail string) *twinkvv1.AuditEvent {
+		event := &twinkvv1.AuditEvent{Time: timestamppb.New(now), Actor: actor, Detail: controlpb.BackupEventPrefix + detail}
+		controlpb.ConvertEvents(event)
+		return event
 	}
+	addEvent := func(detail string) { events = append(events, makeEvent("a@host:1", detail)) }
 	requireCoverage := func(delay time.Duration, expected bool) {
 		t.Helper()
 		now = now.Add(delay)
-		require.Equal(t, expected, IsAccessCovered(events, now, "a@host:2", "called CopyShard"))
-		require.False(t, IsAccessCovered(events, now, "b@host:1", "called CopyShard"))
-		require.False(t, IsAccessCovered(events, now, "a@host:2", "started a backup"))
+		require.Equal(t, expected, IsAccessCovered(events, makeEvent("a@host:2", "called CopyShard")))
+		require.False(t, IsAccessCovered(events, makeEvent("b@host:1", "called CopyShard")))
+		require.False(t, IsAccessCovered(events, makeEvent("a@host:2", "started a backup")))
 	}
 	requireCoverage(0, false)
 	addEvent("started a backup")

@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 const (
@@ -131,8 +131,8 @@ func (in *Input) listModeChanges(visibleID base.StateID) (changes []*twinkvv1.Mo
 	for _, event := range slices.Backward(in.State.Stored.Audit) {
 		if (event.Kind == controlpb.EventMode || event.Kind == controlpb.EventPromotion) &&
 			event.StateId <= uint64(visibleID) {
-			// The event keeps the original verdict of a promotion, which an amendment may have disproved since.
-			cause, _, _ := strings.Cut(event.Detail, ": "+verdict.NoDataLoss)
+			// The detail has the original verdict of a promotion, which an amendment may have disproved since.
+			cause := cmp.Or(event.Headline, event.Detail)
 			changes = append(changes,
 				&twinkvv1.ModeChange{Time: event.Time, StateId: event.StateId, Mode: event.Mode, Cause: cause})
 		}

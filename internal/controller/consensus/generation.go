@@ -86,7 +86,7 @@ func (r *Replica) listFinalEvents() []*twinkvv1.AuditEvent {
 	events := slices.Clone(r.state.Stored.Audit)
 	for _, change := range r.listUnappliedChanges() {
 		for _, event := range change.Events {
-			event.Detail += metadata.UnconfirmedSuffix
+			event.Detail, event.Unconfirmed = event.Detail+controlpb.UnconfirmedSuffix, true
 			events = append(events, event)
 		}
 	}

@@ -1094,6 +1094,8 @@ type Directive struct {
 	Challenge uint64   `protobuf:"varint,4,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// Why the process is not admitted yet.
 	Refusal string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Set if the node was removed, which also stops one that is serving.
+	Removed bool `protobuf:"varint,230,opt,name=removed,proto3" json:"removed,omitempty"`
 	// If not empty, why the node must discard its disk.
 	RebuildReason   string          `protobuf:"bytes,6,opt,name=rebuild_reason,json=rebuildReason,proto3" json:"rebuild_reason,omitempty"`
 	Admission       *Admission      `protobuf:"bytes,7,opt,name=admission,proto3" json:"admission,omitempty"`
@@ -1200,6 +1202,13 @@ func (x *Directive) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Directive) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 func (x *Directive) GetRebuildReason() string {
@@ -2482,14 +2491,15 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x82\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x9d\n" +
 	"\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
 	"\awitness\x18\x03 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x1c\n" +
 	"\tchallenge\x18\x04 \x01(\x04R\tchallenge\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\tR\arefusal\x12%\n" +
+	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x19\n" +
+	"\aremoved\x18\xe6\x01 \x01(\bR\aremoved\x12%\n" +
 	"\x0erebuild_reason\x18\x06 \x01(\tR\rrebuildReason\x127\n" +
 	"\tadmission\x18\a \x01(\v2\x19.twinkv.control.AdmissionR\tadmission\x12:\n" +
 	"\btopology\x18\b \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12)\n" +

@@ -191,8 +191,13 @@ const (
 	EventAmendment = "amendment"
 )
 
-// RefusalRemoved is the Directive.Refusal that also stops a node which is serving.
-const RefusalRemoved = "the node was removed from the cluster"
+// MaxReasonLength is the size in bytes above which controllers refuse the reason of a retirement.
+const MaxReasonLength = 1024
+
+// IsLossEvent reports whether event records a forced recovery, an import or a salvage, which may drop acknowledged writes.
+func IsLossEvent(event *twinkvv1.AuditEvent) bool {
+	return event.Action == twinkvv1.AuditAction_AUDIT_ACTION_RECOVERY
+}
 
 // The values of NodeStatus.Health.
 const (

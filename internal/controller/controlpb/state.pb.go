@@ -56,6 +56,8 @@ type ClusterState struct {
 	Losses *lossespb.Ledger `protobuf:"bytes,50,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Unset below cluster version 5.
 	Stores *storespb.Table `protobuf:"bytes,60,opt,name=stores,proto3" json:"stores,omitempty"`
+	// An earlier binary drops it. It is then derived from audit.
+	AuditFacts *AuditFacts `protobuf:"bytes,61,opt,name=audit_facts,json=auditFacts,proto3" json:"audit_facts,omitempty"`
 	// See Envelope.promotion_unix_ns.
 	PromotionUnixNs int64              `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
 	StateIdGaps     []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
@@ -233,6 +235,13 @@ func (x *ClusterState) GetStores() *storespb.Table {
 	return nil
 }
 
+func (x *ClusterState) GetAuditFacts() *AuditFacts {
+	if x != nil {
+		return x.AuditFacts
+	}
+	return nil
+}
+
 func (x *ClusterState) GetPromotionUnixNs() int64 {
 	if x != nil {
 		return x.PromotionUnixNs
@@ -245,6 +254,61 @@ func (x *ClusterState) GetStateIdGaps() []*v1.StateIdRange {
 		return x.StateIdGaps
 	}
 	return nil
+}
+
+// AuditFacts are what decisions need from the events of the audit log. They outlast its trimming.
+type AuditFacts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest state of the previous generation in an event that is not unconfirmed.
+	PreviousGenerationStateId uint64 `protobuf:"varint,1,opt,name=previous_generation_state_id,json=previousGenerationStateId,proto3" json:"previous_generation_state_id,omitempty"`
+	// See twinkv.v1.GetHistoryResponse.
+	HasOnlyClientRequests bool `protobuf:"varint,2,opt,name=has_only_client_requests,json=hasOnlyClientRequests,proto3" json:"has_only_client_requests,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *AuditFacts) Reset() {
+	*x = AuditFacts{}
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditFacts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditFacts) ProtoMessage() {}
+
+func (x *AuditFacts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditFacts.ProtoReflect.Descriptor instead.
+func (*AuditFacts) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AuditFacts) GetPreviousGenerationStateId() uint64 {
+	if x != nil {
+		return x.PreviousGenerationStateId
+	}
+	return 0
+}
+
+func (x *AuditFacts) GetHasOnlyClientRequests() bool {
+	if x != nil {
+		return x.HasOnlyClientRequests
+	}
+	return false
 }
 
 // Change is one entry of the controllers' log. It replaces the parts that are set.
@@ -269,7 +333,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[1]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +345,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[1]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +358,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Change) GetNodes() []*NodeRecord {
@@ -386,7 +450,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +462,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +475,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetSpec() *v1.NodeSpec {
@@ -470,7 +534,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +546,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +559,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -596,7 +660,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +672,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +685,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Witness) GetDiskId() uint64 {
@@ -670,7 +734,7 @@ type LayoutChanges struct {
 
 func (x *LayoutChanges) Reset() {
 	*x = LayoutChanges{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +746,7 @@ func (x *LayoutChanges) String() string {
 func (*LayoutChanges) ProtoMessage() {}
 
 func (x *LayoutChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +759,7 @@ func (x *LayoutChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayoutChanges.ProtoReflect.Descriptor instead.
 func (*LayoutChanges) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LayoutChanges) GetShards() []uint32 {
@@ -737,7 +801,7 @@ type ModeState struct {
 
 func (x *ModeState) Reset() {
 	*x = ModeState{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +813,7 @@ func (x *ModeState) String() string {
 func (*ModeState) ProtoMessage() {}
 
 func (x *ModeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +826,7 @@ func (x *ModeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeState.ProtoReflect.Descriptor instead.
 func (*ModeState) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ModeState) GetActiveId() uint64 {
@@ -868,7 +932,7 @@ type AsyncGuard struct {
 
 func (x *AsyncGuard) Reset() {
 	*x = AsyncGuard{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +944,7 @@ func (x *AsyncGuard) String() string {
 func (*AsyncGuard) ProtoMessage() {}
 
 func (x *AsyncGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +957,7 @@ func (x *AsyncGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsyncGuard.ProtoReflect.Descriptor instead.
 func (*AsyncGuard) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AsyncGuard) GetManual() bool {
@@ -928,7 +992,7 @@ type LeaseLimit struct {
 
 func (x *LeaseLimit) Reset() {
 	*x = LeaseLimit{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1004,7 @@ func (x *LeaseLimit) String() string {
 func (*LeaseLimit) ProtoMessage() {}
 
 func (x *LeaseLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1017,7 @@ func (x *LeaseLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseLimit.ProtoReflect.Descriptor instead.
 func (*LeaseLimit) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseLimit) GetNode() uint32 {
@@ -983,7 +1047,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1059,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1072,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeSet) GetVersion() uint64 {
@@ -1053,7 +1117,7 @@ type SiteRoles struct {
 
 func (x *SiteRoles) Reset() {
 	*x = SiteRoles{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1129,7 @@ func (x *SiteRoles) String() string {
 func (*SiteRoles) ProtoMessage() {}
 
 func (x *SiteRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1142,7 @@ func (x *SiteRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRoles.ProtoReflect.Descriptor instead.
 func (*SiteRoles) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteRoles) GetPrimarySite() uint32 {
@@ -1120,7 +1184,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1196,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1209,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Image) GetMeta() []byte {
@@ -1180,7 +1244,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1256,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1269,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogBatch) GetFormatVersion() uint32 {
@@ -1258,7 +1322,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1334,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1347,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetNode() uint32 {
@@ -1338,7 +1402,7 @@ type DiskRun struct {
 
 func (x *DiskRun) Reset() {
 	*x = DiskRun{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1414,7 @@ func (x *DiskRun) String() string {
 func (*DiskRun) ProtoMessage() {}
 
 func (x *DiskRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1427,7 @@ func (x *DiskRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRun.ProtoReflect.Descriptor instead.
 func (*DiskRun) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiskRun) GetIncarnation() uint64 {
@@ -1384,7 +1448,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\x1a0internal/controller/stores/storespb/stores.proto\"\xb6\a\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\x1a0internal/controller/stores/storespb/stores.proto\"\xf3\a\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1410,9 +1474,15 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\x12%\n" +
 	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12-\n" +
 	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12,\n" +
-	"\x06stores\x18< \x01(\v2\x14.twinkv.stores.TableR\x06stores\x12+\n" +
+	"\x06stores\x18< \x01(\v2\x14.twinkv.stores.TableR\x06stores\x12;\n" +
+	"\vaudit_facts\x18= \x01(\v2\x1a.twinkv.control.AuditFactsR\n" +
+	"auditFacts\x12+\n" +
 	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\x12<\n" +
-	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\xa7\x04\n" +
+	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\x86\x01\n" +
+	"\n" +
+	"AuditFacts\x12?\n" +
+	"\x1cprevious_generation_state_id\x18\x01 \x01(\x04R\x19previousGenerationStateId\x127\n" +
+	"\x18has_only_client_requests\x18\x02 \x01(\bR\x15hasOnlyClientRequests\"\xa7\x04\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1528,69 +1598,71 @@ func file_internal_controller_controlpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_controller_controlpb_state_proto_rawDescData
 }
 
-var file_internal_controller_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_controller_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_controller_controlpb_state_proto_goTypes = []any{
 	(*ClusterState)(nil),    // 0: twinkv.control.ClusterState
-	(*Change)(nil),          // 1: twinkv.control.Change
-	(*Node)(nil),            // 2: twinkv.control.Node
-	(*NodeRecord)(nil),      // 3: twinkv.control.NodeRecord
-	(*Witness)(nil),         // 4: twinkv.control.Witness
-	(*LayoutChanges)(nil),   // 5: twinkv.control.LayoutChanges
-	(*ModeState)(nil),       // 6: twinkv.control.ModeState
-	(*AsyncGuard)(nil),      // 7: twinkv.control.AsyncGuard
-	(*LeaseLimit)(nil),      // 8: twinkv.control.LeaseLimit
-	(*NodeSet)(nil),         // 9: twinkv.control.NodeSet
-	(*SiteRoles)(nil),       // 10: twinkv.control.SiteRoles
-	(*Image)(nil),           // 11: twinkv.control.Image
-	(*LogBatch)(nil),        // 12: twinkv.control.LogBatch
-	(*Checkpoint)(nil),      // 13: twinkv.control.Checkpoint
-	(*DiskRun)(nil),         // 14: twinkv.control.DiskRun
-	(*v1.Settings)(nil),     // 15: twinkv.v1.Settings
-	(*v1.AuditEvent)(nil),   // 16: twinkv.v1.AuditEvent
-	(*PromotionState)(nil),  // 17: twinkv.control.PromotionState
-	(*lossespb.Ledger)(nil), // 18: twinkv.losses.Ledger
-	(*storespb.Table)(nil),  // 19: twinkv.stores.Table
-	(*v1.StateIdRange)(nil), // 20: twinkv.v1.StateIdRange
-	(*v1.NodeSpec)(nil),     // 21: twinkv.v1.NodeSpec
+	(*AuditFacts)(nil),      // 1: twinkv.control.AuditFacts
+	(*Change)(nil),          // 2: twinkv.control.Change
+	(*Node)(nil),            // 3: twinkv.control.Node
+	(*NodeRecord)(nil),      // 4: twinkv.control.NodeRecord
+	(*Witness)(nil),         // 5: twinkv.control.Witness
+	(*LayoutChanges)(nil),   // 6: twinkv.control.LayoutChanges
+	(*ModeState)(nil),       // 7: twinkv.control.ModeState
+	(*AsyncGuard)(nil),      // 8: twinkv.control.AsyncGuard
+	(*LeaseLimit)(nil),      // 9: twinkv.control.LeaseLimit
+	(*NodeSet)(nil),         // 10: twinkv.control.NodeSet
+	(*SiteRoles)(nil),       // 11: twinkv.control.SiteRoles
+	(*Image)(nil),           // 12: twinkv.control.Image
+	(*LogBatch)(nil),        // 13: twinkv.control.LogBatch
+	(*Checkpoint)(nil),      // 14: twinkv.control.Checkpoint
+	(*DiskRun)(nil),         // 15: twinkv.control.DiskRun
+	(*v1.Settings)(nil),     // 16: twinkv.v1.Settings
+	(*v1.AuditEvent)(nil),   // 17: twinkv.v1.AuditEvent
+	(*PromotionState)(nil),  // 18: twinkv.control.PromotionState
+	(*lossespb.Ledger)(nil), // 19: twinkv.losses.Ledger
+	(*storespb.Table)(nil),  // 20: twinkv.stores.Table
+	(*v1.StateIdRange)(nil), // 21: twinkv.v1.StateIdRange
+	(*v1.NodeSpec)(nil),     // 22: twinkv.v1.NodeSpec
 }
 var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
-	3,  // 0: twinkv.control.ClusterState.nodes:type_name -> twinkv.control.NodeRecord
-	15, // 1: twinkv.control.ClusterState.settings:type_name -> twinkv.v1.Settings
-	6,  // 2: twinkv.control.ClusterState.mode:type_name -> twinkv.control.ModeState
-	10, // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
-	16, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
-	17, // 5: twinkv.control.ClusterState.promotion:type_name -> twinkv.control.PromotionState
-	18, // 6: twinkv.control.ClusterState.losses:type_name -> twinkv.losses.Ledger
-	19, // 7: twinkv.control.ClusterState.stores:type_name -> twinkv.stores.Table
-	20, // 8: twinkv.control.ClusterState.state_id_gaps:type_name -> twinkv.v1.StateIdRange
-	3,  // 9: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
-	5,  // 10: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
-	15, // 11: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
-	6,  // 12: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
-	10, // 13: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
-	16, // 14: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
-	4,  // 15: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
-	17, // 16: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
-	18, // 17: twinkv.control.Change.losses:type_name -> twinkv.losses.Ledger
-	21, // 18: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
-	2,  // 19: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
-	4,  // 20: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
-	4,  // 21: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
-	9,  // 22: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
-	8,  // 23: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
-	7,  // 24: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
-	7,  // 25: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
-	7,  // 26: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
-	0,  // 27: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
-	13, // 28: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
-	4,  // 29: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
-	14, // 30: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	11, // 31: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	4,  // 0: twinkv.control.ClusterState.nodes:type_name -> twinkv.control.NodeRecord
+	16, // 1: twinkv.control.ClusterState.settings:type_name -> twinkv.v1.Settings
+	7,  // 2: twinkv.control.ClusterState.mode:type_name -> twinkv.control.ModeState
+	11, // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
+	17, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
+	18, // 5: twinkv.control.ClusterState.promotion:type_name -> twinkv.control.PromotionState
+	19, // 6: twinkv.control.ClusterState.losses:type_name -> twinkv.losses.Ledger
+	20, // 7: twinkv.control.ClusterState.stores:type_name -> twinkv.stores.Table
+	1,  // 8: twinkv.control.ClusterState.audit_facts:type_name -> twinkv.control.AuditFacts
+	21, // 9: twinkv.control.ClusterState.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	4,  // 10: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
+	6,  // 11: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
+	16, // 12: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
+	7,  // 13: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
+	11, // 14: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
+	17, // 15: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
+	5,  // 16: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
+	18, // 17: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
+	19, // 18: twinkv.control.Change.losses:type_name -> twinkv.losses.Ledger
+	22, // 19: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
+	3,  // 20: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
+	5,  // 21: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
+	5,  // 22: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
+	10, // 23: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
+	9,  // 24: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
+	8,  // 25: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
+	8,  // 26: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
+	8,  // 27: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
+	0,  // 28: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
+	14, // 29: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
+	5,  // 30: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
+	15, // 31: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
+	12, // 32: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_state_proto_init() }
@@ -1599,14 +1671,14 @@ func file_internal_controller_controlpb_state_proto_init() {
 		return
 	}
 	file_internal_controller_controlpb_promotion_proto_init()
-	file_internal_controller_controlpb_state_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_controller_controlpb_state_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_state_proto_rawDesc), len(file_internal_controller_controlpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

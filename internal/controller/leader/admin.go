@@ -110,13 +110,12 @@ func (l *Leader) decideOperation() *controlpb.Change {
 		if errors.Is(err, errSurveyPending) {
 			return nil
 		}
-		backupEvent, _ := next.request.(*twinkvv1.RecordBackupEventRequest)
-		if audit.IsAccessCovered(l.state.Stored.Audit, l.environment.GetWallTime(), next.actor, backupEvent.GetDetail()) {
+		event := l.audit.MakeOperatorEvent(next.request, next.actor, detail)
+		if audit.IsAccessCovered(l.state.Stored.Audit, event) {
 			change = nil
 		}
 		next.response = &twinkvv1.OperationResponse{Changed: change != nil, Detail: detail}
 		if change != nil {
-			event := l.audit.MakeEvent(controlpb.EventOperator, next.actor, detail)
 			l.recordRecovery(change, next.request, event)
 			change.Events = append(change.Events, event)
 			return change

@@ -2,13 +2,11 @@ package leader
 
 import (
 	"fmt"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -131,18 +129,9 @@ func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit 
 	for _, peer := range l.group.ListPeers() {
 		keepLargest(l.amendForProcess(record, &peer.Node, &peer.Header, "the returning controller "))
 	}
-	var highest base.StateID
-	var source string
-	var events []*twinkvv1.AuditEvent
 	if includesAudit {
-		events = l.state.Stored.Audit
+		highest, source := base.StateID(l.state.Stored.AuditFacts.PreviousGenerationStateId), fmt.Sprintf("the history of generation %d", l.state.Stored.Generation-1)
+		keepLargest(verdict.AmendForStateID(record, highest, source, l.environment.GetWallTime()))
 	}
-	for _, event := range events {
-		isConfirmed := !strings.HasSuffix(event.Detail, metadata.UnconfirmedSuffix)
-		if event.Generation+1 == l.state.Stored.Generation && base.StateID(event.StateId) > highest && isConfirmed {
-			highest, source = base.StateID(event.StateId), fmt.Sprintf("the history of generation %d", event.Generation)
-		}
-	}
-	keepLargest(verdict.AmendForStateID(record, highest, source, l.environment.GetWallTime()))
 	return largest
 }

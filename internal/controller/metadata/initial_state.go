@@ -54,6 +54,7 @@ func (s *Spec) MakeBootstrapState(
 	state := s.makeState(initial, controlpb.EncodeSettings(s.Settings), modeState, &twinkvv1.AuditEvent{
 		Time: timestamppb.New(createdAt), Kind: controlpb.EventMode, StateId: uint64(base.InitialStateID),
 		Mode: base.ModeSync.String(), Generation: 1, Actor: ControllerActor, Detail: "the cluster was created",
+		Action: twinkvv1.AuditAction_AUDIT_ACTION_OTHER,
 	})
 	state.BootstrapLayouts = state.Layouts
 	for _, record := range state.Nodes {
@@ -109,11 +110,12 @@ func (s *Spec) makeState(
 	return state
 }
 
-// CopyHistory adds the scatter width, the store serials, the recovery numbers, ledger and audit, which it may modify, to next, the
+// CopyHistory adds the scatter width, the stores, the recovery numbers, ledger and audit, which it may modify, to next, the
 // first state of a later generation. It copies no witness: the promotion has adopted each disk as it was, even a rolled-back one.
 func (s *State) CopyHistory(next *controlpb.ClusterState, audit []*twinkvv1.AuditEvent, ledger losses.Ledger) {
 	if next.Losses != nil {
 		next.Losses = ledger.SelectBefore(next.Generation).Merge(losses.Decode(next.Losses)).Encode()
+		next.Stores = s.copyStores(next)
 	}
 	isLater := func(event *twinkvv1.AuditEvent) bool { return event.Generation >= next.Generation }
 	next.ScatterWidth, next.Audit = s.Stored.ScatterWidth, append(slices.DeleteFunc(audit, isLater), next.Audit...)

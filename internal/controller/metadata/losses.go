@@ -20,6 +20,7 @@ func (s *State) GetLosses() losses.Ledger {
 // ConvertAudit returns the ledger that follows from the audit log of a cluster below version 5.
 func ConvertAudit(generation uint32, audit []*twinkvv1.AuditEvent) losses.Ledger {
 	history := losses.LegacyHistory{Generation: generation}
+	controlpb.ConvertEvents(audit...)
 	if len(audit) >= MaxAuditCount {
 		history.TrimmedStateID = audit[0].StateId
 	}

@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -25,8 +24,6 @@ import (
 const (
 	// ControllerActor is the actor of the audit events that no operator caused.
 	ControllerActor = "controller"
-	// UnconfirmedSuffix ends the detail of an audit event that may not have taken effect.
-	UnconfirmedSuffix = " (unconfirmed: the generation ended before this controller saw it commit)"
 	// MaxAuditCount bounds the audit log. Each controller also writes every event to its own log output.
 	MaxAuditCount = 10_000
 	// maxDeltaCount is the number of topology versions that a node can be behind and still get a delta.
@@ -69,6 +66,7 @@ func DecodeState(stored *controlpb.ClusterState) (*State, error) {
 	}
 	stored.Layouts = nil
 	s := &State{Stored: stored, Mode: decodeMode(stored.Mode), Settings: controlpb.DecodeSettings(stored.Settings)}
+	s.convertAudit()
 	s.rebuildTopology(layouts)
 	return s, nil
 }
@@ -83,7 +81,7 @@ func (s *State) Encode() *controlpb.ClusterState {
 		Layouts: s.GetTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
 		Audit: stored.Audit, Promotion: stored.Promotion, FormerLayouts: stored.FormerLayouts, PromotionUnixNs: stored.PromotionUnixNs,
-		PromotionPlan: stored.PromotionPlan, Losses: stored.Losses, Stores: stored.Stores,
+		PromotionPlan: stored.PromotionPlan, Losses: stored.Losses, Stores: stored.Stores, AuditFacts: stored.AuditFacts,
 	}
 }
 
@@ -215,24 +213,6 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 		s.rebuildTopology(layouts)
 	}
 	return nil
-}
-
-// appendAudit keeps the log ordered by generation, because a rejoining site brings events of an earlier one.
-func (s *State) appendAudit(events []*twinkvv1.AuditEvent) {
-	if len(events) == 0 {
-		return
-	}
-	audit := append(s.Stored.Audit, events...)
-	slices.SortStableFunc(audit, func(a, b *twinkvv1.AuditEvent) int { return cmp.Compare(a.Generation, b.Generation) })
-	trimmedCount := max(0, len(audit)-MaxAuditCount)
-	for _, event := range slices.Backward(audit[:trimmedCount]) { // GetLosses depends on the last loss event.
-		if s.Stored.Losses == nil && controlpb.IsLossEvent(event) && !slices.ContainsFunc(audit[trimmedCount:], controlpb.IsLossEvent) {
-			trimmedCount--
-			audit[trimmedCount] = event
-			break
-		}
-	}
-	s.Stored.Audit, s.legacyLosses = audit[trimmedCount:], nil
 }
 
 // GetTopologyUpdate returns what takes a node from baseVersion to the current topology.

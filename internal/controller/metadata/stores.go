@@ -3,6 +3,10 @@ package metadata
 import (
 	"slices"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/stores"
 	"github.com/puvela/twinkv/internal/controller/stores/storespb"
@@ -26,12 +30,12 @@ func (s *State) loadStores() *storespb.Table {
 		generation := base.Generation(event.Generation)
 		if event.Kind == controlpb.EventPromotion {
 			table.RecordPromotion(controlpb.ConvertIDs[base.StoreID](event.CurrentStores), generation)
-		} else if name, serial := controlpb.DecodeAdmission(event); serial != 0 {
+		} else if event.Action == twinkvv1.AuditAction_AUDIT_ACTION_NEW_STORE && !event.Unconfirmed {
 			index := slices.IndexFunc(s.Topology.Nodes, func(node topology.Node) bool {
-				return node.Name == name && node.Role == topology.RoleStorage
+				return node.Name == event.Subject && node.Role == topology.RoleStorage
 			})
 			if index >= 0 {
-				table.RecordAdmission(base.MakeStoreID(s.Topology.Nodes[index].ID, serial), generation)
+				table.RecordAdmission(base.MakeStoreID(s.Topology.Nodes[index].ID, base.StoreSerial(event.StoreSerial)), generation)
 			}
 		}
 	}
@@ -66,4 +70,11 @@ func (s *State) recordNodeChange(table stores.Table, previous, next *controlpb.N
 	} else if next.DiskId != 0 && !next.Retired {
 		table.RecordAdmission(node.GetStore(), generation)
 	}
+}
+
+// copyStores returns the table for next, the first state of a later generation, whose only event is its promotion.
+func (s *State) copyStores(next *controlpb.ClusterState) *storespb.Table {
+	copied := proto.CloneOf(s.loadStores())
+	stores.NewTable(copied).RecordPromotion(controlpb.ConvertIDs[base.StoreID](next.Audit[0].CurrentStores), base.Generation(next.Generation))
+	return copied
 }

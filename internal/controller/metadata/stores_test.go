@@ -70,3 +70,18 @@ func TestFinalizationConvertsAdmissionEvents(t *testing.T) {
 		require.Equal(t, stores.StatusUnknown, table.ClassifyStore(fencedStore-1, 1), detail)
 	}
 }
+
+func TestPromotionCopiesStoresWithoutAuditLog(t *testing.T) {
+	state := makeStateAfterPromotion(t, version.V5)
+	admitNextStore(t, state)
+	replaced := state.Topology.Nodes[0].GetStore()
+	admitNextStore(t, state)
+	next := proto.CloneOf(makeStateAfterPromotion(t, version.V5).Encode())
+	next.Generation, next.Audit[0].Generation = 3, 3
+	next.Audit[0].CurrentStores = []uint32{uint32(replaced) + uint32(base.StoreSerialGap)}
+	state.CopyHistory(next, nil, state.GetLosses())
+	promoted, err := DecodeState(next)
+	require.NoError(t, err)
+	require.Equal(t, stores.StatusSuperseded, promoted.GetStores().ClassifyStore(replaced, 2))
+	require.Equal(t, stores.StatusCurrent, promoted.GetStores().ClassifyStore(replaced+1, 2))
+}

@@ -56,6 +56,7 @@ func ParseDocument(path string, content []byte) (*Table, error) {
 }
 
 func describeSyntaxError(text []byte, err error) Diagnostic {
+	// Display only: the message names the file instead of the library.
 	reason := strings.TrimPrefix(err.Error(), "toml: ")
 	decodeError, hasPosition := errors.AsType[*toml.DecodeError](err)
 	if !hasPosition {

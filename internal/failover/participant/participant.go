@@ -130,14 +130,14 @@ func decodePromotion(plan *failoverpb.Plan, stored *failoverpb.Proposal) (*agent
 	if err != nil {
 		return nil, fmt.Errorf("decode the plan's choices: %w", err)
 	}
+	headline := fmt.Sprintf("%s fenced site %s and %s promoted site %s",
+		attributeOperator(report.Fence.GetOperator(), stored.GetFenceCertificate()), report.Fence.GetFencedSite(),
+		attributeOperator(report.Operator, stored.GetCertificate()), report.PromotedSite)
 	return &agent.Promotion{
 		FormerLayouts: listFormerLayouts(choices, cluster.PrimarySite.GetOther()),
 		Topology:      cluster, Settings: controlpb.DecodeSettings(plan.Membership.Settings),
 		StateID: base.StateID(report.StateId), Time: report.PlannedAt.AsTime(),
-		Summary: fmt.Sprintf("%s fenced site %s and %s promoted site %s: %s. %s %s",
-			attributeOperator(report.Fence.GetOperator(), stored.GetFenceCertificate()), report.Fence.GetFencedSite(),
-			attributeOperator(report.Operator, stored.GetCertificate()), report.PromotedSite,
-			report.Verdict, report.Summary, report.Evidence),
+		Headline: headline, Summary: fmt.Sprintf("%s: %s. %s %s", headline, report.Verdict, report.Summary, report.Evidence),
 	}, nil
 }
 

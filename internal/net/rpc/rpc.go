@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -144,13 +143,15 @@ func TryEndpoints[T any](ctx context.Context, endpoints Endpoints, call func(con
 }
 
 func callEndpoint[T any](ctx context.Context, endpoints Endpoints, address string, call func(context.Context, *grpc.ClientConn) (T, error)) (value T, err error) {
+	observer := &handshakeObserver{TransportCredentials: endpoints.TLS.GetGRPCCredentials()}
+	endpoints.DialOptions = append([]grpc.DialOption{grpc.WithTransportCredentials(observer)}, endpoints.DialOptions...)
 	connection, err := endpoints.Dial(address)
 	if err == nil {
 		value, err = call(ctx, connection)
+		if err != nil && endpoints.TLS == nil && observer.hasFailedHandshake(connection) {
+			err = fmt.Errorf("%w; the endpoint may require TLS", err)
+		}
 		_ = connection.Close()
-	}
-	if err != nil && endpoints.TLS == nil && strings.Contains(err.Error(), "error reading server preface") {
-		err = fmt.Errorf("%w; the endpoint may require TLS", err)
 	}
 	if err != nil {
 		err = fmt.Errorf("endpoint=%s: %w", address, err)

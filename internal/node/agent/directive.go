@@ -42,7 +42,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if identity.Generation != 0 && header.Generation != identity.Generation {
 		return nil
 	}
-	if directive.Refusal == controlpb.RefusalRemoved {
+	if controlpb.ConvertDirective(directive); directive.Removed {
 		a.host.Retire()
 	}
 	if a.admittedGeneration != header.Generation && directive.Admission == nil {

@@ -23,8 +23,8 @@ type Promotion struct {
 	// StateID is the async state that the generation starts in.
 	StateID base.StateID
 	Time    time.Time
-	// Summary is the text of the audit record.
-	Summary string
+	// Headline and Summary are the headline and the detail of the audit event.
+	Headline, Summary string
 }
 
 // SetPromotion adopts the topology of a new generation, and offers it to the controllers until a leader of
@@ -57,7 +57,7 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 		Event: &twinkvv1.AuditEvent{
 			Time: timestamppb.New(promotion.Time), Kind: controlpb.EventPromotion, StateId: uint64(promotion.StateID),
 			Mode: promotion.StateID.GetMode().String(), Generation: uint32(generation), Actor: "operator",
-			Detail: promotion.Summary,
+			Action: twinkvv1.AuditAction_AUDIT_ACTION_OTHER, Headline: promotion.Headline, Detail: promotion.Summary,
 		},
 	}
 	a.ReportNow()

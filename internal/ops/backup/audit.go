@@ -5,26 +5,35 @@ import (
 	"errors"
 	"fmt"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 )
 
 // ErrUnauditedStart ends an operation before its first write.
 var ErrUnauditedStart = errors.New("record the start in the audit log")
 
+// auditActions are those of the two events of an operation.
+type auditActions struct{ start, end twinkvv1.AuditAction }
+
+var (
+	backupActions = auditActions{twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_START, twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_END}
+	rewindActions = auditActions{twinkvv1.AuditAction_AUDIT_ACTION_REWIND_START, twinkvv1.AuditAction_AUDIT_ACTION_REWIND_END}
+)
+
 // runAudited calls run only after the audit log has recorded the start of operation, and then records its end.
 // The operation has its outcome without that second event, so a failure to record it is only a warning.
-func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func() (Totals, error)) error {
+func (f *nodeCaller) runAudited(ctx context.Context, actions auditActions, operation string, run func() (Totals, error)) error {
 	// The retries outlast the restart of a controller. After ctx has ended, the event still gets one attempt.
-	recordEvent := func(detail string) error {
+	recordEvent := func(action twinkvv1.AuditAction, detail string) error {
 		return f.options.retryAttempts(ctx, func() (bool, error) {
-			isRetryable, err := f.RecordEvent(context.WithoutCancel(ctx), detail)
+			isRetryable, err := f.RecordEvent(context.WithoutCancel(ctx), action, detail)
 			if isRetryable && f.isAuditOptional {
 				return false, nil
 			}
 			return isRetryable, err
 		})
 	}
-	if err := recordEvent(controlpb.BackupStartPrefix + operation); err != nil {
+	if err := recordEvent(actions.start, controlpb.BackupStartPrefix+operation); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauditedStart, err)
 	}
 	totals, err := run()
@@ -32,7 +41,7 @@ func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func(
 	if err != nil {
 		detail = controlpb.BackupFailurePrefix + operation
 	}
-	if auditError := recordEvent(detail); auditError != nil && f.options.ReportWarning != nil {
+	if auditError := recordEvent(actions.end, detail); auditError != nil && f.options.ReportWarning != nil {
 		f.options.ReportWarning(fmt.Errorf("%s, but the audit log lacks that event: %w", detail, auditError))
 	}
 	return err

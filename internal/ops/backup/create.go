@@ -74,7 +74,7 @@ func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Ba
 		directory: directory, previous: previous, manifest: m, nodes: nodes,
 		limiter: options.makeLimiter(), isUnthrottled: options.Unthrottled, snapshot: options.Snapshot,
 	}
-	return &m.Summary, nodes.runAudited(ctx, m.formatName(), func() (Totals, error) {
+	return &m.Summary, nodes.runAudited(ctx, backupActions, m.formatName(), func() (Totals, error) {
 		if err := c.writeFiles(ctx); err != nil {
 			return Totals{}, errors.Join(err, c.removeFiles())
 		}

@@ -45,7 +45,7 @@ type Cluster struct {
 	FetchShardMap func(context.Context) (*twinkvv1.ShardMap, error)
 	Dial          func(address string) (*grpc.ClientConn, error)
 	// RecordEvent appends to the cluster's audit log, which needs the operator role.
-	RecordEvent func(ctx context.Context, detail string) (isRetryable bool, err error)
+	RecordEvent func(ctx context.Context, action twinkvv1.AuditAction, detail string) (isRetryable bool, err error)
 	// PartSize replaces defaultPartSize for the jobs of a restore or a revert, unless it is zero.
 	PartSize int
 }

@@ -120,7 +120,7 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 	}
 	operation := controlpb.RestoreOperationPrefix + fmt.Sprintf("(overwrite=%t) of %s, snapshot=%q, prefix=%.200q, delete_extra_keys=%t",
 		options.Overwrite, r.report.formatName(), r.report.Snapshot, options.Prefix, options.DeleteExtraKeys)
-	err = r.nodes.runAudited(ctx, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
+	err = r.nodes.runAudited(ctx, rewindActions, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
 	r.report.HighestStateID, r.report.HasSentCommit = r.nodes.observeStateID(0), r.job.hasSentCommit.Load()
 	return &r.report, err
 }

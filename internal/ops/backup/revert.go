@@ -136,7 +136,7 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	}
 	operation := controlpb.RevertOperationPrefix + fmt.Sprintf("of prefix=%.200q from %s to %s",
 		options.Prefix, r.current.GetTime().Format(time.RFC3339Nano), r.past.GetTime().Format(time.RFC3339Nano))
-	err = r.nodes.runAudited(ctx, operation, func() (Totals, error) { return r.changeShards(ctx) })
+	err = r.nodes.runAudited(ctx, rewindActions, operation, func() (Totals, error) { return r.changeShards(ctx) })
 	r.report.HighestStateID, r.report.HasSentCommit = r.nodes.observeStateID(0), r.job.hasSentCommit.Load()
 	return &r.report, err
 }

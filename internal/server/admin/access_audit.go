@@ -51,7 +51,10 @@ func (a *accessAuditor) submitEvent(access shardAccess) {
 	if a.node.GetTopology() == nil {
 		return
 	}
-	request := &twinkvv1.RecordBackupEventRequest{Detail: controlpb.ShardAccessPrefix + access.method + " outside a recorded command"}
+	request := &twinkvv1.RecordBackupEventRequest{
+		Action: twinkvv1.AuditAction_AUDIT_ACTION_SHARD_ACCESS, Method: access.method,
+		Detail: controlpb.ShardAccessPrefix + access.method + " outside a recorded command",
+	}
 	a.node.GetAgent().SubmitAdmin(access.actor, request, func(_ proto.Message, err error) {
 		if err != nil {
 			a.logger.Warn("the audit log may lack a call", "actor", access.actor, "method", access.method, "error", err)

@@ -40,7 +40,7 @@ const (
 var (
 	arbiterStatePattern = regexp.MustCompile(`the state has changed.*generation\W+(\d+).*state_id\W+(\d+)`)
 	// damagePattern matches the logs of a process that gives up its files. Its peers would mask that loss.
-	damagePattern = regexp.MustCompile(`(?i).*(corrupt|damaged|rolled back|must be rebuilt|quarantin|with a new disk).*`)
+	damagePattern = regexp.MustCompile(`(?i).*(corrupt|damaged|rolled back|must be rebuilt|quarantin|with a new (disk|store)).*`)
 )
 
 // volatileCluster gives each process its own device, so that the flushes of one persist nothing for another.

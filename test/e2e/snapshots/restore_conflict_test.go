@@ -26,7 +26,7 @@ func (f *fixture) connectBackupCluster() backup.Cluster {
 		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) {
 			return twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{})
 		},
-		RecordEvent: func(context.Context, string) (bool, error) { return false, nil },
+		RecordEvent: func(context.Context, twinkvv1.AuditAction, string) (bool, error) { return false, nil },
 	}
 }
 

@@ -262,3 +262,25 @@ func TestIncrementalRejoinResumesAfterLostFragments(t *testing.T) {
 		require.Less(t, linkSize, 2*changedSize)
 	})
 }
+
+func TestHistoryTellsKeptDisksFromNewOnes(t *testing.T) {
+	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
+		c.Promote(c.DestroySite(simtest.East))
+		wiped := c.GetSiteNodes(simtest.East)[0]
+		wiped.WipeDisk()
+		c.Rejoin(simtest.East)
+		details := map[string]string{}
+		for _, event := range c.RunAdmin(&twinkvv1.GetHistoryRequest{}).(*twinkvv1.GetHistoryResponse).Events {
+			if event.Action == twinkvv1.AuditAction_AUDIT_ACTION_NEW_STORE {
+				details[event.Subject] = event.Detail
+			}
+		}
+		for _, p := range c.GetSite(simtest.East) {
+			expected := "on its earlier disk"
+			if p == wiped {
+				expected = "with a new disk"
+			}
+			require.Contains(t, details[p.Spec.Name], expected)
+		}
+	})
+}
