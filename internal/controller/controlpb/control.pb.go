@@ -84,6 +84,8 @@ type Envelope struct {
 	Peer          *PeerMessage           `protobuf:"bytes,5,opt,name=peer,proto3" json:"peer,omitempty"`
 	Promotion     *Promotion             `protobuf:"bytes,6,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	Evidence      *ControllerEvidence    `protobuf:"bytes,9,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Query         *StateQuery            `protobuf:"bytes,20,opt,name=query,proto3" json:"query,omitempty"`
+	Answer        *StateAnswer           `protobuf:"bytes,21,opt,name=answer,proto3" json:"answer,omitempty"`
 	// The planning time of the promotion that started the frame's generation, or zero if the sender does not know it.
 	// The values differ if each site was promoted from the same generation. The promotion with the higher one continues.
 	PromotionUnixNs int64 `protobuf:"fixed64,15,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
@@ -170,6 +172,20 @@ func (x *Envelope) GetEvidence() *ControllerEvidence {
 	return nil
 }
 
+func (x *Envelope) GetQuery() *StateQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *Envelope) GetAnswer() *StateAnswer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 func (x *Envelope) GetPromotionUnixNs() int64 {
 	if x != nil {
 		return x.PromotionUnixNs
@@ -217,7 +233,11 @@ type Report struct {
 	// Whether the node table of topology_version is durable.
 	MembershipStored bool `protobuf:"varint,187,opt,name=membership_stored,json=membershipStored,proto3" json:"membership_stored,omitempty"`
 	// The last directive that the process has received. It is empty before the first one, and absent from an earlier binary.
-	Receipt       *DirectiveReceipt `protobuf:"bytes,190,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *DirectiveReceipt `protobuf:"bytes,190,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The ClusterState.copy_version of the control copy that the node has stored in its generation, or zero.
+	CopyVersion uint64 `protobuf:"varint,231,opt,name=copy_version,json=copyVersion,proto3" json:"copy_version,omitempty"`
+	// The ledger of the last control copy of any generation. Only a process that is not admitted sets it.
+	Losses        *lossespb.Ledger `protobuf:"bytes,232,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +447,20 @@ func (x *Report) GetReceipt() *DirectiveReceipt {
 	return nil
 }
 
+func (x *Report) GetCopyVersion() uint64 {
+	if x != nil {
+		return x.CopyVersion
+	}
+	return 0
+}
+
+func (x *Report) GetLosses() *lossespb.Ledger {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 // DirectiveReceipt shows that a report was made after a directive, however long the network has delayed it.
 type DirectiveReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -589,9 +623,12 @@ type Load struct {
 	// The token of the highest floor that the node has persisted.
 	StoredFloor string `protobuf:"bytes,112,opt,name=stored_floor,json=storedFloor,proto3" json:"stored_floor,omitempty"`
 	// The version of the topology whose layouts complete_snapshot and incomplete_shards refer to.
-	SnapshotTopologyVersion uint64 `protobuf:"varint,119,opt,name=snapshot_topology_version,json=snapshotTopologyVersion,proto3" json:"snapshot_topology_version,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	SnapshotTopologyVersion uint64     `protobuf:"varint,119,opt,name=snapshot_topology_version,json=snapshotTopologyVersion,proto3" json:"snapshot_topology_version,omitempty"`
+	Disk                    *DiskSpace `protobuf:"bytes,240,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The node acts as failed because its disk is full.
+	Withdrawn     bool `protobuf:"varint,241,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -855,6 +892,73 @@ func (x *Load) GetSnapshotTopologyVersion() uint64 {
 	return 0
 }
 
+func (x *Load) GetDisk() *DiskSpace {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+func (x *Load) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
+type DiskSpace struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StoredBytes int64                  `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The free space above the level disk-low, or a negative shortage.
+	SpareBytes    int64 `protobuf:"varint,2,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskSpace) Reset() {
+	*x = DiskSpace{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskSpace) ProtoMessage() {}
+
+func (x *DiskSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
+func (*DiskSpace) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DiskSpace) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *DiskSpace) GetSpareBytes() int64 {
+	if x != nil {
+		return x.SpareBytes
+	}
+	return 0
+}
+
 type LatencyBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Microseconds  int64                  `protobuf:"varint,1,opt,name=microseconds,proto3" json:"microseconds,omitempty"`
@@ -865,7 +969,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +981,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +994,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LatencyBucket) GetMicroseconds() int64 {
@@ -919,7 +1023,7 @@ type ShardConditions struct {
 
 func (x *ShardConditions) Reset() {
 	*x = ShardConditions{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1035,7 @@ func (x *ShardConditions) String() string {
 func (*ShardConditions) ProtoMessage() {}
 
 func (x *ShardConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1048,7 @@ func (x *ShardConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardConditions.ProtoReflect.Descriptor instead.
 func (*ShardConditions) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardConditions) GetVersion() uint64 {
@@ -971,7 +1075,7 @@ type ConditionGroup struct {
 
 func (x *ConditionGroup) Reset() {
 	*x = ConditionGroup{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1087,7 @@ func (x *ConditionGroup) String() string {
 func (*ConditionGroup) ProtoMessage() {}
 
 func (x *ConditionGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1100,7 @@ func (x *ConditionGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionGroup.ProtoReflect.Descriptor instead.
 func (*ConditionGroup) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConditionGroup) GetCondition() v1.ShardCondition {
@@ -1026,7 +1130,7 @@ type PeerSummary struct {
 
 func (x *PeerSummary) Reset() {
 	*x = PeerSummary{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1142,7 @@ func (x *PeerSummary) String() string {
 func (*PeerSummary) ProtoMessage() {}
 
 func (x *PeerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1155,7 @@ func (x *PeerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSummary.ProtoReflect.Descriptor instead.
 func (*PeerSummary) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerSummary) GetCount() uint32 {
@@ -1096,6 +1200,10 @@ type Directive struct {
 	Refusal string `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Set if the node was removed, which also stops one that is serving.
 	Removed bool `protobuf:"varint,230,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The part of the control state that every storage node stores; see metadata.State.GetCopy.
+	Copy *ClusterState `protobuf:"bytes,231,opt,name=copy,proto3" json:"copy,omitempty"`
+	// Whether the node must act as failed while its disk is full. A new leader omits it at first.
+	MayWithdraw *bool `protobuf:"varint,240,opt,name=may_withdraw,json=mayWithdraw,proto3,oneof" json:"may_withdraw,omitempty"`
 	// If not empty, why the node must discard its disk.
 	RebuildReason   string          `protobuf:"bytes,6,opt,name=rebuild_reason,json=rebuildReason,proto3" json:"rebuild_reason,omitempty"`
 	Admission       *Admission      `protobuf:"bytes,7,opt,name=admission,proto3" json:"admission,omitempty"`
@@ -1141,7 +1249,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1261,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1274,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Directive) GetTerm() uint64 {
@@ -1207,6 +1315,20 @@ func (x *Directive) GetRefusal() string {
 func (x *Directive) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *Directive) GetCopy() *ClusterState {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *Directive) GetMayWithdraw() bool {
+	if x != nil && x.MayWithdraw != nil {
+		return *x.MayWithdraw
 	}
 	return false
 }
@@ -1393,7 +1515,7 @@ type ControllerEvidence struct {
 
 func (x *ControllerEvidence) Reset() {
 	*x = ControllerEvidence{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1527,7 @@ func (x *ControllerEvidence) String() string {
 func (*ControllerEvidence) ProtoMessage() {}
 
 func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1540,7 @@ func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEvidence.ProtoReflect.Descriptor instead.
 func (*ControllerEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerEvidence) GetWitness() *Witness {
@@ -1446,7 +1568,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1580,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1593,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Admission) GetStoreSerial() uint32 {
@@ -1510,7 +1632,7 @@ type TopologyUpdate struct {
 
 func (x *TopologyUpdate) Reset() {
 	*x = TopologyUpdate{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1644,7 @@ func (x *TopologyUpdate) String() string {
 func (*TopologyUpdate) ProtoMessage() {}
 
 func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1657,7 @@ func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyUpdate.ProtoReflect.Descriptor instead.
 func (*TopologyUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TopologyUpdate) GetBaseVersion() uint64 {
@@ -1623,7 +1745,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1757,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1770,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Promotion) GetTopology() *TopologyUpdate {
@@ -1694,7 +1816,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1828,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1841,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdminRequest) GetId() uint64 {
@@ -1775,7 +1897,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1909,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1922,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminResponse) GetId() uint64 {
@@ -1890,13 +2012,15 @@ type PeerMessage struct {
 	// Bit masks by site ID: where messages of the leader seem to get lost, and from where the sender's MTU probes return.
 	MtuSuspectedSites uint32 `protobuf:"varint,191,opt,name=mtu_suspected_sites,json=mtuSuspectedSites,proto3" json:"mtu_suspected_sites,omitempty"`
 	MtuConfirmedSites uint32 `protobuf:"varint,192,opt,name=mtu_confirmed_sites,json=mtuConfirmedSites,proto3" json:"mtu_confirmed_sites,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether the sender is a voter that reaches a quorum, and lacks nothing that storage nodes report.
+	HasQuorum     bool `protobuf:"varint,231,opt,name=has_quorum,json=hasQuorum,proto3" json:"has_quorum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2032,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2045,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerMessage) GetDiskId() uint64 {
@@ -2106,6 +2230,13 @@ func (x *PeerMessage) GetMtuConfirmedSites() uint32 {
 	return 0
 }
 
+func (x *PeerMessage) GetHasQuorum() bool {
+	if x != nil {
+		return x.HasQuorum
+	}
+	return false
+}
+
 // AgentRecord is what a storage node persists for the mode protocol.
 type AgentRecord struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -2132,7 +2263,7 @@ type AgentRecord struct {
 
 func (x *AgentRecord) Reset() {
 	*x = AgentRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2275,7 @@ func (x *AgentRecord) String() string {
 func (*AgentRecord) ProtoMessage() {}
 
 func (x *AgentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2288,7 @@ func (x *AgentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRecord.ProtoReflect.Descriptor instead.
 func (*AgentRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AgentRecord) GetGeneration() uint32 {
@@ -2259,7 +2390,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2402,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2415,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MembershipRecord) GetClusterId() uint64 {
@@ -2334,7 +2465,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2477,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2490,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogEnd) GetGeneration() uint32 {
@@ -2383,11 +2514,285 @@ func (x *LogEnd) GetIndex() uint64 {
 	return 0
 }
 
+// StateQuery asks a storage node or a controller what it knows of the control state. It needs no controller leader, and is
+// sent from cluster version 5 on.
+type StateQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, so that an answer is known to be later than the query.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Asks for StateAnswer.details.
+	WithDetails   bool `protobuf:"varint,2,opt,name=with_details,json=withDetails,proto3" json:"with_details,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateQuery) Reset() {
+	*x = StateQuery{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateQuery) ProtoMessage() {}
+
+func (x *StateQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateQuery.ProtoReflect.Descriptor instead.
+func (*StateQuery) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StateQuery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StateQuery) GetWithDetails() bool {
+	if x != nil {
+		return x.WithDetails
+	}
+	return false
+}
+
+// StateAnswer has only committed control state. Its frame header has the sender's store and active state.
+type StateAnswer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Fenced bool                   `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Whether the sender is a node that a controller leader answers, or is that leader.
+	HasLeader bool `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// Whether the sender has learned of every forced recovery: it is the leader, or a serving node that has not paused.
+	Informed bool `protobuf:"varint,4,opt,name=informed,proto3" json:"informed,omitempty"`
+	// Whether the sender's disk is admitted, or known to have lost no write.
+	DiskIntact bool `protobuf:"varint,5,opt,name=disk_intact,json=diskIntact,proto3" json:"disk_intact,omitempty"`
+	// The version of the sender's node table, and the store that this table gives the recipient. Zero if that is removed.
+	TopologyVersion uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	RecipientStore  uint32 `protobuf:"varint,7,opt,name=recipient_store,json=recipientStore,proto3" json:"recipient_store,omitempty"`
+	// Whether the sender also has the layouts of topology_version. A restarted node has only those that it last stored.
+	HasLayouts    bool          `protobuf:"varint,8,opt,name=has_layouts,json=hasLayouts,proto3" json:"has_layouts,omitempty"`
+	Details       *StateDetails `protobuf:"bytes,9,opt,name=details,proto3" json:"details,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateAnswer) Reset() {
+	*x = StateAnswer{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateAnswer) ProtoMessage() {}
+
+func (x *StateAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateAnswer.ProtoReflect.Descriptor instead.
+func (*StateAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StateAnswer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StateAnswer) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *StateAnswer) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *StateAnswer) GetInformed() bool {
+	if x != nil {
+		return x.Informed
+	}
+	return false
+}
+
+func (x *StateAnswer) GetDiskIntact() bool {
+	if x != nil {
+		return x.DiskIntact
+	}
+	return false
+}
+
+func (x *StateAnswer) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *StateAnswer) GetRecipientStore() uint32 {
+	if x != nil {
+		return x.RecipientStore
+	}
+	return 0
+}
+
+func (x *StateAnswer) GetHasLayouts() bool {
+	if x != nil {
+		return x.HasLayouts
+	}
+	return false
+}
+
+func (x *StateAnswer) GetDetails() *StateDetails {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+type StateDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node table and the settings. Its topology has layouts if the sender knows any, and layouts_version is theirs.
+	Membership     *MembershipRecord `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
+	LayoutsVersion uint64            `protobuf:"varint,2,opt,name=layouts_version,json=layoutsVersion,proto3" json:"layouts_version,omitempty"`
+	// Unset if the sender has stored none in its generation.
+	Copy *ClusterState `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The whole applied state of a controller.
+	State *ClusterState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// Only a storage node sets the remaining fields. The first describes its own disk.
+	Witness         *Witness         `protobuf:"bytes,5,opt,name=witness,proto3" json:"witness,omitempty"`
+	Admitted        bool             `protobuf:"varint,6,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	PeerWitnesses   []*Witness       `protobuf:"bytes,7,rep,name=peer_witnesses,json=peerWitnesses,proto3" json:"peer_witnesses,omitempty"`
+	PromotionRecord *PromotionRecord `protobuf:"bytes,8,opt,name=promotion_record,json=promotionRecord,proto3" json:"promotion_record,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StateDetails) Reset() {
+	*x = StateDetails{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateDetails) ProtoMessage() {}
+
+func (x *StateDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateDetails.ProtoReflect.Descriptor instead.
+func (*StateDetails) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *StateDetails) GetMembership() *MembershipRecord {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *StateDetails) GetLayoutsVersion() uint64 {
+	if x != nil {
+		return x.LayoutsVersion
+	}
+	return 0
+}
+
+func (x *StateDetails) GetCopy() *ClusterState {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *StateDetails) GetState() *ClusterState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *StateDetails) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
+func (x *StateDetails) GetAdmitted() bool {
+	if x != nil {
+		return x.Admitted
+	}
+	return false
+}
+
+func (x *StateDetails) GetPeerWitnesses() []*Witness {
+	if x != nil {
+		return x.PeerWitnesses
+	}
+	return nil
+}
+
+func (x *StateDetails) GetPromotionRecord() *PromotionRecord {
+	if x != nil {
+		return x.PromotionRecord
+	}
+	return nil
+}
+
 var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a)internal/controller/controlpb/state.proto\x1a0internal/controller/losses/lossespb/losses.proto\"\xd2\x03\n" +
+	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a0internal/controller/losses/lossespb/losses.proto\"\xb9\x04\n" +
 	"\bEnvelope\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.twinkv.control.ReportR\x06report\x127\n" +
 	"\tdirective\x18\x02 \x01(\v2\x19.twinkv.control.DirectiveR\tdirective\x12A\n" +
@@ -2395,8 +2800,10 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
-	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\x12*\n" +
-	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\"\xa3\b\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\x120\n" +
+	"\x05query\x18\x14 \x01(\v2\x1a.twinkv.control.StateQueryR\x05query\x123\n" +
+	"\x06answer\x18\x15 \x01(\v2\x1b.twinkv.control.StateAnswerR\x06answer\x12*\n" +
+	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\"\xf7\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -2428,7 +2835,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x19followed_topology_version\x18\xaa\x01 \x01(\x04R\x17followedTopologyVersion\x125\n" +
 	"\x16stored_cluster_version\x18\xb4\x01 \x01(\rR\x14storedClusterVersion\x12,\n" +
 	"\x11membership_stored\x18\xbb\x01 \x01(\bR\x10membershipStored\x12;\n" +
-	"\areceipt\x18\xbe\x01 \x01(\v2 .twinkv.control.DirectiveReceiptR\areceipt\"I\n" +
+	"\areceipt\x18\xbe\x01 \x01(\v2 .twinkv.control.DirectiveReceiptR\areceipt\x12\"\n" +
+	"\fcopy_version\x18\xe7\x01 \x01(\x04R\vcopyVersion\x12.\n" +
+	"\x06losses\x18\xe8\x01 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"I\n" +
 	"\x10DirectiveReceipt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fsent_instant\x18\x02 \x01(\x03R\vsentInstant\"\xab\x01\n" +
@@ -2437,7 +2846,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\xac\v\n" +
+	"relocation\"\xfb\v\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -2476,7 +2885,13 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x11complete_snapshot\x18n \x01(\tR\x10completeSnapshot\x12+\n" +
 	"\x11incomplete_shards\x18o \x01(\fR\x10incompleteShards\x12!\n" +
 	"\fstored_floor\x18p \x01(\tR\vstoredFloor\x12:\n" +
-	"\x19snapshot_topology_version\x18w \x01(\x04R\x17snapshotTopologyVersion\"I\n" +
+	"\x19snapshot_topology_version\x18w \x01(\x04R\x17snapshotTopologyVersion\x12.\n" +
+	"\x04disk\x18\xf0\x01 \x01(\v2\x19.twinkv.control.DiskSpaceR\x04disk\x12\x1d\n" +
+	"\twithdrawn\x18\xf1\x01 \x01(\bR\twithdrawn\"O\n" +
+	"\tDiskSpace\x12!\n" +
+	"\fstored_bytes\x18\x01 \x01(\x03R\vstoredBytes\x12\x1f\n" +
+	"\vspare_bytes\x18\x02 \x01(\x03R\n" +
+	"spareBytes\"I\n" +
 	"\rLatencyBucket\x12\"\n" +
 	"\fmicroseconds\x18\x01 \x01(\x03R\fmicroseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\"c\n" +
@@ -2491,15 +2906,16 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x9d\n" +
-	"\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x8a\v\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
 	"\awitness\x18\x03 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x1c\n" +
 	"\tchallenge\x18\x04 \x01(\x04R\tchallenge\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x19\n" +
-	"\aremoved\x18\xe6\x01 \x01(\bR\aremoved\x12%\n" +
+	"\aremoved\x18\xe6\x01 \x01(\bR\aremoved\x121\n" +
+	"\x04copy\x18\xe7\x01 \x01(\v2\x1c.twinkv.control.ClusterStateR\x04copy\x12'\n" +
+	"\fmay_withdraw\x18\xf0\x01 \x01(\bH\x00R\vmayWithdraw\x88\x01\x01\x12%\n" +
 	"\x0erebuild_reason\x18\x06 \x01(\tR\rrebuildReason\x127\n" +
 	"\tadmission\x18\a \x01(\v2\x19.twinkv.control.AdmissionR\tadmission\x12:\n" +
 	"\btopology\x18\b \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12)\n" +
@@ -2525,7 +2941,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eproposed_floor\x18p \x01(\tR\rproposedFloor\x122\n" +
 	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12>\n" +
 	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\x12\"\n" +
-	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\"a\n" +
+	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstantB\x0f\n" +
+	"\r_may_withdraw\"a\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
@@ -2564,7 +2981,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
 	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12 \n" +
-	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xbd\b\n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xdd\b\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
@@ -2596,7 +3013,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSite\x12/\n" +
 	"\x13has_unchecked_voter\x18\xbe\x01 \x01(\bR\x11hasUncheckedVoter\x12/\n" +
 	"\x13mtu_suspected_sites\x18\xbf\x01 \x01(\rR\x11mtuSuspectedSites\x12/\n" +
-	"\x13mtu_confirmed_sites\x18\xc0\x01 \x01(\rR\x11mtuConfirmedSitesB\x0f\n" +
+	"\x13mtu_confirmed_sites\x18\xc0\x01 \x01(\rR\x11mtuConfirmedSites\x12\x1e\n" +
+	"\n" +
+	"has_quorum\x18\xe7\x01 \x01(\bR\thasQuorumB\x0f\n" +
 	"\r_grant_age_ns\"\xab\x04\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +
@@ -2629,7 +3048,35 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index*`\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"?\n" +
+	"\n" +
+	"StateQuery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
+	"\fwith_details\x18\x02 \x01(\bR\vwithDetails\"\xbe\x02\n" +
+	"\vStateAnswer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x1a\n" +
+	"\binformed\x18\x04 \x01(\bR\binformed\x12\x1f\n" +
+	"\vdisk_intact\x18\x05 \x01(\bR\n" +
+	"diskIntact\x12)\n" +
+	"\x10topology_version\x18\x06 \x01(\x04R\x0ftopologyVersion\x12'\n" +
+	"\x0frecipient_store\x18\a \x01(\rR\x0erecipientStore\x12\x1f\n" +
+	"\vhas_layouts\x18\b \x01(\bR\n" +
+	"hasLayouts\x126\n" +
+	"\adetails\x18\t \x01(\v2\x1c.twinkv.control.StateDetailsR\adetails\"\xba\x03\n" +
+	"\fStateDetails\x12@\n" +
+	"\n" +
+	"membership\x18\x01 \x01(\v2 .twinkv.control.MembershipRecordR\n" +
+	"membership\x12'\n" +
+	"\x0flayouts_version\x18\x02 \x01(\x04R\x0elayoutsVersion\x120\n" +
+	"\x04copy\x18\x03 \x01(\v2\x1c.twinkv.control.ClusterStateR\x04copy\x122\n" +
+	"\x05state\x18\x04 \x01(\v2\x1c.twinkv.control.ClusterStateR\x05state\x121\n" +
+	"\awitness\x18\x05 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x1a\n" +
+	"\badmitted\x18\x06 \x01(\bR\badmitted\x12>\n" +
+	"\x0epeer_witnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\rpeerWitnesses\x12J\n" +
+	"\x10promotion_record\x18\b \x01(\v2\x1f.twinkv.control.PromotionRecordR\x0fpromotionRecord*`\n" +
 	"\fBarrierPhase\x12\x1d\n" +
 	"\x19BARRIER_PHASE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12BARRIER_PHASE_HOLD\x10\x01\x12\x19\n" +
@@ -2648,7 +3095,7 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(BarrierPhase)(0),            // 0: twinkv.control.BarrierPhase
 	(*Envelope)(nil),             // 1: twinkv.control.Envelope
@@ -2656,94 +3103,112 @@ var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*DirectiveReceipt)(nil),     // 3: twinkv.control.DirectiveReceipt
 	(*ProcessConfiguration)(nil), // 4: twinkv.control.ProcessConfiguration
 	(*Load)(nil),                 // 5: twinkv.control.Load
-	(*LatencyBucket)(nil),        // 6: twinkv.control.LatencyBucket
-	(*ShardConditions)(nil),      // 7: twinkv.control.ShardConditions
-	(*ConditionGroup)(nil),       // 8: twinkv.control.ConditionGroup
-	(*PeerSummary)(nil),          // 9: twinkv.control.PeerSummary
-	(*Directive)(nil),            // 10: twinkv.control.Directive
-	(*ControllerEvidence)(nil),   // 11: twinkv.control.ControllerEvidence
-	(*Admission)(nil),            // 12: twinkv.control.Admission
-	(*TopologyUpdate)(nil),       // 13: twinkv.control.TopologyUpdate
-	(*Promotion)(nil),            // 14: twinkv.control.Promotion
-	(*AdminRequest)(nil),         // 15: twinkv.control.AdminRequest
-	(*AdminResponse)(nil),        // 16: twinkv.control.AdminResponse
-	(*PeerMessage)(nil),          // 17: twinkv.control.PeerMessage
-	(*AgentRecord)(nil),          // 18: twinkv.control.AgentRecord
-	(*MembershipRecord)(nil),     // 19: twinkv.control.MembershipRecord
-	(*LogEnd)(nil),               // 20: twinkv.control.LogEnd
-	(*DiskReport)(nil),           // 21: twinkv.control.DiskReport
-	(*v1.Alarm)(nil),             // 22: twinkv.v1.Alarm
-	(*v1.NodeSpec)(nil),          // 23: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),      // 24: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),       // 25: twinkv.v1.ShardCondition
-	(*Witness)(nil),              // 26: twinkv.control.Witness
-	(*v1.Settings)(nil),          // 27: twinkv.v1.Settings
-	(*NodeSet)(nil),              // 28: twinkv.control.NodeSet
-	(*v1.Status)(nil),            // 29: twinkv.v1.Status
-	(*DiskDirective)(nil),        // 30: twinkv.control.DiskDirective
-	(*Node)(nil),                 // 31: twinkv.control.Node
-	(*LayoutChanges)(nil),        // 32: twinkv.control.LayoutChanges
-	(*v1.StateIdRange)(nil),      // 33: twinkv.v1.StateIdRange
-	(*v1.AuditEvent)(nil),        // 34: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 35: google.protobuf.Any
-	(*Image)(nil),                // 36: twinkv.control.Image
-	(*lossespb.Ledger)(nil),      // 37: twinkv.losses.Ledger
+	(*DiskSpace)(nil),            // 6: twinkv.control.DiskSpace
+	(*LatencyBucket)(nil),        // 7: twinkv.control.LatencyBucket
+	(*ShardConditions)(nil),      // 8: twinkv.control.ShardConditions
+	(*ConditionGroup)(nil),       // 9: twinkv.control.ConditionGroup
+	(*PeerSummary)(nil),          // 10: twinkv.control.PeerSummary
+	(*Directive)(nil),            // 11: twinkv.control.Directive
+	(*ControllerEvidence)(nil),   // 12: twinkv.control.ControllerEvidence
+	(*Admission)(nil),            // 13: twinkv.control.Admission
+	(*TopologyUpdate)(nil),       // 14: twinkv.control.TopologyUpdate
+	(*Promotion)(nil),            // 15: twinkv.control.Promotion
+	(*AdminRequest)(nil),         // 16: twinkv.control.AdminRequest
+	(*AdminResponse)(nil),        // 17: twinkv.control.AdminResponse
+	(*PeerMessage)(nil),          // 18: twinkv.control.PeerMessage
+	(*AgentRecord)(nil),          // 19: twinkv.control.AgentRecord
+	(*MembershipRecord)(nil),     // 20: twinkv.control.MembershipRecord
+	(*LogEnd)(nil),               // 21: twinkv.control.LogEnd
+	(*StateQuery)(nil),           // 22: twinkv.control.StateQuery
+	(*StateAnswer)(nil),          // 23: twinkv.control.StateAnswer
+	(*StateDetails)(nil),         // 24: twinkv.control.StateDetails
+	(*DiskReport)(nil),           // 25: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),             // 26: twinkv.v1.Alarm
+	(*lossespb.Ledger)(nil),      // 27: twinkv.losses.Ledger
+	(*v1.NodeSpec)(nil),          // 28: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),      // 29: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),       // 30: twinkv.v1.ShardCondition
+	(*Witness)(nil),              // 31: twinkv.control.Witness
+	(*ClusterState)(nil),         // 32: twinkv.control.ClusterState
+	(*v1.Settings)(nil),          // 33: twinkv.v1.Settings
+	(*NodeSet)(nil),              // 34: twinkv.control.NodeSet
+	(*v1.Status)(nil),            // 35: twinkv.v1.Status
+	(*DiskDirective)(nil),        // 36: twinkv.control.DiskDirective
+	(*Node)(nil),                 // 37: twinkv.control.Node
+	(*LayoutChanges)(nil),        // 38: twinkv.control.LayoutChanges
+	(*v1.StateIdRange)(nil),      // 39: twinkv.v1.StateIdRange
+	(*v1.AuditEvent)(nil),        // 40: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 41: google.protobuf.Any
+	(*Image)(nil),                // 42: twinkv.control.Image
+	(*PromotionRecord)(nil),      // 43: twinkv.control.PromotionRecord
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	2,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
-	10, // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
-	15, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
-	16, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
-	17, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
-	14, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
-	11, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
-	5,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	21, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
-	22, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 10: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
-	3,  // 11: twinkv.control.Report.receipt:type_name -> twinkv.control.DirectiveReceipt
-	23, // 12: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	24, // 13: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	9,  // 14: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	9,  // 15: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
-	6,  // 16: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
-	7,  // 17: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
-	8,  // 18: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
-	25, // 19: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
-	26, // 20: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	12, // 21: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	13, // 22: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	27, // 23: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	28, // 24: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	29, // 25: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	30, // 26: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
-	0,  // 27: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
-	28, // 28: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
-	26, // 29: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	31, // 30: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	32, // 31: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	33, // 32: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
-	13, // 33: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	27, // 34: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	34, // 35: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	35, // 36: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	35, // 37: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	26, // 38: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	36, // 39: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	34, // 40: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	37, // 41: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
-	20, // 42: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	22, // 43: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 44: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	28, // 45: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	28, // 46: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
-	13, // 47: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	27, // 48: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	11, // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
+	16, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
+	17, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
+	18, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
+	15, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
+	12, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
+	22, // 7: twinkv.control.Envelope.query:type_name -> twinkv.control.StateQuery
+	23, // 8: twinkv.control.Envelope.answer:type_name -> twinkv.control.StateAnswer
+	5,  // 9: twinkv.control.Report.load:type_name -> twinkv.control.Load
+	25, // 10: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	26, // 11: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 12: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
+	3,  // 13: twinkv.control.Report.receipt:type_name -> twinkv.control.DirectiveReceipt
+	27, // 14: twinkv.control.Report.losses:type_name -> twinkv.losses.Ledger
+	28, // 15: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	29, // 16: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	10, // 17: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	10, // 18: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	7,  // 19: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
+	8,  // 20: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
+	6,  // 21: twinkv.control.Load.disk:type_name -> twinkv.control.DiskSpace
+	9,  // 22: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
+	30, // 23: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
+	31, // 24: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	32, // 25: twinkv.control.Directive.copy:type_name -> twinkv.control.ClusterState
+	13, // 26: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	14, // 27: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	33, // 28: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	34, // 29: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	35, // 30: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	36, // 31: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	0,  // 32: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
+	34, // 33: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
+	31, // 34: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	37, // 35: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	38, // 36: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	39, // 37: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	14, // 38: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	33, // 39: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	40, // 40: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	41, // 41: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	41, // 42: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	31, // 43: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	42, // 44: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	40, // 45: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	27, // 46: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
+	21, // 47: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	26, // 48: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 49: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	34, // 50: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	34, // 51: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	14, // 52: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	33, // 53: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	24, // 54: twinkv.control.StateAnswer.details:type_name -> twinkv.control.StateDetails
+	20, // 55: twinkv.control.StateDetails.membership:type_name -> twinkv.control.MembershipRecord
+	32, // 56: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
+	32, // 57: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
+	31, // 58: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
+	31, // 59: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
+	43, // 60: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -2752,16 +3217,18 @@ func file_internal_controller_controlpb_control_proto_init() {
 		return
 	}
 	file_internal_controller_controlpb_disk_proto_init()
+	file_internal_controller_controlpb_promotion_proto_init()
 	file_internal_controller_controlpb_state_proto_init()
-	file_internal_controller_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_controller_controlpb_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,6 +58,9 @@ type ClusterState struct {
 	Stores *storespb.Table `protobuf:"bytes,60,opt,name=stores,proto3" json:"stores,omitempty"`
 	// An earlier binary drops it. It is then derived from audit.
 	AuditFacts *AuditFacts `protobuf:"bytes,61,opt,name=audit_facts,json=auditFacts,proto3" json:"audit_facts,omitempty"`
+	// It rises with each change of the control copy, and is zero below cluster version 5. Its upper 32 bits count the
+	// recoveries of the controllers in this generation, as those of their Raft terms do.
+	CopyVersion uint64 `protobuf:"varint,62,opt,name=copy_version,json=copyVersion,proto3" json:"copy_version,omitempty"`
 	// See Envelope.promotion_unix_ns.
 	PromotionUnixNs int64              `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
 	StateIdGaps     []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
@@ -240,6 +243,13 @@ func (x *ClusterState) GetAuditFacts() *AuditFacts {
 		return x.AuditFacts
 	}
 	return nil
+}
+
+func (x *ClusterState) GetCopyVersion() uint64 {
+	if x != nil {
+		return x.CopyVersion
+	}
+	return 0
 }
 
 func (x *ClusterState) GetPromotionUnixNs() int64 {
@@ -795,6 +805,7 @@ type ModeState struct {
 	ProposedSyncId    uint64 `protobuf:"varint,30,opt,name=proposed_sync_id,json=proposedSyncId,proto3" json:"proposed_sync_id,omitempty"`
 	BarrierPending    bool   `protobuf:"varint,31,opt,name=barrier_pending,json=barrierPending,proto3" json:"barrier_pending,omitempty"`
 	CompleteBarrierId uint64 `protobuf:"varint,32,opt,name=complete_barrier_id,json=completeBarrierId,proto3" json:"complete_barrier_id,omitempty"`
+	RequiredAsyncId   uint64 `protobuf:"varint,62,opt,name=required_async_id,json=requiredAsyncId,proto3" json:"required_async_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -916,6 +927,13 @@ func (x *ModeState) GetBarrierPending() bool {
 func (x *ModeState) GetCompleteBarrierId() uint64 {
 	if x != nil {
 		return x.CompleteBarrierId
+	}
+	return 0
+}
+
+func (x *ModeState) GetRequiredAsyncId() uint64 {
+	if x != nil {
+		return x.RequiredAsyncId
 	}
 	return 0
 }
@@ -1448,7 +1466,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\x1a0internal/controller/stores/storespb/stores.proto\"\xf3\a\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\x1a0internal/controller/stores/storespb/stores.proto\"\x96\b\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1476,7 +1494,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12,\n" +
 	"\x06stores\x18< \x01(\v2\x14.twinkv.stores.TableR\x06stores\x12;\n" +
 	"\vaudit_facts\x18= \x01(\v2\x1a.twinkv.control.AuditFactsR\n" +
-	"auditFacts\x12+\n" +
+	"auditFacts\x12!\n" +
+	"\fcopy_version\x18> \x01(\x04R\vcopyVersion\x12+\n" +
 	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\x12<\n" +
 	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\x86\x01\n" +
 	"\n" +
@@ -1522,7 +1541,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\bdetached\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\bdetached\"A\n" +
 	"\rLayoutChanges\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x18\n" +
-	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xc1\x04\n" +
+	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xed\x04\n" +
 	"\tModeState\x12\x1b\n" +
 	"\tactive_id\x18\x01 \x01(\x04R\bactiveId\x12!\n" +
 	"\fconfirmed_id\x18\x02 \x01(\x04R\vconfirmedId\x12#\n" +
@@ -1536,7 +1555,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\tforced_id\x18\x16 \x01(\x04R\bforcedId\x12(\n" +
 	"\x10proposed_sync_id\x18\x1e \x01(\x04R\x0eproposedSyncId\x12'\n" +
 	"\x0fbarrier_pending\x18\x1f \x01(\bR\x0ebarrierPending\x12.\n" +
-	"\x13complete_barrier_id\x18  \x01(\x04R\x11completeBarrierId\"l\n" +
+	"\x13complete_barrier_id\x18  \x01(\x04R\x11completeBarrierId\x12*\n" +
+	"\x11required_async_id\x18> \x01(\x04R\x0frequiredAsyncId\"l\n" +
 	"\n" +
 	"AsyncGuard\x12\x16\n" +
 	"\x06manual\x18\x01 \x01(\bR\x06manual\x12'\n" +
