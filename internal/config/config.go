@@ -7,6 +7,7 @@ package config
 import (
 	"net"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/tomltable"
@@ -22,6 +23,7 @@ const (
 	DefaultCacheSize        = 1 << 30
 	DefaultApplyWorkerCount = 4
 	DefaultMaxArchiveSize   = 64 << 30
+	DefaultShutdownDelay    = 3 * time.Second
 )
 
 // Limits of a cluster file.
@@ -62,6 +64,8 @@ type Node struct {
 	ApplyWorkerCount int
 	// MaxArchiveSize bounds the log entries that a storage node keeps on disk for lagging replicas.
 	MaxArchiveSize int64
+	// ShutdownDelay is the minimum time between the end of a storage node's readiness and its planned exit.
+	ShutdownDelay time.Duration
 }
 
 // ListHosts returns the distinct hosts that the process listens on, which its certificate must cover.

@@ -54,6 +54,7 @@ func TestParseSample(t *testing.T) {
 			Addresses: topology.Addresses{Peer: "10.0.1.1:7403", Stream: "10.0.1.1:7402", GRPC: "10.0.1.1:7400", HTTP: "10.0.1.1:7401"},
 		},
 		DataDirectory: "/srv/twinkv/east-1", CacheSize: 8 << 30, ApplyWorkerCount: DefaultApplyWorkerCount, MaxArchiveSize: DefaultMaxArchiveSize,
+		ShutdownDelay: DefaultShutdownDelay,
 	}, cluster.Nodes[0])
 	require.Equal(t, int64(512<<20), cluster.FindNode("west-2").CacheSize)
 	require.Equal(t, "west-2", cluster.FindNode("west-2").Rack)

@@ -54,6 +54,7 @@ type nodeFile struct {
 	CrossSiteStream  string `toml:"cross_site_stream_address,omitempty"`
 	CacheSize        string `toml:"cache_size,omitempty"`
 	MaxArchiveSize   string `toml:"max_archive_size,omitempty"`
+	ShutdownDelay    string `toml:"shutdown_delay,omitempty"`
 	ApplyWorkerCount int    `toml:"apply_worker_count,omitempty"`
 }
 
@@ -92,6 +93,9 @@ func (c *Cluster) Encode(directory string) ([]byte, error) {
 		entry.CacheSize, entry.ApplyWorkerCount = formatSize(node.CacheSize), node.ApplyWorkerCount
 		if node.MaxArchiveSize != 0 {
 			entry.MaxArchiveSize = formatSize(node.MaxArchiveSize)
+		}
+		if node.ShutdownDelay != 0 && node.ShutdownDelay != DefaultShutdownDelay { // Earlier releases refuse the key.
+			entry.ShutdownDelay = node.ShutdownDelay.String()
 		}
 		file.Nodes = append(file.Nodes, entry)
 	}

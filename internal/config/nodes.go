@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/tomltable"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -47,6 +48,7 @@ func readNodes(root *tomltable.Table, cluster *Cluster) {
 		CacheSize:        DefaultCacheSize,
 		ApplyWorkerCount: DefaultApplyWorkerCount,
 		MaxArchiveSize:   DefaultMaxArchiveSize,
+		ShutdownDelay:    DefaultShutdownDelay,
 	}
 	readResources(storage, &reader.defaults)
 	storage.ReportUnknownKeys()
@@ -74,6 +76,10 @@ func readNodes(root *tomltable.Table, cluster *Cluster) {
 func readResources(t *tomltable.Table, node *Node) {
 	node.CacheSize = t.ReadSize("cache_size", node.CacheSize, 1<<20, 1<<42)
 	node.MaxArchiveSize = t.ReadSize("max_archive_size", node.MaxArchiveSize, 1<<20, 1<<50)
+	node.ShutdownDelay = t.ReadDuration("shutdown_delay", node.ShutdownDelay)
+	if node.ShutdownDelay <= 0 || node.ShutdownDelay > timing.MaxStopDuration {
+		t.ReportError("shutdown_delay", "is %s, expected a positive duration of at most %s", node.ShutdownDelay, timing.MaxStopDuration)
+	}
 	node.ApplyWorkerCount = t.ReadInteger("apply_worker_count", node.ApplyWorkerCount, 1, MaxApplyWorkerCount)
 }
 
@@ -97,7 +103,7 @@ func (r *nodeReader) readNode(t *tomltable.Table, role topology.Role) Node {
 	}
 	if role == topology.RoleStorage {
 		node.CacheSize, node.ApplyWorkerCount = r.defaults.CacheSize, r.defaults.ApplyWorkerCount
-		node.MaxArchiveSize = r.defaults.MaxArchiveSize
+		node.MaxArchiveSize, node.ShutdownDelay = r.defaults.MaxArchiveSize, r.defaults.ShutdownDelay
 		readResources(t, &node)
 	}
 	t.ReportUnknownKeys()

@@ -18,16 +18,15 @@ import (
 )
 
 const (
-	// handoverTimeout bounds the wait for peers to take over a stopping node's roles.
-	handoverTimeout      = 3 * time.Second
-	handoverPollInterval = 20 * time.Millisecond
+	// exitDelay lets the last heartbeats and responses of a planned stop leave.
+	exitDelay = 20 * time.Millisecond
 	// The log between checkpoints is a fraction of the cache size, within these bounds.
 	minCheckpointSize = 16 << 20
 	maxCheckpointSize = 256 << 20
 )
 
 // RunNode runs a storage node until ctx ends or the node fails. When ctx ends, the node first hands its
-// leaderships to its peers.
+// leaderships and votes to its peers.
 func RunNode(ctx context.Context, process *Process) error {
 	startCollectorTuning(process.Self.CacheSize)
 	raiseProcessorCount()
@@ -85,7 +84,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { handOver(context.WithoutCancel(ctx), machineLoop, machine) })()
+	defer context.AfterFunc(ctx, func() { p.stopGracefully(context.WithoutCancel(ctx), machineLoop, machine) })()
 	go func() {
 		p.resumeShards(machineLoop, machine, quarantineNames)
 		p.reportPurge(machineLoop, machine) // This ends the node's grant, so no import may be running.
@@ -96,21 +95,12 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	return err
 }
 
-// handOver moves the node's roles to its peers, and then stops it.
-func handOver(ctx context.Context, machineLoop *loop.Loop, machine *node.Node) {
+// stopGracefully moves the node's roles to its peers, and then stops machineLoop.
+func (p *Process) stopGracefully(ctx context.Context, machineLoop *loop.Loop, machine *node.Node) {
 	defer machineLoop.Stop(context.Canceled)
-	waitWhile(ctx, machineLoop, timing.SafeStopTimeout, machine.IsNeededForMajority)
-	machineLoop.Post(machine.BeginShutdown)
-	waitWhile(ctx, machineLoop, handoverTimeout, machine.HasVotingDuties)
-	machineLoop.Post(machine.Retire)
-	time.Sleep(handoverPollInterval) // The last heartbeats and responses are on their way out.
-}
-
-// waitWhile evaluates condition on the loop until it is false, timeout has passed or the node has stopped.
-func waitWhile(ctx context.Context, machineLoop *loop.Loop, timeout time.Duration, condition func() bool) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.MaxStopDuration+timing.FailoverInterval)
 	defer cancel()
-	for holds := true; holds; time.Sleep(handoverPollInterval) {
-		holds, _ = loop.Await(ctx, machineLoop, func(done func(bool)) { done(condition()) }) // An error yields false.
+	if err := (nodeThread{machineLoop}).Await(ctx, func(done func()) { machine.RequestStop(p.Self.ShutdownDelay, done) }); err == nil {
+		time.Sleep(exitDelay)
 	}
 }

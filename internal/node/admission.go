@@ -22,8 +22,6 @@ type admissionState struct {
 	isAdmitted  bool
 	// isServing is set while the node takes part in Raft.
 	isServing bool
-	// isStopping is set while the node hands its roles over before a planned stop.
-	isStopping bool
 	// isRetired keeps this process from ever serving again.
 	isRetired bool
 	// removedIn is the generation whose controllers have removed the node, or zero. A promotion can adopt the node
@@ -110,20 +108,6 @@ func (n *Node) handleRemoval() {
 	n.removedIn = cmp.Or(n.identity.Generation, n.savedIdentity.Generation) // The first admission may not be durable yet.
 	n.updateServing()
 }
-
-// IsNeededForMajority reports whether a planned stop should wait, for a third voter or for a peer that is restarting.
-func (n *Node) IsNeededForMajority() bool { return n.partition.IsNeededForMajority() }
-
-// BeginShutdown hands the node's leaderships and secondary votes to its peers. See HasVotingDuties.
-func (n *Node) BeginShutdown() {
-	n.isStopping = true
-	n.partition.BeginShutdown()
-	n.sendHeartbeats()
-}
-
-// HasVotingDuties reports whether stopping now would stall a shard: the node leads it, or is its only
-// voter in the secondary site.
-func (n *Node) HasVotingDuties() bool { return n.partition.HasVotingDuties() }
 
 // Retire stops serving for good and tells the peers, so that they need not wait for a timeout.
 func (n *Node) Retire() {

@@ -5,6 +5,7 @@
 //
 //	identity.go           the durable identity and the state ID
 //	admission.go          admission by the controller, serving, and the fence
+//	stop.go               a planned stop, by package shutdown
 //	disk_verification.go  whether the disk has lost synced writes, with attachment.go
 //	heartbeat.go          failure detection by package liveness, with peer_table.go
 //	log.go                the one log writer, with checkpoint.go

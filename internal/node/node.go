@@ -74,6 +74,7 @@ type Node struct {
 	engineState
 	identityState
 	admissionState
+	stopState
 	heartbeatState
 	verification diskVerification
 
@@ -196,6 +197,7 @@ func (n *Node) runTick() {
 	isFailingOver := n.peers.detector.HasRecentFailure(n.now, n.settings.MaxWriteStall)
 	n.partition.ObserveSuspicion(n.peers.detector.HasSuspectedDataPath(n.now))
 	n.partition.RunTick(isFailingOver, n.peers.detector.IsStarved())
+	n.advanceStop()
 	n.maintainLog()
 	n.recovery.SaveLayouts(n.now)
 	n.recovery.ExchangeRecord(n.now, n.identity.Generation, n.agent)

@@ -36,9 +36,9 @@ func (n *Node) CollectReport() agent.ShardReport {
 func (n *Node) HasAvailableShard() bool { return n.partition.HasAvailableShard() }
 
 // CanServeRequests reports whether the node accepts requests and knows of a serving shard. Only HasAvailableShard shows
-// that it also reaches one. Shards serve without the controllers.
+// that it also reaches one. Shards serve without the controllers. It is false during a planned stop.
 func (n *Node) CanServeRequests() bool {
-	return n.isServing && (n.agent.IsClusterServing() || n.partition.HasAvailableShard())
+	return n.isServing && n.stop == nil && (n.agent.IsClusterServing() || n.partition.HasAvailableShard())
 }
 
 func (n *Node) describeIdentity() agent.Identity {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,6 +43,9 @@ type frontend struct {
 	credentials *security.Credentials
 	logger      *slog.Logger
 	refusals    *refusalLog
+
+	// isAdmitted is set once clients has returned a client.
+	isAdmitted atomic.Bool
 
 	pauses            inputage.PauseDetector
 	stopPauseDetector context.CancelFunc

@@ -31,6 +31,8 @@ func (f *frontend) wrapKVHandler(handler grpc.MethodHandler, hasLists bool) grpc
 		if refusal, isRefused := ctx.Value(refusalKey{}).(*client.Error); isRefused {
 			return nil, convertCallError(ctx, refusal)
 		}
+		ctx, cancel := f.awaitAdmission(ctx)
+		defer cancel()
 		if !hasLists {
 			return handler(service, ctx, decode, interceptor)
 		}

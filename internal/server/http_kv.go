@@ -56,10 +56,6 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		if err != nil {
 			return fmt.Errorf("header %s=%.64q, expected true or false", headerRequireBothSites, bothSitesText)
 		}
-		embedded, err := f.clients.getClient(requireBothSites)
-		if err != nil {
-			return err
-		}
 		// The request's own context would end when a client half-closes its connection.
 		ctx := context.WithoutCancel(request.Context())
 		address := ctx.Value(http.LocalAddrContextKey).(net.Addr)
@@ -75,6 +71,12 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 			}
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
+		}
+		ctx, cancel = f.awaitAdmission(ctx)
+		defer cancel()
+		embedded, err := f.clients.getClient(requireBothSites)
+		if err != nil {
+			return err
 		}
 		ctx, cancel = limitAsOfRead(ctx, embedded, request.Header.Get(headerAsOf))
 		defer cancel()

@@ -173,6 +173,15 @@ func TestProbesFollowAdmission(t *testing.T) {
 	require.Contains(t, metrics, `twinkv_responses_total{code="ok"} 1`)
 }
 
+func TestRequestWaitsForAdmission(t *testing.T) {
+	t.Parallel()
+	node := servertest.Start(t).Nodes[0]
+	admitted := node.Topology.Swap(nil)
+	defer time.AfterFunc(200*time.Millisecond, func() { node.Topology.Store(admitted) }).Stop()
+	status, body := readResponse(t, sendRaw(t, node, "GET /v1/kv/a", ""))
+	require.Equal(t, http.StatusNotFound, status, body)
+}
+
 func TestUnusedHTTPConnectionStaysOpenForTheRequestTimeout(t *testing.T) {
 	t.Parallel()
 	node := servertest.Start(t).Nodes[0]

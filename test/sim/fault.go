@@ -11,23 +11,26 @@ import (
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
-// StopGracefully does what the daemon of a storage node does on SIGTERM. It advances time.
-func (p *Process) StopGracefully() {
+// RequestStop does what the daemon of a running storage node does on SIGTERM, with shutdownDelay as its shutdown_delay.
+// It calls onExit afterwards, unless another fault ends the process.
+func (p *Process) RequestStop(shutdownDelay time.Duration, onExit func()) {
 	c, machine := p.Cluster, p.GetNode()
-	if machine == nil {
-		return
-	}
 	c.RecordFault("graceful stop", p)
-	c.RunUntil(timing.SafeStopTimeout, func() bool { return p.GetNode() != machine || !machine.IsNeededForMajority() })
-	if p.GetNode() != machine {
-		return
+	exit := func() {
+		if p.GetNode() == machine {
+			p.endRun()
+			onExit()
+		}
 	}
-	p.Call(machine.BeginShutdown)
-	c.RunUntil(3*time.Second, func() bool { return p.GetNode() != machine || !machine.HasVotingDuties() })
-	if p.GetNode() == machine {
-		p.Call(machine.Retire)
-		c.RunFor(20 * time.Millisecond)
-		p.endRun()
+	c.Schedule(timing.MaxStopDuration+timing.FailoverInterval, exit)
+	p.Call(func() { machine.RequestStop(shutdownDelay, func() { c.Schedule(20*time.Millisecond, exit) }) })
+}
+
+// StopGracefully is RequestStop without a shutdown delay. It advances time until the node has exited.
+func (p *Process) StopGracefully() {
+	if machine := p.GetNode(); machine != nil {
+		p.RequestStop(0, func() {})
+		p.Cluster.WaitUntil("the exit of "+p.String(), 2*timing.MaxStopDuration, func() bool { return p.GetNode() != machine })
 	}
 }
 

@@ -108,8 +108,8 @@ func (p *Partition) SetServing(isServing bool) {
 	invariants.Assert(isServing || p.leaderCount == 0, "a partition that stopped serving still leads a shard")
 }
 
-// BeginShutdown hands the leaderships and secondary votes to the peers. See HasVotingDuties.
-func (p *Partition) BeginShutdown() {
+// BeginHandover hands the leaderships and votes to the peers. See CountVotingDuties.
+func (p *Partition) BeginHandover() {
 	p.isStopping = true
 	p.invalidatePlans()
 }

@@ -171,7 +171,7 @@ func (p *Partition) isAlmostSuspected(id base.NodeID) bool {
 func (p *Partition) getHealth(store base.StoreID) membership.Health {
 	if store == p.identity.Store {
 		if p.isStopping {
-			return membership.Reachable | membership.Steady | membership.Degraded
+			return membership.Reachable | membership.Steady | membership.Degraded | membership.Stopping
 		}
 		if p.isSlow && len(p.repair.GetDamagedShards()) == 0 { // Slow would keep a damaged replica from some successors.
 			return membership.Reachable | membership.Steady | membership.Degraded | membership.Slow

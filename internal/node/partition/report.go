@@ -61,14 +61,17 @@ func (p *Partition) HasAvailableShard() bool {
 	return false
 }
 
-// HasVotingDuties reports whether stopping now would stall a shard: the node leads it, or is its only
-// voter in the secondary site.
-func (p *Partition) HasVotingDuties() bool {
+// CountVotingDuties counts the leaderships, and the votes that another node can take: the learner in the secondary
+// site, and a third voter in the primary site.
+func (p *Partition) CountVotingDuties() (count int) {
+	if !p.isServing || p.topology == nil {
+		return 0
+	}
+	isSecondary := p.topology.PrimarySite != p.options.Self.Site
 	for r := range p.iterateReplicas {
-		isSecondary := p.topology != nil && p.topology.PrimarySite != p.options.Self.Site
-		if p.isServing && (r.leadership != nil || isSecondary && r.detached == nil && r.group.CanCampaign()) {
-			return true
+		if r.detached == nil && r.group.CanCampaign() && (isSecondary || len(r.listHosts()) > 0) {
+			count++
 		}
 	}
-	return false
+	return count + p.leaderCount
 }

@@ -130,7 +130,7 @@ func (r *replica) chooseHost() base.StoreID {
 		store := p.topology.FindNode(id).GetStore()
 		health := p.getHealth(store)
 		switch {
-		case !health.Has(membership.Reachable):
+		case !health.Has(membership.Reachable), health.Has(membership.Stopping):
 		case r.group.GetConfig().FindNode(id) != nil, p.findPeer(id).Storage.SpaceLevel >= space.LevelLow:
 		case health.Has(membership.Degraded | membership.Steady):
 			degradedHost = cmp.Or(degradedHost, store)

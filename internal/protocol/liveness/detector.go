@@ -198,7 +198,9 @@ func (d *Detector) markReachable(now env.Instant, p *Peer) {
 	if p.isSlow || p.dataPathFault.IsLive(now, timing.SlownessWindow) || p.declaresSlowness || p.isStopping {
 		p.degradedAt = now
 		p.health |= membership.Degraded
-		if !p.isStopping {
+		if p.isStopping {
+			p.health |= membership.Stopping
+		} else {
 			p.health |= membership.Slow
 		}
 	}

@@ -32,6 +32,8 @@ const (
 	Absent
 	// Slow stores are Degraded only by their latency. They can receive a replica, and lead if they have no successor.
 	Slow
+	// Stopping stores are Degraded by a planned stop, which waits until other stores have their votes.
+	Stopping
 )
 
 // Has reports whether all of flags are set.

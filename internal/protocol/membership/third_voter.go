@@ -8,7 +8,8 @@ import (
 )
 
 // A shard that has only two working voters gets a temporary third one: a log-only member on another node of the
-// primary site. It takes the vote of the member that is missing, which stays as a learner.
+// primary site. It takes the vote of the member that is missing, which stays as a learner. A planned stop gets one
+// before it begins.
 //
 //   - The vote of a primary member moves within its site, like any other; see chooseVoters.
 //   - The secondary site's vote moves to the primary site, and back; see planVoteMove.
@@ -34,6 +35,11 @@ func HasThirdVoter(view *View) bool {
 	return view.areAllVotesInPrimary() || view.countMembers(func(m *Member) bool { return m.Voter && m.LacksData }) > 0
 }
 
+// hasStoppingVoter reports whether a planned stop in the primary site waits for a third voter.
+func (v *View) hasStoppingVoter() bool {
+	return v.countMembers(func(m *Member) bool { return m.Voter && m.Site == v.getPrimarySite() && m.Health.Has(Stopping) }) > 0
+}
+
 func (v *View) countMembers(isCounted func(*Member) bool) (count int) {
 	for i := range v.Members {
 		if isCounted(&v.Members[i]) {
@@ -51,7 +57,7 @@ func (v *View) areAllVotesInPrimary() bool {
 
 // isAvailable reports whether member is in the primary site, answers, and is not about to leave.
 func (v *View) isAvailable(member *Member) bool {
-	return member.Site == v.getPrimarySite() && member.Health.Has(Reachable) && !v.isLeaving(member)
+	return member.Site == v.getPrimarySite() && member.Health.Has(Reachable) && !member.Health.Has(Stopping) && !v.isLeaving(member)
 }
 
 // isLeaving reports whether the member's node is being drained, and the layout no longer names it.
@@ -68,7 +74,7 @@ func (v *View) isAvailableThirdVoter(member *Member) bool {
 func (v *View) needsThirdVoter() bool {
 	isLeavingVoter := func(m *Member) bool { return m.Voter && v.isLeaving(m) }
 	isDrained := HasThirdVoter(v) && v.countMembers(isLeavingVoter) > 0
-	if !v.HasBareMajority && !isDrained || v.Targets[topology.SlotLeader].Store == 0 {
+	if !v.HasBareMajority && !isDrained && !v.hasStoppingVoter() || v.Targets[topology.SlotLeader].Store == 0 {
 		return false
 	}
 	requiredCount := voterCount - 1

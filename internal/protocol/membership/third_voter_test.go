@@ -10,6 +10,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
+const stopping = Reachable | Steady | Degraded | Stopping
+
 func (s *testShard) cutLink() { s.health[10], s.health[11], s.isTwoSite = Absent, Absent, false }
 
 func TestPlanThirdVoter(t *testing.T) {
@@ -28,6 +30,14 @@ func TestPlanThirdVoter(t *testing.T) {
 			stopPartner, {func(s *testShard) { s.cutLink(); delete(s.health, 2) }, []string{"1* 2 (10) (11) 3~"}},
 		},
 		"link returns to the other voter first": {cutLink, {func(s *testShard) { s.isolated = 1 }, nil}},
+		"planned stop of the leader": {
+			{func(s *testShard) { s.health[1] = stopping }, []string{"1 2* 10 (11)", "1 2* 10 (11) (3)~", "(1) 2* 10 (11) 3~"}},
+			{func(s *testShard) { s.health[1] = Absent; s.cutLink() }, nil},
+			{func(s *testShard) { clear(s.health) }, []string{"1 2* 10 (11) (3)~", "1 2* 10 (11)"}},
+		},
+		"planned stop of the third voter": {stopPartner, {func(s *testShard) { s.health[3] = stopping }, []string{
+			"1* (2) 10 (11) 3~ (4)~", "1* (2) 10 (11) (3)~ 4~", "1* (2) 10 (11) 4~",
+		}}},
 		"third voter dies": {cutLink, {func(s *testShard) { s.health[3] = Absent }, []string{
 			"1* 2 (10) (11) 3~ (4)~", "1* 2 (10) (11) (3)~ 4~", "1* 2 (10) (11) 4~",
 		}}},

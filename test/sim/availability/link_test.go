@@ -103,9 +103,9 @@ func TestLearnerSwapsOfAllShardsFitASlowLink(t *testing.T) {
 			return true
 		}
 		stopping := c.GetSiteNodes(1)[0]
-		require.True(t, stopping.GetNode().HasVotingDuties())
-		stopping.Call(stopping.GetNode().BeginShutdown)
-		c.PollUntil("the handover", time.Minute, func() bool { return !stopping.GetNode().HasVotingDuties() })
+		require.Positive(t, stopping.GetNode().CountVotingDuties())
+		stopping.Call(stopping.GetNode().BeginHandover)
+		c.PollUntil("the handover", time.Minute, func() bool { return stopping.GetNode().CountVotingDuties() == 0 })
 		require.Equal(t, base.InitialStateID, c.GetStateID())
 		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(sizesByInterval))), linkBytesPerSecond/10)
 	})

@@ -315,7 +315,7 @@ func TestHandoverDoesNotDelayThirdVoter(t *testing.T) {
 		cutAt = c.GetTime()
 		defer c.Network.CutLink()()
 		c.RunFor(timing.BareMajorityTimeout)
-		leader.Call(leader.GetNode().BeginShutdown) // The node is degraded, and keeps running.
+		leader.Call(leader.GetNode().BeginHandover) // The node is degraded, and keeps running.
 		defer leader.Start()
 		defer leader.Kill()
 		simtest.WaitForThirdVoter(c)
@@ -326,14 +326,21 @@ func TestHandoverDoesNotDelayThirdVoter(t *testing.T) {
 }
 
 func TestDegradedNodeHostsThirdVoterIfNoOtherCan(t *testing.T) {
-	simtest.RunThirdVoterTest(t, sim.Options{NodeCount: 3}, func(c *sim.Cluster, layout simtest.ShardLayout) {
-		nodes := c.GetSiteNodes(simtest.East)
-		host := nodes[slices.IndexFunc(nodes, func(p *sim.Process) bool { return !slices.Contains(layout[:], p) })]
-		host.Call(host.GetNode().BeginShutdown)
-		defer host.Start()
-		defer host.Kill()
-		defer c.Network.CutLink()()
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 6}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		host := simtest.FindSpareNode(c, layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter])
+		endDelay := delayFrames(c, host, 1, 40*time.Millisecond)
+		c.RunFor(timing.StableAfter)
+		heal := c.Network.CutLink()
 		require.Same(t, host, simtest.WaitForThirdVoter(c))
+		for shard := range base.ShardID(c.Options.ShardCount) {
+			require.NotSame(t, host, c.FindLeader(shard), "a degraded node must have handed over shard=%d", shard)
+		}
+		heal()
+		endDelay()
+		c.Converge()
 	})
 }
 

@@ -96,7 +96,7 @@ func TestReplayCarriesCommitTimeState(t *testing.T) {
 // S dies while leadership moves from A to B, so B can commit nothing before it swaps L in.
 func TestSwapDoesNotWaitForDeadVoter(t *testing.T) {
 	simtest.RunSchedule(t, func(c *sim.Cluster, a, b, s, l *sim.Process) {
-		a.Call(a.GetNode().BeginShutdown)
+		a.Call(a.GetNode().BeginHandover)
 		c.WaitUntil("B to campaign", 5*time.Second, func() bool { return b.GetGroup(0).GetRole() == raft.RoleCandidate })
 		s.CutPower()
 		write := c.NewPut(0, 0)
