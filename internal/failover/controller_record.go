@@ -8,18 +8,17 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
-// The promoted disks can all be replaced before the fenced site is exported. So from cluster version 4 on, the controllers
+// The promoted disks can all be replaced before the fenced site is exported. So the controllers
 // store the plan beside the record. A Coordinator uses their copies only if no promoted disk answers.
 
 var errPlanNotStored = fmt.Errorf("%w, and the controllers store no plan", failoverpb.ErrNoPromotion)
 
 func (v *ClusterView) needsControllerRecord() bool {
-	return v.Generation > 1 && v.ClusterVersion >= version.V4 && len(v.ListPromoted()) == 0
+	return v.Generation > 1 && len(v.ListPromoted()) == 0
 }
 
 // forwardRecord returns those of nodes that have a response of the controller leader, and fails if none has.

@@ -164,7 +164,7 @@ func ListFirstVersions(plan *failoverpb.Plan) ([]base.Version, error) {
 // ErrNeverPromoted is the ErrNoPromotion of a cluster in its first generation.
 var ErrNeverPromoted = fmt.Errorf("generation=1: %w", failoverpb.ErrNoPromotion)
 
-// ReadPlanOrMembership is ReadPlan. But before cluster version 4 only the promoted disks store the plan. Without any copy,
+// ReadPlanOrMembership is ReadPlan. But the controllers have no plan of a promotion below cluster version 4. Without any copy,
 // it returns a plan that has only the membership and the generation, which suffice to apply an export.
 func (c *Coordinator) ReadPlanOrMembership() (*failoverpb.Plan, error) {
 	view, err := c.ProbeCluster()

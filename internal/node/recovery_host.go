@@ -103,12 +103,6 @@ func (h *recoveryHost) Fence(done func()) {
 	n.fence(func() { h.partition.SaveCommitIndexes(done) })
 }
 
-func (h *recoveryHost) HasControllerContact() bool { return h.node.agent.HasControllerContact() }
-
-func (h *recoveryHost) GetNewestSnapshot() base.Snapshot {
-	return h.partition.GetSnapshotCatalog().GetNewest()
-}
-
 func (h *recoveryHost) FindHighestEpoch() base.Epoch { return h.partition.FindHighestEpoch() }
 
 func (h *recoveryHost) ListRemovedShards() []base.ShardID { return h.partition.ListRemovedShards() }

@@ -27,19 +27,14 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 	log := &logs[0]
 	if chunk.First {
 		term, err := lineage.ComputeImportTerm(log, base.Generation(state.Generation), chunk.MinRecoveryNumber)
-		if err != nil {
-			done(err)
-			return
-		}
-		minEpoch, err := p.resolveForcedEpoch(state, min(base.Epoch(chunk.MinEpoch), base.MaxEpoch-1))
-		if err != nil {
+		if err := errors.Join(err, checkForcedEpoch(chunk.MinEpoch)); err != nil {
 			done(err)
 			return
 		}
 		meta := log.ComputeLatest()
 		p.installers[log.Shard] = p.host.BeginImport(lineage.ImportedShard{
 			Shard: log.Shard, Log: log, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*lineage.SerialGap,
-			MinEpoch: minEpoch, Learner: base.ReplicaID(chunk.Learner), SecondVoter: base.ReplicaID(chunk.SecondVoter),
+			MinEpoch: base.Epoch(chunk.MinEpoch), Learner: base.ReplicaID(chunk.Learner), SecondVoter: base.ReplicaID(chunk.SecondVoter),
 		})
 	}
 	installer := p.installers[log.Shard]

@@ -44,9 +44,6 @@ type Host interface {
 	// DescribeUnerasedReplicas returns nil if this process has created the disk.
 	DescribeUnerasedReplicas() *failoverpb.UnerasedReplicas
 	FindHighestEpoch() base.Epoch
-	GetNewestSnapshot() base.Snapshot
-	// HasControllerContact reports whether a controller leader answers the node's reports.
-	HasControllerContact() bool
 	// ReadLogStarts describes each log-only replica.
 	ReadLogStarts(done func([]*failoverpb.LogStart))
 	// SurveyEpochs and ReadChanges describe the replicas as if their whole logs were applied.

@@ -28,9 +28,6 @@ func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeS
 	if len(next.Data) == 0 {
 		return command.ValidateQuery(new(failoverpb.MakeKeyQuery(next)))
 	}
-	if clusterVersion := version.DecodeStored(state.Membership.GetTopology().GetClusterVersion()); clusterVersion < version.V5 {
-		return version.MakeFeatureError("this command", clusterVersion, version.V5)
-	}
 	var decoded command.Command
 	if command.GetJobOperation(next.Data) == 0 || command.HasStamp(next.Data) {
 		return validateReapplication(next.Data, state.Generation)

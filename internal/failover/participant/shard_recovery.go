@@ -9,21 +9,16 @@ import (
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
-// resolveForcedEpoch returns requested unless it is zero, as in a command of cluster version 3. The node then replaces
-// readForcedEpoch, for which it needs the active state ID.
-func (p *Participant) resolveForcedEpoch(state *failoverpb.NodeState, requested base.Epoch) (base.Epoch, error) {
-	if requested != 0 {
-		return requested, nil
+// checkForcedEpoch refuses the step of a command that sends no epoch for the forced entries.
+func checkForcedEpoch(minEpoch uint64) error {
+	if minEpoch == 0 || base.Epoch(minEpoch) >= base.MaxEpoch {
+		return fmt.Errorf("minimum epoch=%d, expected 1 to %d; use the twinkv binary of the nodes", minEpoch, base.MaxEpoch-1)
 	}
-	if !p.host.HasControllerContact() {
-		return 0, errors.New("the command is of an earlier release, and the node reaches no controller leader; run it again with the node's binary")
-	}
-	// The node's own epoch would skip again for each shard of an import.
-	return max(p.host.GetNewestSnapshot().Epoch, base.StateID(max(state.ActiveStateId, state.ControllerStateId)).GetFirstEpoch()).SkipUnknownRounds(), nil
+	return nil
 }
 
 func (p *Participant) forceShards(state *failoverpb.NodeState, message *failoverpb.Choices, done func(error)) {
-	if err := failoverpb.CheckServing(state); err != nil {
+	if err := errors.Join(failoverpb.CheckServing(state), checkForcedEpoch(message.GetMinEpoch())); err != nil {
 		done(err)
 		return
 	}
@@ -31,17 +26,6 @@ func (p *Participant) forceShards(state *failoverpb.NodeState, message *failover
 	if err != nil {
 		done(err)
 		return
-	}
-	minEpoch := base.Epoch(message.GetMinEpoch())
-	for _, choice := range choices {
-		if choice == nil || choice.Log.ID.GetStore() != base.StoreID(state.Store) {
-			continue
-		}
-		if minEpoch, err = p.resolveForcedEpoch(state, minEpoch); err != nil {
-			done(err)
-			return
-		}
-		choice.MinEpoch = minEpoch
 	}
 	p.host.ForceShards(choices, done)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
@@ -59,11 +58,7 @@ func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.S
 	}
 	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
 	if !options.DryRun && len(report.Shards) > 0 {
-		reason := c.Operator + " confirmed that they are dead"
-		if view.ClusterVersion < version.V4 { // An earlier controller audits only the retirement.
-			reason += ". " + report.Summary
-		}
-		if err := retireDeadNodes(c, options, deadNodes, reason); err != nil {
+		if err := retireDeadNodes(c, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
 			return nil, err
 		}
 		if err = forceChoices(c, view, choices, options, describeReason(c, report)); err != nil {
@@ -105,9 +100,6 @@ func surveyShards(
 			options.ClusterName, view.Name)
 	}
 	if err := view.CheckGenerationCurrent(); err != nil {
-		return nil, nil, nil, err
-	}
-	if err := c.DetectUnrecordedRejoin(view); err != nil {
 		return nil, nil, nil, err
 	}
 	survivors := view.ListIntact(0, 1)

@@ -115,14 +115,12 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 		return fmt.Errorf("shard=%d: %w", c.Log.Shard, err)
 	}
 	log, _ := DescribeLog(c.Log.Shard, group)
-	config.Recoveries = log.AppendRecovery(kind, term, cluster.ClusterVersion)
-	if count := len(config.Recoveries); count > 0 {
-		recovery := &config.Recoveries[count-1]
-		recovery.FirstRemoved = c.FirstRemoved
-		recovery.Voters = slices.DeleteFunc(recovery.Voters, func(voter base.StoreID) bool {
-			return voter == c.Log.ID.GetStore() || voter == c.Partner.GetStore()
-		})
-	}
+	config.Recoveries = log.AppendRecovery(kind, term)
+	recovery := &config.Recoveries[len(config.Recoveries)-1]
+	recovery.FirstRemoved = c.FirstRemoved
+	recovery.Voters = slices.DeleteFunc(recovery.Voters, func(voter base.StoreID) bool {
+		return voter == c.Log.ID.GetStore() || voter == c.Partner.GetStore()
+	})
 	var commands [][]byte
 	var annotation []byte
 	if c.Undo.Target != 0 {

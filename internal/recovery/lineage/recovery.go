@@ -13,7 +13,7 @@ import (
 
 // This file compares logs, entries and versions across promotions, forced recoveries and imports. Each of those continues
 // a shard from one log, drops the entries that this log lacks, and reuses their indexes. So an index orders only entries
-// with the same recovery number. From cluster version 4 on, the forced configuration records that log in a raft.Recovery,
+// with the same recovery number. The forced configuration records that log in a raft.Recovery,
 // which every later configuration, image and stopped store of the shard carries.
 
 // GetRecoveryNumber returns that of the last entry. A log with a higher one supersedes this log, whatever its length.
@@ -33,10 +33,7 @@ func (l *ReplicaLog) HasDroppedEntry(id raft.EntryID) bool {
 }
 
 // AppendRecovery returns the raft.Config.Recoveries of a configuration that continues the log in forcedTerm.
-func (l *ReplicaLog) AppendRecovery(kind raft.RecoveryKind, forcedTerm base.Term, clusterVersion version.Version) []raft.Recovery {
-	if clusterVersion < version.V4 {
-		return nil
-	}
+func (l *ReplicaLog) AppendRecovery(kind raft.RecoveryKind, forcedTerm base.Term) []raft.Recovery {
 	recovery, config := raft.Recovery{Kind: kind, Term: forcedTerm, Committed: l.Committed.EntryID}, l.ComputeLatest().Config
 	for i := range l.Tail {
 		if i+1 == len(l.Tail) || l.Tail[i+1].Term != l.Tail[i].Term {
