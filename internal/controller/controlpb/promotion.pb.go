@@ -41,13 +41,16 @@ type PromotionRecord struct {
 	// An export of cluster version 3 records none.
 	ExportedFingerprints []uint64 `protobuf:"fixed64,20,rep,packed,name=exported_fingerprints,json=exportedFingerprints,proto3" json:"exported_fingerprints,omitempty"`
 	// The fields below occur only in an admin request or its response, from cluster version 4 on, and are not merged.
-	// ClusterState.promotion_plan. A response has it only if the request sets is_plan_requested.
+	// ClusterState.promotion_plan. A response has it only if the request sets is_plan_requested. In a request it is ignored.
 	PackedPlan      []byte `protobuf:"bytes,40,opt,name=packed_plan,json=packedPlan,proto3" json:"packed_plan,omitempty"`
 	IsPlanRequested bool   `protobuf:"varint,41,opt,name=is_plan_requested,json=isPlanRequested,proto3" json:"is_plan_requested,omitempty"`
 	// Set in a response until the controllers have committed the plan.
 	IsPlanMissing bool `protobuf:"varint,42,opt,name=is_plan_missing,json=isPlanMissing,proto3" json:"is_plan_missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A request's part of the plan, and the offset of the part that a response asks for; see package plantransfer.
+	PlanPart            *PlanPart `protobuf:"bytes,43,opt,name=plan_part,json=planPart,proto3" json:"plan_part,omitempty"`
+	RequestedPlanOffset *uint64   `protobuf:"varint,44,opt,name=requested_plan_offset,json=requestedPlanOffset,proto3,oneof" json:"requested_plan_offset,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PromotionRecord) Reset() {
@@ -150,6 +153,81 @@ func (x *PromotionRecord) GetIsPlanMissing() bool {
 	return false
 }
 
+func (x *PromotionRecord) GetPlanPart() *PlanPart {
+	if x != nil {
+		return x.PlanPart
+	}
+	return nil
+}
+
+func (x *PromotionRecord) GetRequestedPlanOffset() uint64 {
+	if x != nil && x.RequestedPlanOffset != nil {
+		return *x.RequestedPlanOffset
+	}
+	return 0
+}
+
+// PlanPart is a range of a packed plan. Without data it only offers the plan.
+type PlanPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PlanSize      uint64                 `protobuf:"varint,1,opt,name=plan_size,json=planSize,proto3" json:"plan_size,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanPart) Reset() {
+	*x = PlanPart{}
+	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanPart) ProtoMessage() {}
+
+func (x *PlanPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanPart.ProtoReflect.Descriptor instead.
+func (*PlanPart) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_promotion_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PlanPart) GetPlanSize() uint64 {
+	if x != nil {
+		return x.PlanSize
+	}
+	return 0
+}
+
+func (x *PlanPart) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PlanPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // ShardOffer is a node's admin request to continue unavailable shards from the store that missed the promotion.
 type ShardOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -173,7 +251,7 @@ type ShardOffer struct {
 
 func (x *ShardOffer) Reset() {
 	*x = ShardOffer{}
-	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[1]
+	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +263,7 @@ func (x *ShardOffer) String() string {
 func (*ShardOffer) ProtoMessage() {}
 
 func (x *ShardOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[1]
+	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +276,7 @@ func (x *ShardOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOffer.ProtoReflect.Descriptor instead.
 func (*ShardOffer) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_promotion_proto_rawDescGZIP(), []int{1}
+	return file_internal_controller_controlpb_promotion_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardOffer) GetStore() uint32 {
@@ -264,7 +342,7 @@ type ImportGrant struct {
 
 func (x *ImportGrant) Reset() {
 	*x = ImportGrant{}
-	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +354,7 @@ func (x *ImportGrant) String() string {
 func (*ImportGrant) ProtoMessage() {}
 
 func (x *ImportGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +367,7 @@ func (x *ImportGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportGrant.ProtoReflect.Descriptor instead.
 func (*ImportGrant) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_promotion_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_controlpb_promotion_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ImportGrant) GetStore() uint32 {
@@ -335,7 +413,7 @@ type PromotionState struct {
 
 func (x *PromotionState) Reset() {
 	*x = PromotionState{}
-	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +425,7 @@ func (x *PromotionState) String() string {
 func (*PromotionState) ProtoMessage() {}
 
 func (x *PromotionState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_promotion_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +438,7 @@ func (x *PromotionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromotionState.ProtoReflect.Descriptor instead.
 func (*PromotionState) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_promotion_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_controlpb_promotion_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PromotionState) GetRecord() *PromotionRecord {
@@ -416,7 +494,7 @@ var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescript
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
-	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xe9\x03\n" +
+	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xf3\x04\n" +
 	"\x0fPromotionRecord\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x124\n" +
 	"\n" +
@@ -430,7 +508,14 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\vpacked_plan\x18( \x01(\fR\n" +
 	"packedPlan\x12*\n" +
 	"\x11is_plan_requested\x18) \x01(\bR\x0fisPlanRequested\x12&\n" +
-	"\x0fis_plan_missing\x18* \x01(\bR\risPlanMissingJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x15\x10\x16\"\xf3\x01\n" +
+	"\x0fis_plan_missing\x18* \x01(\bR\risPlanMissing\x125\n" +
+	"\tplan_part\x18+ \x01(\v2\x18.twinkv.control.PlanPartR\bplanPart\x127\n" +
+	"\x15requested_plan_offset\x18, \x01(\x04H\x00R\x13requestedPlanOffset\x88\x01\x01B\x18\n" +
+	"\x16_requested_plan_offsetJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x15\x10\x16\"S\n" +
+	"\bPlanPart\x12\x1b\n" +
+	"\tplan_size\x18\x01 \x01(\x04R\bplanSize\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xf3\x01\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
@@ -467,25 +552,27 @@ func file_internal_controller_controlpb_promotion_proto_rawDescGZIP() []byte {
 	return file_internal_controller_controlpb_promotion_proto_rawDescData
 }
 
-var file_internal_controller_controlpb_promotion_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_controller_controlpb_promotion_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_controller_controlpb_promotion_proto_goTypes = []any{
 	(*PromotionRecord)(nil),    // 0: twinkv.control.PromotionRecord
-	(*ShardOffer)(nil),         // 1: twinkv.control.ShardOffer
-	(*ImportGrant)(nil),        // 2: twinkv.control.ImportGrant
-	(*PromotionState)(nil),     // 3: twinkv.control.PromotionState
-	(*v1.PromotionReport)(nil), // 4: twinkv.v1.PromotionReport
-	(*v1.Amendment)(nil),       // 5: twinkv.v1.Amendment
+	(*PlanPart)(nil),           // 1: twinkv.control.PlanPart
+	(*ShardOffer)(nil),         // 2: twinkv.control.ShardOffer
+	(*ImportGrant)(nil),        // 3: twinkv.control.ImportGrant
+	(*PromotionState)(nil),     // 4: twinkv.control.PromotionState
+	(*v1.PromotionReport)(nil), // 5: twinkv.v1.PromotionReport
+	(*v1.Amendment)(nil),       // 6: twinkv.v1.Amendment
 }
 var file_internal_controller_controlpb_promotion_proto_depIdxs = []int32{
-	4, // 0: twinkv.control.PromotionRecord.report:type_name -> twinkv.v1.PromotionReport
-	5, // 1: twinkv.control.PromotionRecord.amendments:type_name -> twinkv.v1.Amendment
-	0, // 2: twinkv.control.PromotionState.record:type_name -> twinkv.control.PromotionRecord
-	2, // 3: twinkv.control.PromotionState.grants:type_name -> twinkv.control.ImportGrant
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: twinkv.control.PromotionRecord.report:type_name -> twinkv.v1.PromotionReport
+	6, // 1: twinkv.control.PromotionRecord.amendments:type_name -> twinkv.v1.Amendment
+	1, // 2: twinkv.control.PromotionRecord.plan_part:type_name -> twinkv.control.PlanPart
+	0, // 3: twinkv.control.PromotionState.record:type_name -> twinkv.control.PromotionRecord
+	3, // 4: twinkv.control.PromotionState.grants:type_name -> twinkv.control.ImportGrant
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_promotion_proto_init() }
@@ -493,13 +580,14 @@ func file_internal_controller_controlpb_promotion_proto_init() {
 	if File_internal_controller_controlpb_promotion_proto != nil {
 		return
 	}
+	file_internal_controller_controlpb_promotion_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_promotion_proto_rawDesc), len(file_internal_controller_controlpb_promotion_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

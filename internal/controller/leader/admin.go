@@ -80,7 +80,7 @@ func (l *Leader) receiveRequest(received *operation, isForThisTerm bool) {
 	case *twinkvv1.GetStatusRequest:
 		l.sendAdminResponse(received.from, received.id, l.buildStatusResponse(), nil)
 	case *controlpb.PromotionRecord:
-		l.sendAdminResponse(received.from, received.id, l.exchangePromotionRecord(request), nil)
+		l.sendAdminResponse(received.from, received.id, l.exchangePromotionRecord(received.from, request), nil)
 	case *controlpb.ShardOffer:
 		grant, err := l.receiveOffer(received.from, request)
 		l.sendAdminResponse(received.from, received.id, grant, err)

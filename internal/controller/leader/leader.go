@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/mode"
+	"github.com/puvela/twinkv/internal/recovery/plantransfer"
 )
 
 // Leader is the volatile state of one term of leadership.
@@ -58,7 +59,7 @@ type Leader struct {
 	lateNodes   offerTable
 	// receivedRecord merges the promotion records that nodes have sent since the last decision.
 	receivedRecord *controlpb.PromotionRecord
-	receivedPlan   []byte
+	planReceiver   plantransfer.Receiver
 	// nextRelocationAt is the earliest time at which new addresses may be recorded.
 	nextRelocationAt env.Instant
 	// promotionReadyAt is the last time that the secondary site was found ready for a promotion.

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/recovery/plantransfer"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
@@ -37,15 +38,15 @@ func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
 }
 
 // exchangePromotionRecord notes a node's record for the next decision, and returns the committed one.
-func (l *Leader) exchangePromotionRecord(received *controlpb.PromotionRecord) *controlpb.PromotionRecord {
+func (l *Leader) exchangePromotionRecord(from base.NodeID, received *controlpb.PromotionRecord) *controlpb.PromotionRecord {
+	response := &controlpb.PromotionRecord{IsPlanMissing: l.isPlanMissing()}
 	if received.Report.GetGeneration() == l.state.Stored.Generation {
 		l.receivedRecord, _ = verdict.MergePromotionRecords(l.receivedRecord, received)
-		if len(received.PackedPlan) > 0 {
-			l.receivedPlan = received.PackedPlan
+		if response.IsPlanMissing {
+			response.RequestedPlanOffset = l.planReceiver.ReceivePart(l.now, from, received.PlanPart)
 		}
 		l.isDecisionDue = true
 	}
-	response := &controlpb.PromotionRecord{IsPlanMissing: l.isPlanMissing()}
 	proto.Merge(response, l.getPromotionRecord())
 	if received.IsPlanRequested {
 		response.PackedPlan = l.state.Stored.PromotionPlan
@@ -54,7 +55,7 @@ func (l *Leader) exchangePromotionRecord(received *controlpb.PromotionRecord) *c
 }
 
 func (l *Leader) isPlanMissing() bool {
-	return len(l.state.Stored.PromotionPlan) == 0 && l.state.Topology.ClusterVersion >= version.V4
+	return len(l.state.Stored.PromotionPlan) == 0 && l.state.Topology.ClusterVersion >= version.V5
 }
 
 // isFromFencedGeneration reports whether a frame comes from a disk of the generation that the promotion ended.
@@ -68,11 +69,11 @@ func (l *Leader) isFromFencedGeneration(header *wire.Header) bool {
 func (l *Leader) decidePromotionRecord() *controlpb.Change {
 	committed := l.getPromotionRecord()
 	record, isChanged := verdict.MergePromotionRecords(committed, l.receivedRecord)
-	var plan []byte
-	if l.isPlanMissing() {
-		plan = l.receivedPlan
+	l.receivedRecord = nil
+	if !l.isPlanMissing() {
+		l.planReceiver = plantransfer.Receiver{}
 	}
-	l.receivedRecord, l.receivedPlan = nil, nil
+	plan := l.planReceiver.TakePlan()
 	if record == nil {
 		return nil
 	}

@@ -14,12 +14,13 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-const maxPlanSize = 256 << 20
+// MaxUnpackedPlanSize bounds the memory of UnpackPlan.
+const MaxUnpackedPlanSize = 256 << 20
 
 // The constructors fail only for invalid options. Neither allocates its buffers before the first use.
 var (
 	planEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	planDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxPlanSize))
+	planDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxUnpackedPlanSize))
 )
 
 // EncodeMembership converts a topology, which may lack its layouts, and the settings.

@@ -7,16 +7,14 @@
 package failoverpb
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
+	v1 "github.com/puvela/twinkv/api/twinkv/v1"
+	controlpb "github.com/puvela/twinkv/internal/controller/controlpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-
-	v1 "github.com/puvela/twinkv/api/twinkv/v1"
-	controlpb "github.com/puvela/twinkv/internal/controller/controlpb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (

@@ -14,14 +14,11 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/recovery/plantransfer"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
-const (
-	promotionRecordKey = "recovery/promotion"
-	// maxSharedPlanSize leaves room for the record in an admin request.
-	maxSharedPlanSize = 8 << 20
-)
+const promotionRecordKey = "recovery/promotion"
 
 // recordReplica is a promoted node's copy of the promotion's record.
 type recordReplica struct {
@@ -30,8 +27,9 @@ type recordReplica struct {
 	// isShared is set once the controllers are known to have committed all of record.
 	isShared       bool
 	nextExchangeAt env.Instant
-	// isPlanShared is isShared for the plan. isPlanInFlight is set while a request with the plan awaits its response.
-	isPlanShared, isPlanInFlight bool
+	// isPlanShared is isShared for the plan. requestedPlanOffset is that of the last response.
+	isPlanShared        bool
+	requestedPlanOffset *uint64
 }
 
 // findRecord returns the record of the promotion that started generation, which must be the node's own. It
@@ -105,8 +103,7 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 	hasSameVerdict := shown != nil && shown.Amended == (len(local.Amendments) > 0) &&
 		slices.Equal(shown.PossiblyMissingStateIds, verdict.ListMissingStateIDs(local))
 	cluster := controllers.GetTopology()
-	sendsPlan := !p.promotion.isPlanShared && !p.promotion.isPlanInFlight &&
-		cluster != nil && cluster.ClusterVersion >= version.V4 && len(p.proposal.PackedPlan) <= maxSharedPlanSize
+	sendsPlan := !p.promotion.isPlanShared && cluster != nil && cluster.ClusterVersion >= version.V5
 	if p.promotion.isShared && !sendsPlan && hasSameVerdict && shown.ResumedShardCount <= local.ResumedShardCount {
 		return
 	}
@@ -115,16 +112,16 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 		ExportedStores: local.ExportedStores, ExportedFingerprints: local.ExportedFingerprints,
 		SkippedRemovalShards: local.SkippedRemovalShards}
 	if sendsPlan {
-		request.PackedPlan, p.promotion.isPlanInFlight = p.proposal.PackedPlan, true
+		request.PlanPart, p.promotion.requestedPlanOffset = plantransfer.MakePart(p.proposal.PackedPlan, p.promotion.requestedPlanOffset), nil
 	}
 	controllers.SubmitAdmin("", request, func(response proto.Message, _ error) {
-		p.promotion.isPlanInFlight = p.promotion.isPlanInFlight && !sendsPlan
 		committed, _ := response.(*controlpb.PromotionRecord)
 		if committed.GetReport().GetGeneration() != p.promotion.record.Report.Generation {
 			return
 		}
 		p.promotion.isPlanShared = (sendsPlan || p.promotion.isPlanShared) && !committed.IsPlanMissing
-		committed.IsPlanMissing = false
+		p.promotion.requestedPlanOffset = committed.RequestedPlanOffset
+		committed.IsPlanMissing, committed.RequestedPlanOffset = false, nil
 		p.mergeRecord(committed, nil)
 		_, hasAdditions := verdict.MergePromotionRecords(committed, p.promotion.record)
 		p.promotion.isShared = !hasAdditions

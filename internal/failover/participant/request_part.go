@@ -8,10 +8,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/recovery/plantransfer"
 )
 
-// maxAssembledSize bounds a request in parts. A node stores a plan in one batch of its log.
-const maxAssembledSize = 48 << 20
+// maxAssembledSize bounds a request in parts. The largest is one with a plan.
+const maxAssembledSize = plantransfer.MaxPlanSize
 
 // receivePart stages part, and executes the request that it completes. The first part of a request discards any other.
 func (p *Participant) receivePart(part *failoverpb.RequestPart, response *failoverpb.Response, done func(error)) {

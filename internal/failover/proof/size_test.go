@@ -4,7 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/config"
@@ -12,11 +13,11 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/recovery/lineage/lineagetest"
+	"github.com/puvela/twinkv/internal/recovery/plantransfer"
 )
 
 // A plan travels in one request, so that of the largest cluster must fit with every shard affected.
@@ -45,20 +46,29 @@ func TestPlanFitsInOneRequest(t *testing.T) {
 	require.Less(t, size, command.MaxRequestSize)
 }
 
-// Each log in a plan has its shard's earlier recoveries. A node sends no plan above maxSharedPlanSize to the controllers.
-func TestKnownIssueControllersStoreNoLargePlan(t *testing.T) {
-	const recoveryCount = 24
-	random, choices := rand.New(rand.NewPCG(1, 1)), make([]lineage.Choice, config.MaxShardCount)
+// Each log in a plan has its shard's earlier recoveries, and so do its retained versions in the report.
+func TestPlanWithEveryRecordedRecoveryFitsInStorage(t *testing.T) {
+	const shardCount, sampleDivisor = 80_000, 20
+	random := rand.New(rand.NewPCG(1, 1))
+	logsByShard, choices := make([][]lineage.ReplicaLog, shardCount/sampleDivisor), make([]lineage.Choice, shardCount/sampleDivisor)
 	for shard := range choices {
 		committed := raft.ImageMeta{EntryID: raft.EntryID{Term: 1}, Config: lineagetest.MakeConfig(3, 4)}
-		for number := range uint32(recoveryCount) {
+		for number := range uint32(2 * base.RecoveriesPerGeneration) {
 			committed.Index += base.LogIndex(1 + random.IntN(1<<27))
-			recovery := raft.Recovery{Kind: raft.RecoveryPromotion, Term: lineage.ComputeFirstTerm(base.Generation(number + 2)), Committed: committed.EntryID}
+			recovery := raft.Recovery{Kind: raft.RecoveryMajorityLoss, Term: base.MakeRecoveryTerm(number + 1), Committed: committed.EntryID}
+			recovery.Voters = []base.StoreID{base.MakeStoreID(base.NodeID(1+random.IntN(240)), 1), base.MakeStoreID(base.NodeID(1+random.IntN(240)), 1)}
 			committed.Term, committed.Config.Recoveries = recovery.Term, append(committed.Config.Recoveries, recovery)
 		}
 		choices[shard].Log = lineage.ReplicaLog{Shard: base.ShardID(shard), ID: lineagetest.MakeReplica(3), Committed: committed}
+		logsByShard[shard] = []lineage.ReplicaLog{choices[shard].Log}
 	}
-	plan := &failoverpb.Plan{Membership: &controlpb.MembershipRecord{}, Choices: failoverpb.AddChoices(&failoverpb.Choices{}, choices)}
-	size := len(failoverpb.NewProposal(1, plan).PackedPlan)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, size, 8<<20) })
+	facts := siteFacts{stateBounds: stateBounds{last: 3, highestUsed: 5, highestAcked: 5}, site: lineagetest.SecondarySite}
+	plan := &failoverpb.Plan{
+		Membership: &controlpb.MembershipRecord{}, Choices: failoverpb.AddChoices(&failoverpb.Choices{}, choices),
+		Report: facts.computeVerdict(logsByShard, func(base.NodeID) string { return "west-100" }),
+	}
+	proposal := failoverpb.NewProposal(1, plan)
+	t.Logf("sample size=%d, packed size=%d", proto.Size(plan), len(proposal.PackedPlan))
+	require.LessOrEqual(t, sampleDivisor*len(proposal.PackedPlan), plantransfer.MaxPlanSize)
+	require.LessOrEqual(t, sampleDivisor*proto.Size(plan), failoverpb.MaxUnpackedPlanSize)
 }

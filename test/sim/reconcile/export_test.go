@@ -1,17 +1,22 @@
 package reconcile
 
 import (
+	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
@@ -288,6 +293,48 @@ func TestExportAfterPromotedDisksAreReplaced(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, response.(*controlpb.PromotionRecord).ExportedStores, uint32(unrecordedStore))
 	})
+}
+
+// The plan is larger than an admin request and than a frame. The node that sends it and the controller leader restart meanwhile.
+func TestControllersStoreLargePlan(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
+		_, err := promotion.FencePrimary(s.NewCoordinator(nil), s.DestroySite(simtest.East))
+		require.NoError(t, err)
+		padding := make([]byte, wire.MaxFrameSize+1<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(padding)
+		unknownField := protowire.AppendBytes(protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.BytesType), padding)
+		acceptPaddedPlan(t, s.Cluster, unknownField)
+		report, err := promotion.PromoteSecondary(s.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.NoError(t, err)
+		s.CheckPromotion(report)
+		for _, p := range slices.Concat(s.GetSiteNodes(simtest.West), simtest.ListSiteControllers(s.Cluster, simtest.West)) {
+			s.RunFor(2 * time.Second)
+			p.CutPower()
+			p.Start()
+		}
+		replacePromotedDisks(s)
+		require.True(t, bytes.Equal(unknownField, s.ReadPlan().ProtoReflect().GetUnknown()))
+	})
+}
+
+// acceptPaddedPlan has the fenced secondary nodes accept the plan of an interrupted promotion, extended by unknownField.
+func acceptPaddedPlan(t *testing.T, c *sim.Cluster, unknownField []byte) {
+	var proposal *failoverpb.Proposal
+	_, err := promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
+		proposal = request.GetAccept()
+		return proposal != nil
+	}), promotion.PromoteOptions{})
+	require.Error(t, err)
+	c.RunFor(time.Second)
+	plan, err := proposal.UnpackPlan()
+	require.NoError(t, err)
+	plan.ProtoReflect().SetUnknown(unknownField)
+	coordinator := c.NewCoordinator(nil)
+	view, err := coordinator.ProbeCluster()
+	require.NoError(t, err)
+	accept := &failoverpb.Request_Accept{Accept: failoverpb.NewProposal(proposal.Ballot, plan)}
+	_, err = coordinator.RunStep(view, view.ListSurvivors(), &failoverpb.Request{Step: accept})
+	require.NoError(t, err)
 }
 
 // Without the plan, `apply` put the second transfer back, whose balance includes the first one that the recovery dropped.
