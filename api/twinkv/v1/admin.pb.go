@@ -2681,7 +2681,11 @@ type PlaceShardsRequest struct {
 	// Changes nothing. The response has, for each shard, the recovery epoch of its last forced recovery or import.
 	ListServedEpochs bool `protobuf:"varint,8,opt,name=list_served_epochs,json=listServedEpochs,proto3" json:"list_served_epochs,omitempty"`
 	// With late_nodes: the IDs of the nodes that answer the caller. None of them counts as lost, even if no controller hears it.
-	RunningNodes  []uint32 `protobuf:"varint,9,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
+	RunningNodes []uint32 `protobuf:"varint,9,rep,packed,name=running_nodes,json=runningNodes,proto3" json:"running_nodes,omitempty"`
+	// With late_nodes: the cluster's name, to continue shards from a store that is not proven to be its node's last one.
+	ConfirmDataLoss string `protobuf:"bytes,10,opt,name=confirm_data_loss,json=confirmDataLoss,proto3" json:"confirm_data_loss,omitempty"`
+	// With forced_logs: set if each of them is proven to have every acknowledged write.
+	Complete      bool `protobuf:"varint,11,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2777,6 +2781,20 @@ func (x *PlaceShardsRequest) GetRunningNodes() []uint32 {
 		return x.RunningNodes
 	}
 	return nil
+}
+
+func (x *PlaceShardsRequest) GetConfirmDataLoss() string {
+	if x != nil {
+		return x.ConfirmDataLoss
+	}
+	return ""
+}
+
+func (x *PlaceShardsRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 type SetMaintenanceRequest struct {
@@ -4365,7 +4383,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12*\n" +
 	"\x11confirm_data_loss\x18\n" +
-	" \x01(\tR\x0fconfirmDataLoss\"\xa4\x02\n" +
+	" \x01(\tR\x0fconfirmDataLoss\"\xec\x02\n" +
 	"\x12PlaceShardsRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1d\n" +
@@ -4377,7 +4395,10 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"forcedLogs\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12,\n" +
 	"\x12list_served_epochs\x18\b \x01(\bR\x10listServedEpochs\x12#\n" +
-	"\rrunning_nodes\x18\t \x03(\rR\frunningNodes\"1\n" +
+	"\rrunning_nodes\x18\t \x03(\rR\frunningNodes\x12*\n" +
+	"\x11confirm_data_loss\x18\n" +
+	" \x01(\tR\x0fconfirmDataLoss\x12\x1a\n" +
+	"\bcomplete\x18\v \x01(\bR\bcomplete\"1\n" +
 	"\x15SetMaintenanceRequest\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\"6\n" +
 	"\x11ForceAsyncRequest\x12!\n" +

@@ -55,7 +55,10 @@ type Fence struct {
 	// its lease, and the machine that ran the fence.
 	ClockOffsetMs uint64 `protobuf:"varint,15,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	// Unset if the secondary site knows of no arbiter.
-	Arbiter       *ArbiterFence `protobuf:"bytes,30,opt,name=arbiter,proto3" json:"arbiter,omitempty"`
+	Arbiter *ArbiterFence `protobuf:"bytes,30,opt,name=arbiter,proto3" json:"arbiter,omitempty"`
+	// The secondary site's storage nodes that the operator has stated to be stopped for good, and not promoted. All others
+	// can then promote the site, even if they are no majority.
+	DeadNodes     []string `protobuf:"bytes,31,rep,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +201,13 @@ func (x *Fence) GetClockOffsetMs() uint64 {
 func (x *Fence) GetArbiter() *ArbiterFence {
 	if x != nil {
 		return x.Arbiter
+	}
+	return nil
+}
+
+func (x *Fence) GetDeadNodes() []string {
+	if x != nil {
+		return x.DeadNodes
 	}
 	return nil
 }
@@ -920,7 +930,9 @@ type AffectedShard struct {
 	// The parts of removed_versions in which no write survived. Only `dr reconcile` exports a write with such a version.
 	RemovedVersionGaps []*VersionRange `protobuf:"bytes,10,rep,name=removed_version_gaps,json=removedVersionGaps,proto3" json:"removed_version_gaps,omitempty"`
 	// Set if the retained writes survive only on damaged replicas. A write in retained_versions may then be unreadable.
-	Damaged       bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// In a ShardRecoveryReport: set if the retained log is proven to have every acknowledged write.
+	Complete      bool `protobuf:"varint,71,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,10 +1044,17 @@ func (x *AffectedShard) GetDamaged() bool {
 	return false
 }
 
+func (x *AffectedShard) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
 // ShardRecoveryReport is the result of forcing the shards that have lost their majority.
 type ShardRecoveryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of no-data-loss, if no shard needed forcing, and possible-data-loss.
+	// One of no-data-loss, if every listed shard is complete, and possible-data-loss.
 	Verdict               string           `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Summary               string           `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	DeadNodes             []string         `protobuf:"bytes,3,rep,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
@@ -1202,7 +1221,7 @@ var File_api_twinkv_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x19api/twinkv/v1/admin.proto\x1a\x16api/twinkv/v1/kv.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\x05\n" +
+	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x19api/twinkv/v1/admin.proto\x1a\x16api/twinkv/v1/kv.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe6\x05\n" +
 	"\x05Fence\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1e\n" +
 	"\n" +
@@ -1223,7 +1242,9 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x10primary_complete\x18\r \x01(\bR\x0fprimaryComplete\x12A\n" +
 	"\x0elease_deadline\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\rleaseDeadline\x12&\n" +
 	"\x0fclock_offset_ms\x18\x0f \x01(\x04R\rclockOffsetMs\x121\n" +
-	"\aarbiter\x18\x1e \x01(\v2\x17.twinkv.v1.ArbiterFenceR\aarbiter\"i\n" +
+	"\aarbiter\x18\x1e \x01(\v2\x17.twinkv.v1.ArbiterFenceR\aarbiter\x12\x1d\n" +
+	"\n" +
+	"dead_nodes\x18\x1f \x03(\tR\tdeadNodes\"i\n" +
 	"\fArbiterFence\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
@@ -1300,7 +1321,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\tstate_ids\x18\x04 \x03(\x04R\bstateIds\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xe8\x04\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x84\x05\n" +
 	"\rAffectedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\x15last_retained_version\x18\x02 \x01(\x04H\x00R\x13lastRetainedVersion\x88\x01\x01\x129\n" +
@@ -1313,7 +1334,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\flost_records\x18\t \x03(\tR\vlostRecords\x12I\n" +
 	"\x14removed_version_gaps\x18\n" +
 	" \x03(\v2\x17.twinkv.v1.VersionRangeR\x12removedVersionGaps\x12\x18\n" +
-	"\adamaged\x18F \x01(\bR\adamagedB\x18\n" +
+	"\adamaged\x18F \x01(\bR\adamaged\x12\x1a\n" +
+	"\bcomplete\x18G \x01(\bR\bcompleteB\x18\n" +
 	"\x16_last_retained_versionB\x19\n" +
 	"\x17_last_committed_version\"\xc0\x02\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +

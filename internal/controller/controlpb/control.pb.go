@@ -1999,6 +1999,8 @@ type PeerMessage struct {
 	AuditTail []*v1.AuditEvent `protobuf:"bytes,17,rep,name=audit_tail,json=auditTail,proto3" json:"audit_tail,omitempty"`
 	// The ledger of such a controller.
 	Losses *lossespb.Ledger `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`
+	// The node table of such a controller.
+	FinalNodes []*Node `protobuf:"bytes,60,rep,name=final_nodes,json=finalNodes,proto3" json:"final_nodes,omitempty"`
 	// The length of the sender's audit log, which ranks the candidates for creating a group.
 	AuditCount uint32 `protobuf:"varint,18,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
 	// The end of the sender's log, which ranks those whose audit logs are full.
@@ -2170,6 +2172,13 @@ func (x *PeerMessage) GetAuditTail() []*v1.AuditEvent {
 func (x *PeerMessage) GetLosses() *lossespb.Ledger {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetFinalNodes() []*Node {
+	if x != nil {
+		return x.FinalNodes
 	}
 	return nil
 }
@@ -2981,7 +2990,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
 	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12 \n" +
-	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xdd\b\n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\x94\t\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
@@ -3004,7 +3013,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x05image\x18\x10 \x01(\v2\x15.twinkv.control.ImageR\x05image\x124\n" +
 	"\n" +
 	"audit_tail\x18\x11 \x03(\v2\x15.twinkv.v1.AuditEventR\tauditTail\x12-\n" +
-	"\x06losses\x18\x14 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12\x1f\n" +
+	"\x06losses\x18\x14 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x125\n" +
+	"\vfinal_nodes\x18< \x03(\v2\x14.twinkv.control.NodeR\n" +
+	"finalNodes\x12\x1f\n" +
 	"\vaudit_count\x18\x12 \x01(\rR\n" +
 	"auditCount\x12/\n" +
 	"\alog_end\x18\x13 \x01(\v2\x16.twinkv.control.LogEndR\x06logEnd\x12(\n" +
@@ -3190,25 +3201,26 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	42, // 44: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
 	40, // 45: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
 	27, // 46: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
-	21, // 47: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	26, // 48: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 49: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	34, // 50: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	34, // 51: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
-	14, // 52: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	33, // 53: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	24, // 54: twinkv.control.StateAnswer.details:type_name -> twinkv.control.StateDetails
-	20, // 55: twinkv.control.StateDetails.membership:type_name -> twinkv.control.MembershipRecord
-	32, // 56: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
-	32, // 57: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
-	31, // 58: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
-	31, // 59: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
-	43, // 60: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	37, // 47: twinkv.control.PeerMessage.final_nodes:type_name -> twinkv.control.Node
+	21, // 48: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	26, // 49: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 50: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	34, // 51: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	34, // 52: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	14, // 53: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	33, // 54: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	24, // 55: twinkv.control.StateAnswer.details:type_name -> twinkv.control.StateDetails
+	20, // 56: twinkv.control.StateDetails.membership:type_name -> twinkv.control.MembershipRecord
+	32, // 57: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
+	32, // 58: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
+	31, // 59: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
+	31, // 60: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
+	43, // 61: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }

@@ -245,8 +245,10 @@ type ShardOffer struct {
 	EarlierStore uint32 `protobuf:"varint,6,opt,name=earlier_store,json=earlierStore,proto3" json:"earlier_store,omitempty"`
 	// Set if a store that the node had after earlier_store is not known to be from after the promotion.
 	MayBeReplaced bool `protobuf:"varint,7,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if earlier_store is from below cluster version 5. An earlier release can then have run a successor without a record.
+	MayHaveUnrecordedSuccessor bool `protobuf:"varint,8,opt,name=may_have_unrecorded_successor,json=mayHaveUnrecordedSuccessor,proto3" json:"may_have_unrecorded_successor,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ShardOffer) Reset() {
@@ -324,6 +326,13 @@ func (x *ShardOffer) GetEarlierStore() uint32 {
 func (x *ShardOffer) GetMayBeReplaced() bool {
 	if x != nil {
 		return x.MayBeReplaced
+	}
+	return false
+}
+
+func (x *ShardOffer) GetMayHaveUnrecordedSuccessor() bool {
+	if x != nil {
+		return x.MayHaveUnrecordedSuccessor
 	}
 	return false
 }
@@ -515,7 +524,7 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\bPlanPart\x12\x1b\n" +
 	"\tplan_size\x18\x01 \x01(\x04R\bplanSize\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xf3\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb6\x02\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
@@ -526,7 +535,8 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12#\n" +
 	"\rearlier_store\x18\x06 \x01(\rR\fearlierStore\x12&\n" +
-	"\x0fmay_be_replaced\x18\a \x01(\bR\rmayBeReplaced\"O\n" +
+	"\x0fmay_be_replaced\x18\a \x01(\bR\rmayBeReplaced\x12A\n" +
+	"\x1dmay_have_unrecorded_successor\x18\b \x01(\bR\x1amayHaveUnrecordedSuccessor\"O\n" +
 	"\vImportGrant\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +

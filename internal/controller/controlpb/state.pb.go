@@ -1059,8 +1059,10 @@ type NodeSet struct {
 	// Set only in the copy of a storage node: the guard of this version, which covers the states after guarded_after_id.
 	Guard          *AsyncGuard `protobuf:"bytes,20,opt,name=guard,proto3" json:"guard,omitempty"`
 	GuardedAfterId uint64      `protobuf:"varint,21,opt,name=guarded_after_id,json=guardedAfterId,proto3" json:"guarded_after_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only in the controllers' state, from cluster version 5 on: mode.NodeSet.IsConfirmed.
+	Confirmed     bool `protobuf:"varint,22,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSet) Reset() {
@@ -1119,6 +1121,13 @@ func (x *NodeSet) GetGuardedAfterId() uint64 {
 		return x.GuardedAfterId
 	}
 	return 0
+}
+
+func (x *NodeSet) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type SiteRoles struct {
@@ -1567,12 +1576,13 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"LeaseLimit\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vduration_ns\x18\x02 \x01(\x03R\n" +
-	"durationNs\"\x95\x01\n" +
+	"durationNs\"\xb3\x01\n" +
 	"\aNodeSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x120\n" +
 	"\x05guard\x18\x14 \x01(\v2\x1a.twinkv.control.AsyncGuardR\x05guard\x12(\n" +
-	"\x10guarded_after_id\x18\x15 \x01(\x04R\x0eguardedAfterId\"\xb1\x01\n" +
+	"\x10guarded_after_id\x18\x15 \x01(\x04R\x0eguardedAfterId\x12\x1c\n" +
+	"\tconfirmed\x18\x16 \x01(\bR\tconfirmed\"\xb1\x01\n" +
 	"\tSiteRoles\x12!\n" +
 	"\fprimary_site\x18\x01 \x01(\rR\vprimarySite\x12'\n" +
 	"\x0fawaiting_rejoin\x18\x02 \x01(\bR\x0eawaitingRejoin\x12\x16\n" +
