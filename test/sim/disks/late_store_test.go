@@ -89,27 +89,10 @@ func TestGrantIsReleasedIfOfferedStoreMayBeCorrupt(t *testing.T) {
 	}, 0)
 }
 
-// rebuildStore does what `node rebuild` does between a stop and a start of the node.
-func rebuildStore(p *sim.Process) {
-	p.Cluster.AllowsRebuilds = true
-	p.HoldDown()
-	p.Quarantined = append(p.Quarantined, p.Storage)
-	deleteCurrentStore(p)
-	simtest.Release(p)
-	p.Cluster.RunFor(10 * time.Second)
-	p.Cluster.WaitUntilSettled()
-}
-
-// deleteCurrentStore keeps the quarantined stores.
-func deleteCurrentStore(p *sim.Process) {
-	p.WipeDisk()
-	p.Storage.HasQuarantinedStore = true
-}
-
 // runReplacedStoreTest calls script once the late voter has offered a store that was replaced before the promotion.
 func runReplacedStoreTest(t *testing.T, script func(c *sim.Cluster, voter, learner *sim.Process)) {
-	simtest.RunPreparedLateNodeTest(t, func(c *sim.Cluster) { rebuildStore(c.GetLayout(0)[2]) }, func(c *sim.Cluster, voter, learner *sim.Process) {
-		deleteCurrentStore(voter)
+	simtest.RunPreparedLateNodeTest(t, func(c *sim.Cluster) { c.GetLayout(0)[2].RebuildStore() }, func(c *sim.Cluster, voter, learner *sim.Process) {
+		voter.DeleteCurrentStore()
 		simtest.Release(voter)
 		c.RunResumers(10*time.Second, nil)
 		script(c, voter, learner)
@@ -136,15 +119,15 @@ func TestReplacedStoresDoNotLetOutdatedReplicasResumeShard(t *testing.T) {
 	rebuildSpareNodes := func(c *sim.Cluster) {
 		for _, p := range c.GetSiteNodes(simtest.West) {
 			if p.GetGroup(0) == nil {
-				rebuildStore(p)
+				p.RebuildStore()
 			}
 		}
 	}
 	runPreparedOutdatedReplicaTest(t, rebuildSpareNodes, func(c *sim.Cluster, _ []*sim.Process, _ []string) {
 		current := c.GetLayout(0)
 		c.PromoteAfterRefusal(simtest.West, c.DestroySite(simtest.East))
-		deleteCurrentStore(current[2])
-		deleteCurrentStore(current[3])
+		current[2].DeleteCurrentStore()
+		current[3].DeleteCurrentStore()
 		c.RestoreSite(simtest.West)
 		c.RunResumers(20*time.Second, nil)
 		require.Zero(t, c.GetTopology().Layouts[0])
@@ -166,7 +149,7 @@ func runUnwitnessedReplacementTest(t *testing.T, listAbsent func(*sim.Cluster) [
 		survivors := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(simtest.West)), func(p *sim.Process) bool { return slices.Contains(layout[:], p) })
 		survivors = append(survivors, listAbsent(c)...)
 		simtest.HoldDownNodes(survivors...)
-		rebuildStore(layout[2])
+		layout[2].RebuildStore()
 		simtest.RunPuts(c, 1)
 		c.RunFor(3 * time.Second)
 		simtest.HoldDownNodes(layout[2:]...)
@@ -177,7 +160,7 @@ func runUnwitnessedReplacementTest(t *testing.T, listAbsent func(*sim.Cluster) [
 		c.RunFor(time.Second)
 		c.PromoteAfterRefusal(simtest.West, evidence)
 		require.Equal(t, 1+base.StoreSerialGap, c.GetTopology().FindNode(layout[2].Spec.ID).StoreSerial)
-		deleteCurrentStore(layout[2])
+		layout[2].DeleteCurrentStore()
 		script(c, layout[2])
 	})
 }
@@ -361,7 +344,7 @@ func runDeletedGrantTest(t *testing.T, prepareVoter func(*sim.Process), script f
 }
 
 func TestGrantIsReleasedIfOnlyReplacedStoreRemains(t *testing.T) {
-	runDeletedGrantTest(t, rebuildStore, func(c *sim.Cluster, voter *sim.Process) {
+	runDeletedGrantTest(t, (*sim.Process).RebuildStore, func(c *sim.Cluster, voter *sim.Process) {
 		isImported := voter.GetGroup(0) != nil
 		require.False(t, isImported, "shard=0 continues from the replaced store")
 		require.Contains(t, c.GetSummary().WaitingFor, "whose import has failed")

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -80,6 +81,27 @@ func TestRecoveryBehindCutLinkResumesShard(t *testing.T) {
 		c.RunFor(5 * time.Second)
 		simtest.RecoverShards(c, t, deadNodes)
 		requireWriteOnTwoPrimaryDisks(c, t)
+	})
+}
+
+// Two voters die while a primary replica moves. Its successor has the data but no vote, and no other primary node is left.
+func TestKnownIssueRecoveryOmitsPrimaryLearner(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: layout[topology.SlotPrimaryVoter].Spec.Name})
+		c.WaitUntil("the copy of the successor", time.Minute, func() bool {
+			return !slices.ContainsFunc(c.GetSiteNodes(simtest.East), func(p *sim.Process) bool {
+				return p.GetGroup(0) == nil || p.GetGroup(0).GetCommitIndex() == 0
+			})
+		})
+		deadNodes := simtest.HoldDownNodes(layout[1:topology.SlotLearner]...)
+		c.RunFor(3 * time.Second)
+		simtest.RecoverShards(c, t, deadNodes)
+		c.Network.CutLink()
+		c.RunFor(20 * time.Second)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, c.FindLeader(0)) })
 	})
 }
 

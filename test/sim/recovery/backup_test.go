@@ -146,11 +146,13 @@ func (s *scenario) restoreBackup(flags ...string) {
 		next := s.predictRestoreSplit(a, a.findBounds(earliest, asOf+maxRoundDuration), prefix, deletesExtraKeys)
 		split = prediction{split.isPermitted || next.isPermitted, split.isRequired || next.isRequired}
 	}
+	hasKeys := func(a *account) bool { return len(a.getState().values) > 0 }
 	if deletesExtraKeys {
 		run = s.drawRewindRunner(selected)
+	} else if overwrites || !slices.ContainsFunc(selected, hasKeys) {
+		run = s.runWithFaults
 	}
-	result := run(slices.Concat([]string{"restore"}, paths, flags)...)
-	hasKeys := func(a *account) bool { return len(a.getState().values) > 0 }
+	result := s.watchRewind(selected, run)(slices.Concat([]string{"restore"}, paths, flags)...)
 	switch {
 	case isBetweenBackups && source.ScannedShardCount > 0 && strings.Contains(result.stderr, "do not cover the time"):
 		s.checkRefusal("restore to a time without history", result, "do not cover the time")
@@ -227,7 +229,7 @@ func (s *scenario) revertKeys() {
 	if s.hasHistory(asOf) && s.GetTime()-asOf+commandTimeout < s.Options.Settings.HistoryRetention {
 		run = s.drawRewindRunner(selected)
 	}
-	result := run("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), selection)
+	result := s.watchRewind(selected, run)("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), selection)
 	if result.exitCode != 0 && !s.hasHistory(asOf) {
 		s.checkRefusal("revert to a time without history", result, "snapshot_expired", "no replica has the history", skipLaggingShardsFlag)
 		return

@@ -83,16 +83,21 @@ func (c *routerConnection) postEvent(sortKey string, run func()) {
 
 func (c *routerConnection) SendRequest(request command.Request) {
 	c.postEvent(fmt.Sprint(request.Shard, string(request.Query.Key), string(request.Command)), func() {
-		if !c.process.IsRunning() {
+		if !c.process.IsRunning() || c.bridge.isKilled {
 			c.Abort(errNodeStopped)
+			return
 		}
 		request.Command = c.bridge.replaceRandomIDs(request.Command)
 		respond := func(response *command.Response) {
 			c.postEvent("response", func() { c.handler.Respond(request.Tag, response) })
 		}
-		if request.Query.IsNodeScan() {
+		switch _, isCancellation := request.Query.GetCanceledTag(); {
+		case isCancellation: // The stream server answers it, so it reaches no shard.
+			c.bridge.canceledScanCount++
+			respond(&command.Response{})
+		case request.Query.IsNodeScan():
 			c.scanShards(request, request.Query.Scope.Shards, command.Page{}, respond)
-		} else {
+		default:
 			submitRequest(c.process, request, respond)
 		}
 	})

@@ -126,9 +126,15 @@ func (s *clientStream) SendMsg(request any) error {
 		return err
 	}
 	var server *nodeServer
+	var isKilled bool
 	s.bridge.awaitCall(fmt.Sprint(s.method, s.process, string(encoded)), func() {
 		server, encoded = s.bridge.findServer(s.process), s.bridge.replaceRandomIDs(encoded)
+		isKilled = s.bridge.isKilled
 	})
+	if isKilled {
+		s.err = status.Error(codes.Canceled, "the command was killed")
+		return nil
+	}
 	if s.err = status.Error(codes.Unavailable, errNodeStopped.Error()); server != nil && s.ctx.Err() == nil {
 		ctx := metadata.NewIncomingContext(s.ctx, metadata.Pairs("user-agent", fmt.Sprintf("twinkv-cluster-version/%d", version.Latest)))
 		stream := &serverStream{ctx: peer.NewContext(ctx, &peer.Peer{Addr: &net.UnixAddr{Name: "operator"}}), request: encoded}

@@ -50,6 +50,17 @@ type bridge struct {
 	serials map[string]int
 	// interruptCommand has the effect of SIGINT on the last command.
 	interruptCommand context.CancelFunc
+	// injectFault, unless it is nil, runs before step faultStep of the next command. A step is one element of ready: the arrival of
+	// a call, its execution on a node, or its response.
+	injectFault          func()
+	faultStep, stepCount int
+	// isKilled and filesAtKill are set by killCommand.
+	isKilled    bool
+	filesAtKill fileTree
+	// jobPartSize is that of the next command's cli.Environment.
+	jobPartSize int
+	// canceledScanCount counts the scans that all commands have canceled.
+	canceledScanCount int
 }
 
 type postedCall struct {
@@ -62,6 +73,8 @@ type commandResult struct {
 	arguments      []string
 	exitCode       int
 	stdout, stderr string
+	// isRepetition is set if a fault has ended an earlier run.
+	isRepetition bool
 }
 
 func (r commandResult) String() string {
@@ -109,6 +122,10 @@ func (b *bridge) runReadyCalls() {
 		if len(b.ready) == 0 {
 			return
 		}
+		if b.stepCount++; b.stepCount == b.faultStep && b.injectFault != nil {
+			b.injectFault()
+			continue
+		}
 		run := b.ready[0]
 		b.ready = b.ready[1:]
 		run()
@@ -125,12 +142,12 @@ func (b *bridge) runCommand(arguments ...string) commandResult {
 		// A command reads four shards from one node at once. With more in progress, the Go scheduler would decide which one waits.
 		arguments = append(slices.Clip(arguments), "--concurrency=4")
 	}
-	environment := cli.Environment{DialOptions: b.makeDialOptions(), ConnectClient: b.connectClient, FindSources: b.findSources}
+	environment := cli.Environment{DialOptions: b.makeDialOptions(), ConnectClient: b.connectClient, FindSources: b.findSources, JobPartSize: b.jobPartSize}
 	time.Sleep(time.Until(c.GetWallTime()))
 	var stdout, stderr strings.Builder
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	b.interruptCommand = cancel
+	b.interruptCommand, b.stepCount, b.isKilled = cancel, 0, false
 	exitCodes := make(chan int, 1)
 	go func() {
 		exitCodes <- environment.RunCommand(ctx, slices.Concat(flags, arguments), strings.NewReader(""), &stdout, &stderr)
@@ -144,7 +161,11 @@ func (b *bridge) runCommand(arguments ...string) commandResult {
 		b.closeStoppedServers()
 		time.Sleep(time.Until(c.GetWallTime()))
 	}
-	return commandResult{arguments, <-exitCodes, stdout.String(), stderr.String()}
+	if b.injectFault = nil; b.isKilled {
+		b.restoreFiles(b.filesAtKill)
+		return commandResult{arguments: arguments, exitCode: exitKilled}
+	}
+	return commandResult{arguments: arguments, exitCode: <-exitCodes, stdout: stdout.String(), stderr: stderr.String()}
 }
 
 // findSources takes the name of a node for its data directory.

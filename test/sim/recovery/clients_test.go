@@ -170,7 +170,9 @@ func (s *scenario) drawTransaction(a *account) *transaction {
 
 func (s *scenario) startTransaction(a *account, t *transaction, requiresBothSites bool) {
 	c := &call{transaction: t, request: command.Request{Command: command.AppendCommand(nil, &t.Command), RequireBothSites: requiresBothSites}}
-	c.request.Claim = s.makeCondition(t)
+	if a.sendsTokens {
+		c.request.Claim = s.makeCondition(t)
+	}
 	c.handleResponse = func(response *command.Response) { s.checkResult(a, c, response) }
 	s.startCall(a, c)
 }
@@ -214,6 +216,7 @@ func (s *scenario) readAccounts() map[*account]state {
 		s.startCall(a, &call{request: makeScan(a), handleResponse: func(r *command.Response) { states[a] = makeState(r.Page.Items) }})
 	}
 	s.waitForCalls()
+	s.compareReplicas(true, func(*sim.Process, base.ShardID) {})
 	return states
 }
 

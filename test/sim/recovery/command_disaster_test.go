@@ -49,16 +49,12 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 	s.counts["disaster during a restore or a revert"]++
 	s.accounts, s.promotion.mayDropRewind = accounts, true
 	states, hasChangedKey := s.readAccounts(), false
-	for _, a := range selected { // The command is not atomic, so each key can have a value from before or after it.
+	for _, a := range selected { // watchRewind verifies that each shard has the keys from before the command or after it.
 		partial, previous := states[a], a.getState()
 		partial.deadlines, partial.hasLostKey, partial.isPartlyRewound = previous.deadlines, previous.hasLostKey, true
 		partial.partlyReverted = previous.partlyReverted
 		hasChangedKey = hasChangedKey || !maps.Equal(partial.values, previous.values)
-		for key, value := range partial.values {
-			if !slices.ContainsFunc(a.history, func(r revision) bool { return r.values[key] == value }) {
-				s.Failf("I14: %s=%q after an interrupted command, but it never had that value", key, value)
-			}
-		}
+		s.requireCut("an interrupted command", a, partial, cut{0, len(a.history) - 1})
 		a.history = append(a.history, revision{state: partial, startedAt: startedAt, endedAt: s.GetTime()})
 	}
 	if s.DrawChance(0.7) {
@@ -141,4 +137,7 @@ func (s *scenario) interruptApply() {
 		}
 	}
 	s.checkAccounts("the apply of an earlier promotion's exports", startedAt, expected)
+	for _, id := range ids {
+		first.hasConflict[id] = reasons[id] != ""
+	}
 }

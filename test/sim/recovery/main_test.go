@@ -29,6 +29,9 @@ var (
 // minCoverageSeedCount is the number of seeds from which each of requiredCounts must be positive.
 const minCoverageSeedCount = 60
 
+// minKillCoverageSeedCount is the number of seeds from which each command of maxStepCounts must have been killed.
+const minKillCoverageSeedCount = 1000
+
 // requiredCounts keeps a sweep from passing because commands were refused, or never ran.
 var requiredCounts = []string{
 	"plain promotion", "consistent promotion", "promotion with held writes", "transaction lost by a promotion",
@@ -41,7 +44,9 @@ var requiredCounts = []string{
 	"node remove", "store deleted by a purge", "store kept by a purge", "accepted loss", "failed read", "read of an expired key",
 	"disaster during a switchover", "disaster during a restore or a revert", "disaster during an apply",
 	"condition on an unwritten key", "rejection of a diverged attempt", "refusal: restore of a part of a tag", "refusal: revert of a part of a tag",
-	"required refusal to split",
+	"required refusal to split", "read during a change", "comparison of replicas within a job or a removal", "regenerated export",
+	"release of removed writes", "refusal: recovery before the finalization", "refusal: removal of a site's last copy",
+	"damaged shard of dr import", "write in a forced shard behind a cut link", "refusal: readmission of a replaced store",
 }
 
 // seedResult is the output of a child process.
@@ -123,5 +128,8 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 	}
 	for _, name := range requiredCounts {
 		assert.Positive(t, counts[name], "count of %q", name)
+	}
+	for name := range maxStepCounts {
+		assert.True(t, counts["killed "+name] > 0 || counts["seed"] < minKillCoverageSeedCount, "no seed has killed `twinkv %s`", name)
 	}
 }

@@ -19,6 +19,8 @@ const maxProcessCount = 24
 type majorityLoss struct {
 	deadNodes []*sim.Process
 	lostAt    time.Duration
+	// layouts are those from before the outage.
+	layouts [][topology.SlotCount]*sim.Process
 	// lastVersions has the end of each log of deadNodes.
 	lastVersions map[*sim.Process]map[base.ShardID]base.Version
 	// hasReadableDisks is set if `dr import` gets the disks of all deadNodes.
@@ -36,7 +38,9 @@ func (s *scenario) runMajorityLoss() {
 	s.finishRecovery()
 	s.waitForReplicas()
 	var replicatedVersions []base.Version
+	var layouts [][topology.SlotCount]*sim.Process
 	for shard := range base.ShardID(s.Options.ShardCount) {
+		layouts = append(layouts, s.GetLayout(shard))
 		replicatedVersions = append(replicatedVersions, computeLastVersion(s.GetLayout(shard)[topology.SlotLearner], shard))
 	}
 	o := s.startOutage()
@@ -55,6 +59,7 @@ func (s *scenario) runMajorityLoss() {
 		s.nextSteps = append(s.nextSteps, s.runDisasterInAsync)
 	}
 	l := s.destroyMajority()
+	l.layouts = layouts
 	s.RunFor(s.DrawDuration(0, 2*time.Second))
 	o.stopTraffic()
 	s.abandonCalls()
@@ -66,12 +71,19 @@ func (s *scenario) runMajorityLoss() {
 	if primaryCount == 0 && !l.isInOneSite() {
 		s.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
 	} else if primaryCount == 1 && !l.isInOneSite() {
-		run = s.runCommand
+		run = s.runWithSignals
 	}
 	if primaryCount > 0 && s.DrawChance(0.4) {
 		s.checkSilentSite(l)
 	}
 	isRemovedFirst := s.DrawChance(0.15) && s.replaceNodes(l.deadNodes, "--confirm-data-loss="+sim.ClusterName)
+	if l.hasReadableDisks && s.DrawChance(0.4) {
+		s.damageDeadDisks(l)
+	}
+	unblockImages, primaryShards := func() {}, s.listPrimaryShards()
+	if s.DrawChance(0.3) { // A detached replica must outlast the wait for its successor.
+		unblockImages = s.blockImages(s.getPrimarySite().GetOther())
+	}
 	for _, arguments := range l.listCommands() {
 		var report promotionReport
 		s.requireSuccess(run(arguments...), &report)
@@ -82,6 +94,10 @@ func (s *scenario) runMajorityLoss() {
 			}
 		}
 	}
+	if s.DrawChance(0.3) {
+		s.checkPrimaryMajority(l, primaryShards)
+	}
+	s.Schedule(s.DrawDuration(0, 5*time.Second), unblockImages)
 	s.recordConfirmedLoss()
 	s.sendRejectedWrites() // An abandoned attempt cannot commit after them.
 	s.checkMajorityLoss(l)
@@ -161,6 +177,42 @@ func (s *scenario) listRunningNodes(site base.SiteID) []*sim.Process {
 	return slices.DeleteFunc(s.GetSiteNodes(site), func(p *sim.Process) bool { return !p.IsRunning() })
 }
 
+// listPrimaryShards returns the shards whose longest surviving log is on a primary replica with data, if another primary node can
+// host a second voter. One with data cannot; see TestKnownIssueRecoveryOmitsPrimaryLearner.
+func (s *scenario) listPrimaryShards() (shards []base.ShardID) {
+	s.visitReplicas(func(p *sim.Process, shard base.ShardID) {
+		isLonger := func(other *sim.Process) bool { return computeLastVersion(other, shard) > computeLastVersion(p, shard) }
+		canHost := func(other *sim.Process) bool {
+			return other.GetGroup(shard) == nil || other.GetGroup(shard).IsLogOnly()
+		}
+		if p.Spec.Site == s.getPrimarySite() && slices.ContainsFunc(s.listRunningNodes(p.Spec.Site), canHost) && !slices.ContainsFunc(s.GetNodes(), isLonger) {
+			shards = append(shards, shard)
+		}
+	})
+	return shards
+}
+
+// checkPrimaryMajority cuts the link right after a forced recovery. Each of primaryShards that it has forced must still commit.
+func (s *scenario) checkPrimaryMajority(l *majorityLoss, primaryShards []base.ShardID) {
+	accounts := s.accounts
+	s.accounts = slices.DeleteFunc(slices.Clone(accounts), func(a *account) bool {
+		return l.report.findShard(s.computeShard(a)).LastRetainedVersion == 0 || !slices.Contains(primaryShards, s.computeShard(a))
+	})
+	s.WaitUntil("a leader of each forced shard", time.Minute, func() bool { // A forced configuration may start in the secondary site.
+		return !slices.ContainsFunc(s.accounts, func(a *account) bool {
+			leader := s.FindLeader(s.computeShard(a))
+			return leader == nil || !leader.GetGroup(s.computeShard(a)).HasCommittedInTerm()
+		})
+	})
+	if len(s.accounts) > 0 {
+		healLink := s.Network.CutLink()
+		s.sendRejectedWrites()
+		healLink()
+		s.counts["write in a forced shard behind a cut link"]++
+	}
+	s.accounts = accounts
+}
+
 // checkSilentSite verifies that no shard is forced while the secondary site, which may have its best log, is briefly down.
 func (s *scenario) checkSilentSite(l *majorityLoss) {
 	silent := s.listRunningNodes(s.getPrimarySite().GetOther())
@@ -220,7 +272,7 @@ func (s *scenario) replaceNodes(nodes []*sim.Process, flags ...string) (isReplac
 		s.RunAdmin(&twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&added.Spec)})
 		added.Start()
 		s.PollUntil("the added node to serve", time.Minute, func() bool { return added.GetNode().IsServing() })
-		s.requireSuccess(s.runCommand(append([]string{"node", "remove", p.String()}, flags...)...), nil)
+		s.requireSuccess(s.runWithSignals(append([]string{"node", "remove", p.String()}, flags...)...), nil)
 		s.counts["node remove"]++
 	}
 	s.RunFor(time.Second) // Every node receives the topology.

@@ -8,6 +8,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -47,10 +48,11 @@ func (s *scenario) failAllClear(status *twinkvv1.Status, missing *execution) {
 }
 
 func (s *scenario) acceptLoss() {
-	s.requireSuccess(s.runCommand("dr", "accept-loss", "--confirm-data-loss", sim.ClusterName, "--reason", "simulation"), nil)
+	s.requireSuccess(s.runWithSignals("dr", "accept-loss", "--confirm-data-loss", sim.ClusterName, "--reason", "simulation"), nil)
 	if s.promotion != nil && !s.promotion.isExported { // Its export withdraws the acceptance.
 		s.Failf("the model supports an acceptance only after the export")
 	}
 	s.unacceptedPromotions, s.onlyCopies = nil, nil
+	s.waitForRelease(func(base.Generation) bool { return true })
 	s.counts["accepted loss"]++
 }

@@ -198,6 +198,8 @@ type account struct {
 	replicatedIndex int
 	// protectedIndex is the last revision that was acknowledged in sync, or returned to a both-sites request.
 	protectedIndex int
+	// sendsTokens is set if the account's writes are conditional on the recovery token.
+	sendsTokens bool
 	// call is the request in progress, or nil.
 	call *call
 }

@@ -21,6 +21,8 @@ type outage struct {
 	isDuringSwitchover bool
 	// hasWipedDisk is set if a primary node has lost its disk.
 	hasWipedDisk bool
+	// lostDisk, unless it is nil, is the primary node whose disk the disaster destroys.
+	lostDisk *sim.Process
 	// diverged may be nil.
 	diverged *divergedAttempt
 }

@@ -38,7 +38,7 @@ func (s *scenario) rewindPartOfTag() {
 		}
 		expected = s.predictRevertSplit(a, bounds, prefix)
 	}
-	name, result := arguments[0]+" of a part of a tag", s.runCommand(append(arguments, "--prefix="+prefix)...)
+	name, result := arguments[0]+" of a part of a tag", s.watchRewind([]*account{a}, s.runCommand)(append(arguments, "--prefix="+prefix)...)
 	if containsAny(result.stderr, refusals...) {
 		s.checkRefusal(name, result, refusals...)
 	} else if !s.checkSplit(name, result, expected) {

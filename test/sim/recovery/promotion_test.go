@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -59,6 +60,8 @@ type promotion struct {
 	// missingNode is a node of the promoted site that is down, and lostDisk a node of fencedSite whose disk is gone. Both
 	// may be nil.
 	missingNode, lostDisk *sim.Process
+	// lateNodes are the nodes without which the promotion left a shard unavailable.
+	lateNodes []*sim.Process
 	// lost has the applied transactions that the promotion took back, in order within each account.
 	lost []*lostExecution
 	reconciliation
@@ -69,6 +72,12 @@ type promotion struct {
 	mayDropRewind bool
 	// undecidedShards is the result of findUndecidedShards.
 	undecidedShards map[base.ShardID]bool
+	// partialShards is the result of findPartialShards.
+	partialShards map[base.ShardID]bool
+	// isExportPartial is set if `dr reconcile` has named one of those.
+	isExportPartial bool
+	// mayBeReleased is set once an apply has put back all writes that the promotion removed.
+	mayBeReleased bool
 }
 
 // runDisaster destroys the primary site during an outage, and promotes the other one.
@@ -92,7 +101,7 @@ func (s *scenario) runDisasterInAsync() {
 }
 
 func (s *scenario) promoteAfterOutage(o *outage) {
-	undecidedShards := s.findUndecidedShards(o.primarySite)
+	undecidedShards, logs := s.findUndecidedShards(o.primarySite), s.listLogRanges(o.primarySite)
 	s.DestroySite(o.primarySite)
 	stoppedAt := s.GetTime()
 	s.abandonCalls()
@@ -108,6 +117,8 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	} else if !o.hasWipedDisk && s.DrawChance(0.3) {
 		p.lostDisk = sim.DrawItem(s.Cluster, s.GetSiteNodes(o.primarySite))
 	}
+	p.lostDisk = cmp.Or(o.lostDisk, p.lostDisk)
+	p.partialShards = findPartialShards(logs, p.lostDisk)
 	s.RunFor(s.DrawDuration(2*time.Second, 4*time.Second)) // No frame of the fenced site is retransmitted after this.
 	o.healLink()
 	s.AllowsRebuilds = true
@@ -117,11 +128,11 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	if o.isDuringSwitchover {
 		fence = append(fence, "--confirm-no-promotion", sim.ClusterName)
 	}
-	result := s.runCommand(fence...)
+	result := s.runWithSignals(fence...)
 	if p.missingNode != nil && s.isMovingReplica() && strings.Contains(result.stderr, promoter.ErrShardsUncovered.Error()) {
 		s.counts["refusal: fence without the node of a moved replica"]++
 		s.startMissingNode(p)
-		result = s.runCommand(fence...)
+		result = s.runWithSignals(fence...)
 	}
 	if o.isDuringSwitchover && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
 		s.checkFinishedSwitchover(o, result, stoppedAt)
@@ -130,6 +141,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	if s.requireSuccess(result, nil); p.lostDisk != nil {
 		p.lostDisk.WipeDisk()
 	}
+	watch := s.startWatch(s.accounts)
 	s.promoteSite(p, o, fence)
 	s.recordUnknownStores(p, knownStores)
 	s.areWritesHeld = s.areWritesHeld || mayKeepHold && p.report.HoldWrites
@@ -137,6 +149,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		s.Failf("the report has hold_writes=%t, expected %t", p.report.HoldWrites, s.areWritesHeld)
 	}
 	s.checkPromotion(p, o.diverged, stoppedAt)
+	watch.checkReads("a promotion", watch.listValues(nil))
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
 	s.unacceptedPromotions = append(s.unacceptedPromotions, p)
 	s.deliverDelayedCalls()
@@ -242,7 +255,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 		case p.missingNode != nil && refusal != nil:
 			s.counts["refusal: consistent promotion without a node"]++
 			s.startMissingNode(p)
-			s.requireSuccess(s.runCommand(fence...), nil)
+			s.requireSuccess(s.runWithSignals(fence...), nil)
 		case errors.Is(refusal, proof.ErrMissingSyncWrite) && s.hasMemberWithoutReplica(p.fencedSite.GetOther()):
 			s.counts["refusal: consistent promotion during a rebuild"]++ // CheckRefusal requires the replaced disk.
 			isConsistent = false
@@ -332,7 +345,7 @@ func (s *scenario) checkPromotion(p *promotion, diverged *divergedAttempt, stopp
 }
 
 func (s *scenario) resumeWrites() {
-	s.requireSuccess(s.runCommand("dr", "resume-writes"), nil)
+	s.requireSuccess(s.runWithSignals("dr", "resume-writes"), nil)
 	s.areWritesHeld = false
 }
 
@@ -358,7 +371,14 @@ func (s *scenario) rejoinSite() {
 	if s.DrawChance(0.5) {
 		stopTraffic = s.startTraffic()
 	}
-	s.requireSuccess(s.runCommand("dr", "rejoin"), nil)
+	rejoin := []string{"dr", "rejoin"}
+	if p.isExportPartial {
+		if result := s.runCommand(rejoin...); result.exitCode == 0 || !containsAny(result.stderr, "may hold the dropped writes") {
+			s.Failf("I11: the export is partial, expected a refusal: %s", result)
+		}
+		rejoin = append(rejoin, "--confirm-data-loss", sim.ClusterName)
+	}
+	s.requireSuccess(s.runWithSignals(rejoin...), nil)
 	stopTraffic()
 	s.waitForCalls()
 	p.isRejoined = true

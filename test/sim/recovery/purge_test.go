@@ -84,8 +84,11 @@ func (s *scenario) recordUnknownStores(p *promotion, knownStores map[*sim.Proces
 	delete(knownStores, p.missingNode)
 	known := slices.Concat(slices.Collect(maps.Values(knownStores))...)
 	for _, fenced := range s.GetSiteNodes(p.fencedSite) {
-		p.fencedStores, s.isFenced[fenced.Storage.Log] = append(p.fencedStores, fenced.Storage.Log), true
-		if store := fenced.InspectDisk().Identity.Store; store != 0 && !slices.Contains(known, store) {
+		store := fenced.InspectDisk().Identity.Store
+		if s.isFenced[fenced.Storage.Log] = true; store == 0 { // The disk is empty, and will hold a store of the next generation.
+			continue
+		}
+		if p.fencedStores = append(p.fencedStores, fenced.Storage.Log); !slices.Contains(known, store) {
 			s.unknownStores = append(s.unknownStores, fenced.Storage.Log)
 			s.Logf("store=%s is unknown to the promoted site", store)
 		}
@@ -123,7 +126,7 @@ func (s *scenario) purgeNode(p *sim.Process) {
 	if err != nil {
 		s.Failf("write the data directory of %s: %v", p, err)
 	}
-	result := s.runCommand("node", "purge", p.String(), "--config="+clusterFilePath)
+	result := s.runWithSignals("node", "purge", p.String(), "--config="+clusterFilePath)
 	var kept []sim.Storage
 	for index, storage := range p.Quarantined {
 		isUnknown := slices.Contains(s.unknownStores, storage.Log)

@@ -119,20 +119,20 @@ func (r *reconciliation) recordChanges(previous state, next revision) {
 func (s *scenario) exportDroppedWrites() {
 	p, arguments := s.promotion, []string{"dr", "reconcile"}
 	for _, node := range s.GetNodes() {
-		if node.Spec.Site == p.fencedSite && node != p.lostDisk || node == p.missingNode {
+		if node.Spec.Site == p.fencedSite && node != p.lostDisk || node == p.missingNode || slices.Contains(p.lateNodes, node) {
 			arguments = append(arguments, node.String())
 		}
 	}
-	result := s.runCommand(arguments...)
-	s.requireSuccess(result, nil)
+	result := s.runWithSignals(arguments...)
+	partialShards := s.checkPartialShards(result)
 	if err := os.WriteFile(p.getDroppedPath(), []byte(result.stdout), 0o600); err != nil {
 		s.Failf("write the export: %v", err)
 	}
-	p.isExported = true
-	p.hasExportWarning = strings.Contains(result.stderr, "missing for these shards") || strings.Contains(result.stderr, "the export omits")
+	p.isExported, p.isExportPartial = true, len(partialShards) > 0
+	p.hasExportWarning = containsAny(result.stderr, "missing for these shards", "the export omits") || p.isExportPartial
 	s.readExports(p.listExports())
 	for _, e := range p.lost {
-		if e.isAcknowledged && e.unit == (unitID{}) {
+		if e.isAcknowledged && e.unit == (unitID{}) && !partialShards[s.computeShard(e.account)] {
 			s.Failf("I11: no export has the acknowledged %s: %s", e, result.stderr)
 		}
 	}
@@ -151,9 +151,7 @@ func (p *promotion) listExports() (paths []string) {
 	return paths
 }
 
-// readExports returns the units of the files at paths.
-func (s *scenario) readExports(paths []string) map[unitID]*unit {
-	var lines []exportLine
+func (s *scenario) readExportLines(paths []string) (lines []exportLine) {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		if err != nil {
@@ -164,7 +162,12 @@ func (s *scenario) readExports(paths []string) map[unitID]*unit {
 			s.decodeJSON(text, &lines[len(lines)-1])
 		}
 	}
-	units := map[unitID]*unit{}
+	return lines
+}
+
+// readExports returns the units of the files at paths.
+func (s *scenario) readExports(paths []string) map[unitID]*unit {
+	lines, units := s.readExportLines(paths), map[unitID]*unit{}
 	for _, line := range lines {
 		u := cmp.Or(units[line.unitID], &unit{isMerged: line.Merged, needsHeldWrites: line.ComparedAt != 0})
 		if units[line.unitID] = u; line.Key != "" {
@@ -200,13 +203,15 @@ func (s *scenario) applyExports() {
 		preview = s.runApply(append(paths, "--dry-run"))
 		s.checkAccounts("a dry run", startedAt, nil)
 	}
-	reasons, expected := s.runApply(paths), map[*account]state{}
+	watch, isRemovalListed := s.startWatch(s.accounts), s.isRemovalListed()
+	reasons, expected, wholeStates := s.runApply(paths), map[*account]state{}, []map[*account]map[string]string{watch.initialValues}
 	if preview != nil && !maps.EqualFunc(preview, reasons, func(string, string) bool { return true }) {
 		s.Failf("the dry run listed the conflicts %v, and the run %v", preview, reasons)
 	}
 	for _, id := range listUnitIDs(units) {
 		if hadConflict, isProcessed := p.hasConflict[id]; !isProcessed {
 			s.applyUnit(units[id], reasons[id], expected)
+			wholeStates = append(wholeStates, watch.listValues(expected))
 		} else if hadConflict != (reasons[id] != "") {
 			s.Failf("a rerun has conflict=%q for %v, and the first run had conflict=%t", reasons[id], units[id], hadConflict)
 		}
@@ -218,7 +223,9 @@ func (s *scenario) applyExports() {
 	}
 	s.promotion = nil // These changes cause no conflicts.
 	s.checkAccounts("dr reconcile apply", startedAt, expected)
+	watch.checkReads("a transaction of dr reconcile apply", wholeStates...)
 	s.promotion, p.isApplied = p, p.isExported
+	s.observeApply(units, isRemovalListed)
 	s.counts["reconcile"]++
 }
 
@@ -327,6 +334,7 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 			requirement = fmt.Sprint(reason, " applies to ", subject)
 		}
 	}
+	addReason("unproven", "", len(u.lines) > 0 && p.partialShards[u.lines[0].Shard], false)
 	addReason("writes_not_held", "", u.needsHeldWrites && !s.areWritesHeld, false)
 	addReason("restore_dropped", "", p.mayDropRewind && (len(u.executions) == 0 || u.isMerged), false)
 	for _, key := range u.keys {

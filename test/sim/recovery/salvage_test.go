@@ -78,7 +78,10 @@ func (s *scenario) salvageShard() {
 		if s.requireSuccess(s.runCommand("salvage"), &report); report.Token == "" {
 			return !s.hasDamagedReplica()
 		}
-		s.requireSuccess(s.runCommand("salvage", "--confirm-loss", report.Token), nil)
+		result := s.runWithSignals("salvage", "--confirm-loss", report.Token)
+		if !result.isRepetition || !containsAny(result.stderr, "does not match the current losses") { // An earlier run has salvaged the shard.
+			s.requireSuccess(result, nil)
+		}
 		s.counts["salvage"]++
 		s.recordConfirmedLoss()
 		for _, shard := range report.Shards {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -45,6 +47,8 @@ type scenario struct {
 	changedAt time.Duration
 	// commandStartedAt is the start of the last command.
 	commandStartedAt time.Duration
+	// restartsEndAt is the time by which each node that a command's fault has stopped serves again.
+	restartsEndAt time.Duration
 	// promotion is the last one of this cluster, or nil.
 	promotion     *promotion
 	areWritesHeld bool
@@ -53,6 +57,7 @@ type scenario struct {
 	nextSteps []func()
 	storeModel
 	tokenModel
+	replicaModel
 }
 
 // step is an action of the operator or of the clients. No call is in progress before or after it.
@@ -75,20 +80,14 @@ func runScenario(seed uint64) seedResult {
 	if random.IntN(2) == 0 {
 		s.nextSteps = append(s.nextSteps, s.switchSites)
 	}
+	firstCluster := s.drawFirstCluster(random)
 	for s.Cluster == nil || s.isClusterLost {
 		options := sim.DrawOptions(random.Uint64())
 		options.Settings.HistoryRetention = []time.Duration{10 * time.Second, time.Hour, time.Hour}[random.IntN(3)]
 		if *scriptName != "" {
-			options.Settings.HistoryRetention = time.Hour
-		}
-		if strings.HasPrefix(*scriptName, "base-on-") {
-			options.ShardCount = 1
-		}
-		if *scriptName == "revert-with-lagging-shard" {
-			options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 4, 4, time.Hour
-		}
-		if containsAny(*scriptName, "salvage-after", "import-after") {
-			options.NodeCount, options.ShardCount = 3, 1
+			setScriptOptions(*scriptName, &options)
+		} else if s.Cluster == nil {
+			options.Versions, options.NodeCount = firstCluster.Versions, cmp.Or(firstCluster.NodeCount, options.NodeCount)
 		}
 		if *printsLog {
 			options.Log = os.Stderr
@@ -100,6 +99,21 @@ func runScenario(seed uint64) seedResult {
 	return seedResult{Digest: s.digest.Sum64(), Counts: s.counts}
 }
 
+// drawFirstCluster sometimes chooses first steps that need another cluster than sim.DrawOptions gives, and returns its options.
+func (s *scenario) drawFirstCluster(random *rand.Rand) (options sim.Options) {
+	for _, a := range s.accounts {
+		a.sendsTokens = random.IntN(3) > 0
+	}
+	switch random.IntN(10) {
+	case 0:
+		options.Versions = version.Range{Min: version.V4, Max: version.V4}
+		s.nextSteps = slices.Insert(s.nextSteps, 0, s.upgradeProcesses, []func(){s.finalizeUpgrade, s.finalizeByPromotion}[random.IntN(2)], s.finishRecovery)
+	case 1:
+		options.NodeCount, s.nextSteps = lateNodeSiteSize, []func(){s.promoteWithoutShard}
+	}
+	return options
+}
+
 // runCluster runs steps until none remains, or one destroys the cluster.
 func (s *scenario) runCluster(c *sim.Cluster) {
 	previous := s.Cluster
@@ -107,6 +121,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	s.promotion, s.areWritesHeld, s.isClusterLost = nil, false, false
 	s.storeModel = storeModel{mayBeKept: map[*disk.Memory]bool{}, isFenced: map[*disk.Memory]bool{}}
 	s.tokenModel = tokenModel{firstTokens: map[*transaction]recoverytoken.Token{}}
+	s.replicaModel, s.restartsEndAt = makeReplicaModel(), 0
 	if previous != nil {
 		s.replaceCluster(previous.GetTime())
 	}
@@ -154,12 +169,14 @@ func (s *scenario) drawStep() func() {
 		{1, true, s.failReadsBriefly},
 		{1, hasBothSites, s.switchSites},
 		{1, hasBothSites, s.replaceFailedNode},
+		{1, hasBothSites && s.Options.NodeCount > 2 && !s.areWritesHeld, s.removeLastSecondaryCopy},
 		{4, hasBothSites, s.runMajorityLoss},
 		{2, hasBothSites && slices.ContainsFunc(s.GetNodes(), hasQuarantinedStore), s.purgeStores},
 		{6, hasBothSites && !s.areWritesHeld, s.runDisaster},
 		{3, hasBothSites, s.interruptSwitchover},
 		{2, p != nil && !p.isApplied && len(p.lost) > 0, s.interruptApply},
 		{3, p != nil && !p.isExported, s.exportDroppedWrites},
+		{4, s.canRegenerateExport(), s.regenerateRemovalExport},
 		{1, p != nil, s.applyExports},
 		{4, p != nil && !p.isApplied, s.applyExports},
 		{3, s.areWritesHeld, s.resumeWrites},
@@ -190,40 +207,13 @@ func (s *scenario) runCommand(arguments ...string) commandResult {
 	if s.promotion != nil && (arguments[0] == "restore" || arguments[0] == "revert") {
 		s.promotion.recordRewind(arguments)
 	}
+	if s.bridge.jobPartSize = sim.DrawItem(s.Cluster, []int{0, 4 << 10, 16 << 10}); arguments[0] == "dr" {
+		s.bridge.jobPartSize = min(s.bridge.jobPartSize, 1<<10) // A transaction of four writes and request IDs is then a job.
+	}
 	result := s.bridge.runCommand(arguments...)
 	s.recordEvent("EXIT %d", result.exitCode)
 	s.Logf("OUTPUT %s", result)
 	return result
-}
-
-// runWithFaults sometimes interrupts a command or restarts a node during it, and then runs the command again if it failed.
-func (s *scenario) runWithFaults(arguments ...string) commandResult {
-	if !s.DrawChance(0.25) {
-		return s.runCommand(arguments...)
-	}
-	hasExited, isInterrupted, restartDelay := false, false, time.Duration(0)
-	maxDelay := sim.DrawItem(s.Cluster, []time.Duration{10 * time.Millisecond, 60 * time.Millisecond, 500 * time.Millisecond})
-	s.Schedule(s.DrawDuration(0, maxDelay), func() {
-		switch p := sim.DrawItem(s.Cluster, s.GetNodes()); {
-		case hasExited:
-		case p.IsRunning() && s.DrawChance(0.5):
-			s.counts["restart during a command"]++
-			p.Kill()
-			s.Schedule(s.DrawDuration(0, time.Second), p.Start)
-			restartDelay = 3 * time.Second
-		default:
-			s.counts["interrupted command"]++
-			s.recordEvent("COMMAND interrupted")
-			s.bridge.ready = append(s.bridge.ready, s.bridge.interruptCommand)
-			isInterrupted = true
-		}
-	})
-	result := s.runCommand(arguments...)
-	hasExited = true
-	if s.RunFor(restartDelay); result.exitCode == 0 || restartDelay == 0 && !isInterrupted {
-		return result
-	}
-	return s.runCommand(arguments...)
 }
 
 // requireSuccess decodes the output of a command into output, unless that is nil.
@@ -316,7 +306,7 @@ func (s *scenario) waitForMoves() {
 func (s *scenario) switchSites() {
 	s.WaitUntilSettled()
 	stopTraffic := s.startTraffic()
-	s.requireSuccess(s.runCommand("dr", "switchover", "--to", sim.SiteNames[s.getPrimarySite().GetOther()]), nil)
+	s.requireSuccess(s.runWithSignals("dr", "switchover", "--to", sim.SiteNames[s.getPrimarySite().GetOther()]), nil)
 	stopTraffic()
 	s.waitForCalls()
 	s.checkAccounts("a switchover", s.GetTime(), nil)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,16 +14,18 @@ import (
 
 // scripts replace the random steps, and have a history_retention of an hour. The key is the value of -script.
 var scripts = map[string]func(*scenario){
-	"base-on-restarted-node":    func(s *scenario) { s.continueBackupAfterCrash(true) },
-	"base-on-stopped-node":      func(s *scenario) { s.continueBackupAfterCrash(false) },
-	"apply-after-restore":       func(s *scenario) { s.applyAfterRewind(true) },
-	"apply-after-revert":        func(s *scenario) { s.applyAfterRewind(false) },
-	"revert-after-removal":      (*scenario).revertAfterRemoval,
-	"revert-to-late-time":       (*scenario).revertToUnreplicatedTime,
-	"revert-with-lagging-shard": (*scenario).revertWithLaggingShard,
-	"salvage-before-apply":      func(s *scenario) { s.applyAfterSalvage(false) },
-	"salvage-between-applies":   func(s *scenario) { s.applyAfterSalvage(true) },
-	"short-history-restore":     (*scenario).restoreWithShortHistory,
+	"base-on-restarted-node":         func(s *scenario) { s.continueBackupAfterCrash(true) },
+	"base-on-stopped-node":           func(s *scenario) { s.continueBackupAfterCrash(false) },
+	"apply-after-restore":            func(s *scenario) { s.applyAfterRewind(true) },
+	"apply-after-revert":             func(s *scenario) { s.applyAfterRewind(false) },
+	"revert-after-removal":           (*scenario).revertAfterRemoval,
+	"revert-to-late-time":            (*scenario).revertToUnreplicatedTime,
+	"revert-with-lagging-shard":      (*scenario).revertWithLaggingShard,
+	"salvage-before-apply":           func(s *scenario) { s.applyAfterSalvage(false) },
+	"salvage-between-applies":        func(s *scenario) { s.applyAfterSalvage(true) },
+	"export-without-current-replica": (*scenario).exportWithoutCurrentReplica,
+	"signal-at-each-step":            (*scenario).interruptRestoreAtEachStep,
+	"short-history-restore":          (*scenario).restoreWithShortHistory,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
 		for range 3 {
@@ -36,6 +39,21 @@ var scripts = map[string]func(*scenario){
 			s.interruptSwitchover()
 		}
 	},
+}
+
+// setScriptOptions gives the script with name the cluster that it needs.
+func setScriptOptions(name string, options *sim.Options) {
+	options.Settings.HistoryRetention = time.Hour
+	switch {
+	case strings.HasPrefix(name, "base-on-"):
+		options.ShardCount = 1
+	case name == "revert-with-lagging-shard":
+		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 4, 4, time.Hour
+	case containsAny(name, "salvage-after", "import-after"):
+		options.NodeCount, options.ShardCount = 3, 1
+	case name == "export-without-current-replica":
+		options.NodeCount, options.ShardCount, options.Settings.RepairAfter, options.MaxArchiveSize = 3, 1, time.Hour, 2<<10
+	}
 }
 
 func TestRevertReturnsToTimeBeforeConsistentPromotion(t *testing.T) {
