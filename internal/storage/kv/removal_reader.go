@@ -204,8 +204,8 @@ func (r *RemovalReader) readEpoch() (items []removalItem, err error) {
 	requests, err := r.requests.takeRequests(epoch)
 	items = builder.listItems(addExpiredRequests(requests, rewindRequests))
 	lastVersion := r.lastVersion
-	if r.next.epoch != 0 {
-		lastVersion = r.next.version - 1
+	if r.next.epoch != 0 { // The next epoch may be that of the promotion's marker, whose version is of the new generation.
+		lastVersion = min(lastVersion, r.next.version-1)
 	}
 	for index := range items {
 		if items[index].epoch = epoch; builder.isInexact {

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -174,13 +175,31 @@ func TestRemovalKeepsReplicasEqual(t *testing.T) {
 // Damage can end a removal after any step, and a salvage then keeps that state.
 func TestNoRemovalStepDeletesKeyOfSnapshot(t *testing.T) {
 	entries := []raft.Entry{makeEpochPut(1, 1, "balance"), makeEpochPut(2, 2, "balance"), makeEpochPut(3, 2, "balance"), makeEpochPut(4, 2, "created")}
-	log, store := startRemoval(t, entries, 2), buildVersionedStore(t, version.Latest, entries)
-	require.True(t, log.planSteps(store, 100, 1))
-	for _, entry := range log.entries[store.getCommitted(0).Applied.Index:] {
-		(&promotedLog{t: t, entries: log.entries[:entry.Index]}).applyTo(store)
-		require.Contains(t, listKeys(t, store.engine), string(store.getHandle(0).appendDataKey(nil, []byte("balance"))))
+	for _, test := range []struct {
+		isHeld, isCreatedKeyDamaged bool
+		expectedError               error
+	}{{true, false, nil}, {false, true, nil}, {true, true, ErrCorrupt}} { // Only a step that stores a removed write reads it.
+		log, device := &promotedLog{t: t, entries: slices.Clone(entries)}, enginetest.NewOpenDisk(ListEngineKinds())
+		store := buildStore(t, device.GetEngine(), Options{}, 0, nil)
+		store.RaiseVersion(version.Latest)
+		log.applyTo(store)
+		require.NoError(t, store.Flush())
+		if test.isCreatedKeyDamaged {
+			device.DamageValue(store.getHandle(0).appendDataKey(nil, []byte("created")))
+		}
+		log.appendForcedConfig(command.Undo{Target: 2, IsHeld: test.isHeld})
+		require.True(t, log.planSteps(buildVersionedStore(t, version.Latest, entries), 100, 1))
+		var err error
+		for count := len(entries) + 1; count <= len(log.entries) && err == nil; count++ {
+			_, err = (&promotedLog{t: t, entries: log.entries[:count]}).tryApply(store)
+			record, readError := store.engine.GetRecord(store.getHandle(0).appendDataKey(nil, []byte("balance")), nil)
+			require.NoError(t, readError)
+			require.True(t, record.Exists(), "%+v: entry count=%d", test, count)
+		}
+		if require.ErrorIs(t, err, test.expectedError); err == nil {
+			require.Equal(t, listReplicatedRecords(t, buildVersionedStore(t, version.Latest, entries[:1])), listReplicatedRecords(t, store))
+		}
 	}
-	require.Equal(t, listReplicatedRecords(t, buildVersionedStore(t, version.Latest, entries[:1])), listReplicatedRecords(t, store))
 }
 
 func TestRemovalCopiesNoValue(t *testing.T) {
@@ -219,6 +238,20 @@ func TestRemovalRefusesCommandsAndKeepsMarker(t *testing.T) {
 	_, isComplete, err := store.NewBatch().loadTombstoneHeader(store.getHandle(0), tombstoneSet{deletedKey, 1})
 	require.NoError(t, err)
 	require.True(t, isComplete)
+}
+
+// An epoch with a reapplication is one unit, and so is each of cluster version 2. The promotion's marker starts the next epoch.
+func TestRemovalStoresDeleteOfMergedLastEpoch(t *testing.T) {
+	entries := []raft.Entry{makeEpochPut(1, 1, "deleted"), makeEpochPut(2, 2, "created"), makeEpochPut(3, 2, "deleted")}
+	entries[2].Data = command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: []byte("deleted"), Delete: true}}})
+	log, store := startRemoval(t, entries, 2), buildVersionedStore(t, version.Negotiated, entries)
+	store.RaiseVersion(version.Latest)
+	expected := previewUnits(t, store, 2)
+	require.Len(t, expected, 1)
+	log.appendCommand(command.AppendVersion4PromotionMarker(nil))
+	log.entries[len(log.entries)-1].Epoch = 3
+	log.completeRemoval(store)
+	require.Equal(t, expected, readStoredUnits(t, store, 2))
 }
 
 func TestReleaseDeletesOnlyItsGeneration(t *testing.T) {
@@ -266,6 +299,22 @@ func TestStepWithoutHistoryChangesNothing(t *testing.T) {
 	require.Equal(t, expected, listReplicatedRecords(t, reopened))
 	_, err = reopened.OpenRemovalPlanner(0)
 	require.ErrorIs(t, err, ErrHistoryExpired)
+}
+
+func TestStepWithoutReplacedValueChangesNothing(t *testing.T) {
+	entries := []raft.Entry{
+		makeEpochPut(1, 1, "old"), makeEpochPut(2, 1, "intact"), makeEpochPut(3, 2, "intact"), makeEpochPut(4, 2, "new"), makeEpochPut(5, 2, "old"),
+	}
+	log, follower := startRemoval(t, entries, 2), buildVersionedStore(t, version.Latest, entries)
+	log.completeRemoval(buildVersionedStore(t, version.Latest, entries))
+	batch, expected := follower.NewBatch(), listReplicatedRecords(t, follower)
+	batch.writes.Delete(schema.AppendUndoKey(nil, 0, 0, []byte("old"), 2))
+	require.NoError(t, batch.Commit())
+	_, err := log.tryApply(follower)
+	require.ErrorIs(t, err, ErrCorrupt)
+	reopened, err := Open(follower.engine, Options{})
+	require.NoError(t, err)
+	require.Equal(t, expected, listReplicatedRecords(t, reopened))
 }
 
 // A leader of version 4 could append a client's write before it knew that the undo was held.
