@@ -91,7 +91,8 @@ inline elect_leader(winner) {
 }
 
 inline check_properties() {
-  /* Either site alone has the data of every sync write, whatever the role of S is when the other is destroyed. */
+  /* Either site alone has every sync write, whatever the role of S is when the other is destroyed. The primary site may have it
+     only in the log of C, which must then connect to the data of A or B. */
   i2_holds = HOLDS(S, sync_index) && (CAN_REACH(A, sync_index) || CAN_REACH(B, sync_index));
   assert(i2_holds);
   i7_holds = !IS_TWO_SITE || incoming_learner[last_index] != S;

@@ -116,10 +116,10 @@ func (c *Cluster) checkRerunReport(first, rerun *twinkvv1.PromotionReport, requi
 }
 
 // hasUnreadableRemoval reports whether every replica of some shard with a running removal in site has a damaged record, or has lost the
-// history that its undo needs after an injected fault.
+// history that its undo needs after an injected fault. Only the export of a promotion with a large shard waits for the removals.
 func (c *Cluster) hasUnreadableRemoval(site base.SiteID) bool {
 	plan, err := c.NewCoordinator(nil).ReadPlan()
-	if err != nil {
+	if err != nil || len(plan.Report.Removal.GetLargeShards()) == 0 {
 		return false
 	}
 	choices, _ := failoverpb.DecodeChoices(plan.Choices, plan.GetShardCount()) // The promotion has decoded them.

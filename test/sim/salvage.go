@@ -37,7 +37,7 @@ func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 	state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
 	last := group.GetLastID().Index
 	intact, err := p.applyLogToIntactCopy(loss.Shard, loss.Plan.Loss.SkipsUndo())
-	if kv.IsPlanningFailure(err) && state.Fault != kv.FaultDiscarded { // The leader has lost the history for an undo that the target has executed.
+	if (errors.Is(err, kv.ErrHistoryExpired) || errors.Is(err, kv.ErrCorrupt)) && state.Fault != kv.FaultDiscarded { // The leader has lost the history for an undo that the target has executed.
 		intact, err = c.GetProcess(loss.Plan.Replica.GetNode()).applyLogToIntactCopy(loss.Shard, loss.Plan.Loss.SkipsUndo())
 	}
 	// A range that was discarded just before its source was destroyed leaves nothing to compare the values with.

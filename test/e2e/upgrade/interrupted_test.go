@@ -79,6 +79,23 @@ func TestInterruptedApplyCompletes(t *testing.T) {
 	})
 }
 
+func TestResumeWritesReleasesPartialTransactionOnConfirmation(t *testing.T) {
+	t.Parallel()
+	f := extractCluster(t, getArchivePath("interrupted-apply", version.V4), interruptedOptions)
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.TargetAll))
+	f.WaitUntilSettled()
+	finalizeUpgrade(f)
+	f.RequireRefusal(1, "writes stay held", "dr", "resume-writes")
+	f.RequireRefusal(2, "expected the cluster's name", "dr", "resume-writes", "--confirm-data-loss=other")
+	f.RunCommand("dr", "resume-writes", "--confirm-data-loss=dev")
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return !status.Stale && !status.Settings.GetWritesHeld() })
+	f.RunCommand("put", largeKeyPrefix+"new", "value")
+	f.RunCommand("get", firstLargeKey)
+	f.RequireRefusal(4, "", "get", lastLargeKey)
+	f.RunCommand("dr", "resume-writes")
+	f.RunCommand("verify")
+}
+
 // The history of the fixture has expired, so a restore completes the revert.
 func TestInterruptedRevertOpensWhole(t *testing.T) {
 	t.Parallel()

@@ -29,20 +29,29 @@ func TestSalvageAbandonsRemoval(t *testing.T) {
 			require.NoError(t, p.Storage.State.GetEngine().Flush())
 			p.Kill()
 		})
-		for _, p := range l.ListReplicas() {
+		replicas := l.ListReplicas()
+		for _, p := range replicas {
 			p.DamageValue(u.CurrentShard, 0)
 		}
 		_, err := promotion.PromoteSecondary(u.NewCoordinator(nil), l.Options)
 		require.ErrorIs(t, err, promotion.ErrRemovalIncomplete)
 		u.RunFor(3 * sim.RepairRoundDuration)
+		for _, p := range replicas {
+			if !p.HasUnreadableRecords(u.CurrentShard, "d") { // The restart has rewritten the key.
+				require.NoError(t, p.Storage.State.GetEngine().Flush())
+				p.DamageValue(u.CurrentShard, 0)
+			}
+		}
 		leader := u.FindLeader(u.CurrentShard)
 		losses := leader.FindLosses()
 		require.Len(t, losses, 1)
 		require.NoError(t, losses[0].Refusal)
 		require.True(t, losses[0].Plan.Loss.SkipsUndo())
 		leader.SalvageShard(losses[0])()
-		isLost := func(item command.Item) bool { return losses[0].Plan.Loss.ContainsKey(item.Key) }
-		require.Equal(t, slices.DeleteFunc(l.Latest, isLost), l.ScanItems())
+		require.Equal(t, l.Latest[1:], l.ScanItems())
+		for index := range sim.KeyCount {
+			require.Equal(t, index == 0, losses[0].Plan.Loss.ContainsKey(u.GetKey(u.CurrentShard, index)), "key index=%d", index)
+		}
 		l.Options.CreateExport = nil
 		report, err := promotion.PromoteSecondary(u.NewCoordinator(nil), l.Options)
 		require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -105,13 +106,7 @@ func TestSecondPromotionContinuesRemoval(t *testing.T) {
 	t.Parallel()
 	simtest.RunSerialUnevenScenario(t, sim.Options{CheckpointSize: 4 << 10, MaxArchiveSize: 1 << 10}, func(u *simtest.UnevenCluster) {
 		l := simtest.PrepareLongRemoval(u, longRemovalWriteCount)
-		l.PromoteWithoutExport()
-		l.HealLink()
-		u.Rejoin(simtest.East)
-		u.PollUntil("the image of the running removal", time.Minute, func() bool {
-			return slices.ContainsFunc(u.GetSiteNodes(simtest.East), func(p *sim.Process) bool { return isRunningOn(l, p) })
-		})
-		u.RunFor(3 * time.Second)
+		installRunningImage(l)
 		u.Network.CutLink()
 		u.RunFor(5 * time.Second)
 		require.True(t, isRunningOn(l, u.FindLeader(u.CurrentShard)))
@@ -130,6 +125,66 @@ func TestSecondPromotionContinuesRemoval(t *testing.T) {
 		})
 		l.CheckStoredWrites()
 	})
+}
+
+// installRunningImage returns a node of the rejoined site whose replica has started from an image with a running removal.
+func installRunningImage(l *simtest.LargeRemoval) (receiver *sim.Process) {
+	l.PromoteWithoutExport()
+	l.HealLink()
+	l.Rejoin(simtest.East)
+	l.PollUntil("the image of the running removal", time.Minute, func() bool {
+		nodes := l.GetSiteNodes(simtest.East)
+		index := slices.IndexFunc(nodes, func(p *sim.Process) bool { return isRunningOn(l, p) })
+		if index >= 0 {
+			receiver = nodes[index]
+		}
+		return index >= 0
+	})
+	l.RunFor(3 * time.Second)
+	require.True(l.T, isRunningOn(l, receiver))
+	return receiver
+}
+
+// stopHoldersExcept stops the nodes of the large shard in both sites, other than survivor.
+func stopHoldersExcept(l *simtest.LargeRemoval, survivor *sim.Process) {
+	l.AllowsRebuilds, l.HasChangedNodes = true, true
+	for _, p := range l.GetNodes() {
+		if p != survivor && p.GetGroup(l.CurrentShard) != nil {
+			p.HoldDown()
+		}
+	}
+	l.RunFor(10 * time.Second)
+}
+
+func TestImageOfRunningRemovalIsOnlySurvivor(t *testing.T) {
+	t.Parallel()
+	for name, continueShard := range map[string]func(l *simtest.LargeRemoval, receiver *sim.Process){
+		"forced recovery": stopHoldersExcept,
+		"import": func(l *simtest.LargeRemoval, receiver *sim.Process) {
+			stopHoldersExcept(l, nil)
+			options := l.MakeImportOptions()
+			options.Stores = slices.DeleteFunc(options.Stores, func(store shardrecovery.StoppedStore) bool {
+				return store.Generation == 1 || store.ID.GetNode() != receiver.Spec.ID
+			})
+			options.ConfirmDataLoss = sim.ClusterName
+			_, err := shardrecovery.ImportShards(l.NewCoordinator(nil), options)
+			require.NoError(l.T, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simtest.RunSerialUnevenScenario(t, sim.Options{NodeCount: 4, CheckpointSize: 4 << 10}, func(u *simtest.UnevenCluster) {
+				l := simtest.PrepareLongRemoval(u, longRemovalWriteCount)
+				continueShard(l, installRunningImage(l))
+				_, err := shardrecovery.RecoverShards(u.NewCoordinator(nil), u.MakeImportOptions().RecoverOptions)
+				require.NoError(t, err)
+				u.PollUntil("the removal", 5*time.Minute, func() bool {
+					return !slices.ContainsFunc(u.GetNodes(), func(p *sim.Process) bool { return isRunningOn(l, p) })
+				})
+				l.CheckStoredWrites()
+			})
+		})
+	}
 }
 
 // The removal pauses without a majority, while a full disk ends the history of every other shard.

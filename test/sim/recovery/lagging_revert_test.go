@@ -39,8 +39,8 @@ func (s *scenario) revertWithLaggingShard() {
 	asOf := s.pastTimes[2]
 	revert := []string{"revert", "--confirm", sim.ClusterName, "--all-keys", "--as-of=" + formatTime(asOf)}
 	s.interruptAtRewind(s.computeShard(complete[0]))
-	if result := s.runCommand(revert...); result.exitCode == 0 {
-		s.Failf("the revert was not interrupted: %s", result)
+	if result := s.runCommand(revert...); result.exitCode == 0 || !containsAny(result.stderr, "undo it with --as-of=") {
+		s.Failf("expected an interrupted revert that names its undo: %s", result)
 	}
 	s.RunFor(2 * time.Second)
 	s.DestroySite(s.getPrimarySite())

@@ -39,7 +39,10 @@ func (s *scenario) damageDeadDisks(l *majorityLoss) {
 	for _, a := range s.accounts {
 		shard, replicated := s.computeShard(a), a.history[a.replicatedIndex]
 		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(replicated.values)), func(key string) bool {
-			return slices.ContainsFunc(a.history[a.replicatedIndex:], func(r revision) bool { return r.versions[key] != replicated.versions[key] })
+			return slices.ContainsFunc(a.history[a.replicatedIndex:], func(r revision) bool {
+				// A salvage does not evaluate the entries that a replica lacks, so even a rejected write makes its value outdated.
+				return r.versions[key] != replicated.versions[key] || r.execution != nil && r.execution.transaction.writesKey(key)
+			})
 		})
 		layout := l.layouts[shard]
 		if isDamaged[shard] || len(keys) == 0 || !slices.ContainsFunc(layout[:], func(p *sim.Process) bool { return p.GetGroup(shard) != nil }) {

@@ -42,6 +42,10 @@ func (t *transaction) String() string {
 	return text
 }
 
+func (t *transaction) writesKey(key string) bool {
+	return slices.ContainsFunc(t.Writes, func(write command.Write) bool { return string(write.Key) == key })
+}
+
 // execution is one evaluation of a transaction.
 type execution struct {
 	transaction *transaction

@@ -69,7 +69,7 @@ func (s *scenario) observeApply(units map[unitID]*unit, wasListed bool) {
 		return
 	}
 	p.mayBeReleased = true
-	if wasListed && !slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true) && s.DrawChance(0.5) {
+	if wasListed && len(p.salvagedShards) == 0 && !slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true) && s.DrawChance(0.5) {
 		generation := s.GetTopology().Generation
 		s.waitForRelease(func(stored base.Generation) bool { return stored == generation })
 	}

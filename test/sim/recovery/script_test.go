@@ -25,6 +25,7 @@ var scripts = map[string]func(*scenario){
 	"salvage-between-applies":        func(s *scenario) { s.applyAfterSalvage(true) },
 	"export-without-current-replica": (*scenario).exportWithoutCurrentReplica,
 	"signal-at-each-step":            (*scenario).interruptRestoreAtEachStep,
+	"salvage-of-shared-range":        (*scenario).salvageSharedRange,
 	"short-history-restore":          (*scenario).restoreWithShortHistory,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
@@ -51,6 +52,8 @@ func setScriptOptions(name string, options *sim.Options) {
 		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 4, 4, time.Hour
 	case containsAny(name, "salvage-after", "import-after"):
 		options.NodeCount, options.ShardCount = 3, 1
+	case name == "salvage-of-shared-range":
+		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 3, 2, time.Hour
 	case name == "export-without-current-replica":
 		options.NodeCount, options.ShardCount, options.Settings.RepairAfter, options.MaxArchiveSize = 3, 1, time.Hour, 2<<10
 	}
