@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/leader"
 	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/controller/pathcheck"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -57,6 +58,7 @@ type Controller struct {
 	// checkedTopology is the last topology that drift has seen, or nil.
 	checkedTopology *topology.Topology
 	siteProber      siteProber
+	pathProber      *pathcheck.Prober
 	// adminRequestIDs has the latest admin request of each storage node.
 	adminRequestIDs map[base.NodeID]uint64
 }
@@ -77,6 +79,7 @@ func New(environment env.Environment, directory disk.FS, options Options) (*Cont
 	if err != nil {
 		return nil, err
 	}
+	c.pathProber = pathcheck.NewProber(options.Self, c.replica)
 	return c, nil
 }
 
@@ -122,7 +125,7 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 		return c.replica.ReceivePeerMessage(header, envelope.Peer)
 	}
 	c.replica.ObserveClusterID(header)
-	if c.replica.IsForeign(header) {
+	if c.replica.IsForeign(header) || c.pathProber.ReceiveEnvelope(header.From.GetNode(), &envelope) {
 		return nil
 	}
 	if envelope.Promotion != nil {
@@ -234,6 +237,7 @@ func (c *Controller) runTimers() {
 	}
 	c.replica.Tick()
 	c.probeNodes()
+	c.pathProber.RunTick(c.now, c.replica.GetState())
 	c.drift.ExpireAlarms(c.now)
 }
 

@@ -167,12 +167,17 @@ func (r *Replica) Flush() {
 // SendEnvelope sends a frame whose header has the durable log sequence and the applied state ID. Nodes adopt that
 // ID, so it is never one that is merely proposed (I5).
 func (r *Replica) SendEnvelope(to base.NodeID, envelope *controlpb.Envelope) {
+	r.SendEnvelopeOnLane(to, env.LaneControl, envelope)
+}
+
+// SendEnvelopeOnLane is SendEnvelope for a frame that need not keep its order with the others.
+func (r *Replica) SendEnvelopeOnLane(to base.NodeID, lane env.Lane, envelope *controlpb.Envelope) {
 	// A probe must stay empty.
 	if r.state != nil && r.state.Stored.PromotionUnixNs > envelope.PromotionUnixNs && proto.Size(envelope) > 0 {
 		envelope.PromotionUnixNs = r.state.Stored.PromotionUnixNs
 	}
 	header := r.makeHeader(wire.KindControl)
-	r.environment.SendFrame(to, env.LaneControl, wire.EncodeFrame(&header, controlpb.Marshal(envelope)))
+	r.environment.SendFrame(to, lane, wire.EncodeFrame(&header, controlpb.Marshal(envelope)))
 }
 
 func (r *Replica) makeHeader(kind wire.Kind) wire.Header {

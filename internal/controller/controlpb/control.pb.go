@@ -89,6 +89,9 @@ type Envelope struct {
 	// The planning time of the promotion that started the frame's generation, or zero if the sender does not know it.
 	// The values differ if each site was promoted from the same generation. The promotion with the higher one continues.
 	PromotionUnixNs int64 `protobuf:"fixed64,15,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
+	// Both belong to package pathcheck, and need cluster version 5.
+	PathProbe       *PathProbe       `protobuf:"bytes,30,opt,name=path_probe,json=pathProbe,proto3" json:"path_probe,omitempty"`
+	PathCheckResult *PathCheckResult `protobuf:"bytes,31,opt,name=path_check_result,json=pathCheckResult,proto3" json:"path_check_result,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -191,6 +194,20 @@ func (x *Envelope) GetPromotionUnixNs() int64 {
 		return x.PromotionUnixNs
 	}
 	return 0
+}
+
+func (x *Envelope) GetPathProbe() *PathProbe {
+	if x != nil {
+		return x.PathProbe
+	}
+	return nil
+}
+
+func (x *Envelope) GetPathCheckResult() *PathCheckResult {
+	if x != nil {
+		return x.PathCheckResult
+	}
+	return nil
 }
 
 // Report is a storage node's heartbeat, registration and lease request. It reports only durable state.
@@ -2797,11 +2814,108 @@ func (x *StateDetails) GetPromotionRecord() *PromotionRecord {
 	return nil
 }
 
+type PathProbe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsResponse    bool                   `protobuf:"varint,1,opt,name=is_response,json=isResponse,proto3" json:"is_response,omitempty"`
+	Padding       []byte                 `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathProbe) Reset() {
+	*x = PathProbe{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathProbe) ProtoMessage() {}
+
+func (x *PathProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathProbe.ProtoReflect.Descriptor instead.
+func (*PathProbe) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PathProbe) GetIsResponse() bool {
+	if x != nil {
+		return x.IsResponse
+	}
+	return false
+}
+
+func (x *PathProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+type PathCheckResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The processes that have not returned the sender's PathProbe.
+	UnansweredNodes []uint32 `protobuf:"varint,1,rep,packed,name=unanswered_nodes,json=unansweredNodes,proto3" json:"unanswered_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PathCheckResult) Reset() {
+	*x = PathCheckResult{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathCheckResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathCheckResult) ProtoMessage() {}
+
+func (x *PathCheckResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathCheckResult.ProtoReflect.Descriptor instead.
+func (*PathCheckResult) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PathCheckResult) GetUnansweredNodes() []uint32 {
+	if x != nil {
+		return x.UnansweredNodes
+	}
+	return nil
+}
+
 var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a0internal/controller/losses/lossespb/losses.proto\"\xb9\x04\n" +
+	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a0internal/controller/losses/lossespb/losses.proto\"\xc0\x05\n" +
 	"\bEnvelope\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.twinkv.control.ReportR\x06report\x127\n" +
 	"\tdirective\x18\x02 \x01(\v2\x19.twinkv.control.DirectiveR\tdirective\x12A\n" +
@@ -2812,7 +2926,10 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\x120\n" +
 	"\x05query\x18\x14 \x01(\v2\x1a.twinkv.control.StateQueryR\x05query\x123\n" +
 	"\x06answer\x18\x15 \x01(\v2\x1b.twinkv.control.StateAnswerR\x06answer\x12*\n" +
-	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\"\xf7\b\n" +
+	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\x128\n" +
+	"\n" +
+	"path_probe\x18\x1e \x01(\v2\x19.twinkv.control.PathProbeR\tpathProbe\x12K\n" +
+	"\x11path_check_result\x18\x1f \x01(\v2\x1f.twinkv.control.PathCheckResultR\x0fpathCheckResult\"\xf7\b\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -3087,7 +3204,13 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\awitness\x18\x05 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x1a\n" +
 	"\badmitted\x18\x06 \x01(\bR\badmitted\x12>\n" +
 	"\x0epeer_witnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\rpeerWitnesses\x12J\n" +
-	"\x10promotion_record\x18\b \x01(\v2\x1f.twinkv.control.PromotionRecordR\x0fpromotionRecord*`\n" +
+	"\x10promotion_record\x18\b \x01(\v2\x1f.twinkv.control.PromotionRecordR\x0fpromotionRecord\"F\n" +
+	"\tPathProbe\x12\x1f\n" +
+	"\vis_response\x18\x01 \x01(\bR\n" +
+	"isResponse\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\"<\n" +
+	"\x0fPathCheckResult\x12)\n" +
+	"\x10unanswered_nodes\x18\x01 \x03(\rR\x0funansweredNodes*`\n" +
 	"\fBarrierPhase\x12\x1d\n" +
 	"\x19BARRIER_PHASE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12BARRIER_PHASE_HOLD\x10\x01\x12\x19\n" +
@@ -3106,7 +3229,7 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(BarrierPhase)(0),            // 0: twinkv.control.BarrierPhase
 	(*Envelope)(nil),             // 1: twinkv.control.Envelope
@@ -3133,25 +3256,27 @@ var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*StateQuery)(nil),           // 22: twinkv.control.StateQuery
 	(*StateAnswer)(nil),          // 23: twinkv.control.StateAnswer
 	(*StateDetails)(nil),         // 24: twinkv.control.StateDetails
-	(*DiskReport)(nil),           // 25: twinkv.control.DiskReport
-	(*v1.Alarm)(nil),             // 26: twinkv.v1.Alarm
-	(*lossespb.Ledger)(nil),      // 27: twinkv.losses.Ledger
-	(*v1.NodeSpec)(nil),          // 28: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),      // 29: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),       // 30: twinkv.v1.ShardCondition
-	(*Witness)(nil),              // 31: twinkv.control.Witness
-	(*ClusterState)(nil),         // 32: twinkv.control.ClusterState
-	(*v1.Settings)(nil),          // 33: twinkv.v1.Settings
-	(*NodeSet)(nil),              // 34: twinkv.control.NodeSet
-	(*v1.Status)(nil),            // 35: twinkv.v1.Status
-	(*DiskDirective)(nil),        // 36: twinkv.control.DiskDirective
-	(*Node)(nil),                 // 37: twinkv.control.Node
-	(*LayoutChanges)(nil),        // 38: twinkv.control.LayoutChanges
-	(*v1.StateIdRange)(nil),      // 39: twinkv.v1.StateIdRange
-	(*v1.AuditEvent)(nil),        // 40: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 41: google.protobuf.Any
-	(*Image)(nil),                // 42: twinkv.control.Image
-	(*PromotionRecord)(nil),      // 43: twinkv.control.PromotionRecord
+	(*PathProbe)(nil),            // 25: twinkv.control.PathProbe
+	(*PathCheckResult)(nil),      // 26: twinkv.control.PathCheckResult
+	(*DiskReport)(nil),           // 27: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),             // 28: twinkv.v1.Alarm
+	(*lossespb.Ledger)(nil),      // 29: twinkv.losses.Ledger
+	(*v1.NodeSpec)(nil),          // 30: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),      // 31: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),       // 32: twinkv.v1.ShardCondition
+	(*Witness)(nil),              // 33: twinkv.control.Witness
+	(*ClusterState)(nil),         // 34: twinkv.control.ClusterState
+	(*v1.Settings)(nil),          // 35: twinkv.v1.Settings
+	(*NodeSet)(nil),              // 36: twinkv.control.NodeSet
+	(*v1.Status)(nil),            // 37: twinkv.v1.Status
+	(*DiskDirective)(nil),        // 38: twinkv.control.DiskDirective
+	(*Node)(nil),                 // 39: twinkv.control.Node
+	(*LayoutChanges)(nil),        // 40: twinkv.control.LayoutChanges
+	(*v1.StateIdRange)(nil),      // 41: twinkv.v1.StateIdRange
+	(*v1.AuditEvent)(nil),        // 42: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 43: google.protobuf.Any
+	(*Image)(nil),                // 44: twinkv.control.Image
+	(*PromotionRecord)(nil),      // 45: twinkv.control.PromotionRecord
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	2,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
@@ -3163,64 +3288,66 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	12, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
 	22, // 7: twinkv.control.Envelope.query:type_name -> twinkv.control.StateQuery
 	23, // 8: twinkv.control.Envelope.answer:type_name -> twinkv.control.StateAnswer
-	5,  // 9: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	25, // 10: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
-	26, // 11: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 12: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
-	3,  // 13: twinkv.control.Report.receipt:type_name -> twinkv.control.DirectiveReceipt
-	27, // 14: twinkv.control.Report.losses:type_name -> twinkv.losses.Ledger
-	28, // 15: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	29, // 16: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	10, // 17: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	10, // 18: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
-	7,  // 19: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
-	8,  // 20: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
-	6,  // 21: twinkv.control.Load.disk:type_name -> twinkv.control.DiskSpace
-	9,  // 22: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
-	30, // 23: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
-	31, // 24: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	32, // 25: twinkv.control.Directive.copy:type_name -> twinkv.control.ClusterState
-	13, // 26: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	14, // 27: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	33, // 28: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	34, // 29: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	35, // 30: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	36, // 31: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
-	0,  // 32: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
-	34, // 33: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
-	31, // 34: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	37, // 35: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	38, // 36: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	39, // 37: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
-	14, // 38: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	33, // 39: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	40, // 40: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	41, // 41: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	41, // 42: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	31, // 43: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	42, // 44: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	40, // 45: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	27, // 46: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
-	37, // 47: twinkv.control.PeerMessage.final_nodes:type_name -> twinkv.control.Node
-	21, // 48: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	26, // 49: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 50: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	34, // 51: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	34, // 52: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
-	14, // 53: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	33, // 54: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	24, // 55: twinkv.control.StateAnswer.details:type_name -> twinkv.control.StateDetails
-	20, // 56: twinkv.control.StateDetails.membership:type_name -> twinkv.control.MembershipRecord
-	32, // 57: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
-	32, // 58: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
-	31, // 59: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
-	31, // 60: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
-	43, // 61: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	25, // 9: twinkv.control.Envelope.path_probe:type_name -> twinkv.control.PathProbe
+	26, // 10: twinkv.control.Envelope.path_check_result:type_name -> twinkv.control.PathCheckResult
+	5,  // 11: twinkv.control.Report.load:type_name -> twinkv.control.Load
+	27, // 12: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	28, // 13: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 14: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
+	3,  // 15: twinkv.control.Report.receipt:type_name -> twinkv.control.DirectiveReceipt
+	29, // 16: twinkv.control.Report.losses:type_name -> twinkv.losses.Ledger
+	30, // 17: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	31, // 18: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	10, // 19: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	10, // 20: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	7,  // 21: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
+	8,  // 22: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
+	6,  // 23: twinkv.control.Load.disk:type_name -> twinkv.control.DiskSpace
+	9,  // 24: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
+	32, // 25: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
+	33, // 26: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	34, // 27: twinkv.control.Directive.copy:type_name -> twinkv.control.ClusterState
+	13, // 28: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	14, // 29: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	35, // 30: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	36, // 31: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	37, // 32: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	38, // 33: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	0,  // 34: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
+	36, // 35: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
+	33, // 36: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	39, // 37: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	40, // 38: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	41, // 39: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	14, // 40: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	35, // 41: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	42, // 42: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	43, // 43: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	43, // 44: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	33, // 45: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	44, // 46: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	42, // 47: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	29, // 48: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
+	39, // 49: twinkv.control.PeerMessage.final_nodes:type_name -> twinkv.control.Node
+	21, // 50: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	28, // 51: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	4,  // 52: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	36, // 53: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	36, // 54: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	14, // 55: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	35, // 56: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	24, // 57: twinkv.control.StateAnswer.details:type_name -> twinkv.control.StateDetails
+	20, // 58: twinkv.control.StateDetails.membership:type_name -> twinkv.control.MembershipRecord
+	34, // 59: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
+	34, // 60: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
+	33, // 61: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
+	33, // 62: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
+	45, // 63: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -3240,7 +3367,7 @@ func file_internal_controller_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

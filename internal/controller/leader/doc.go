@@ -13,6 +13,6 @@
 //	status.go              collects the input of package clusterstatus
 //
 // A decider is a method that returns a change or nil, in a file of its own topic. An operator's request is a case of
-// planOperation. The parts with a state of their own are the packages session, admission, audit, arbiterclient, floor
-// and linkbudget.
+// planOperation. The parts with a state of their own are the packages session, admission, audit, arbiterclient, floor,
+// linkbudget and switchover.
 package leader

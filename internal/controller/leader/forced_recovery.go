@@ -42,7 +42,7 @@ func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*cont
 	}
 	verdict.RecordResumedLogs(change.Promotion.Record, logs)
 	if len(moves) > 0 {
-		change.Layouts = encodeMoves(moves)
+		change.Layouts = controlpb.EncodeMoves(moves)
 	}
 	return change, fmt.Sprintf(controlpb.ForcePrefix+"%d shards: %.*s", len(logs), controlpb.MaxReasonLength, request.Reason), nil
 }

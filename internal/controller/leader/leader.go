@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/linkbudget"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/controller/session"
+	"github.com/puvela/twinkv/internal/controller/switchover"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -55,7 +56,7 @@ type Leader struct {
 	modeMachine *mode.Machine
 	operations  operationQueue
 	movePlanner movePlanner
-	switchover  switchoverProgress
+	switchover  *switchover.Driver
 	lateNodes   offerTable
 	// receivedRecord merges the promotion records that nodes have sent since the last decision.
 	receivedRecord *controlpb.PromotionRecord
@@ -86,6 +87,9 @@ func New(now env.Instant, state *metadata.State, proposer Proposer, group Group,
 	l.gate = admission.NewGate(admission.Options{
 		ClusterName: options.ClusterName, Site: options.Self.Site, Term: proposer.GetTerm(), State: state, Sessions: l.sessions,
 		Audit: l.audit, Alarms: &l.clusterAlarms, Group: group, Arbiter: l.arbiter, Host: l,
+	})
+	l.switchover = switchover.NewDriver(switchover.Options{
+		State: state, Sessions: l.sessions, Audit: l.audit, Paths: options.Paths, Host: switchoverHost{l},
 	})
 	return l
 }
@@ -183,7 +187,7 @@ func (l *Leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
 		l.decideFence, l.decideMode, l.decideLosses, l.decidePromotionRecord, l.decideImports,
 		l.decideOperation, l.gate.DecideAdmissions, l.decideRelocations, l.decideRemovedStates, l.gate.DecideRetirements,
-		l.decideSwitchover, l.decideMoves, l.gate.DecideWitnesses,
+		l.switchover.Decide, l.decideMoves, l.gate.DecideWitnesses,
 	}
 	if l.state.IsFenced() {
 		deciders = []func() *controlpb.Change{l.decideOperation}

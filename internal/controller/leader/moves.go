@@ -51,15 +51,6 @@ func (m *movePlanner) updateProgress(now env.Instant, plan *placement.Plan) {
 	}
 }
 
-func encodeMoves(moves []placement.Move) *controlpb.LayoutChanges {
-	changes, layouts := &controlpb.LayoutChanges{}, make([]topology.Layout, len(moves))
-	for index, move := range moves {
-		changes.Shards, layouts[index] = append(changes.Shards, uint32(move.Shard)), move.Layout
-	}
-	changes.Layouts = controlpb.PackLayouts(layouts)
-	return changes
-}
-
 // countUpNodes counts the storage nodes of site that are not removed, and those of them that are up.
 func (l *Leader) countUpNodes(site base.SiteID) (upCount, count int) {
 	for node, s := range l.sessions.IterateStorageNodes {
@@ -133,9 +124,8 @@ func (l *Leader) decideMoves() *controlpb.Change {
 		return nil
 	}
 	m.plannedAt = l.now
-	// A switchover may wait for a repair, which needs every layout to lead in the new primary site.
 	isSwitching := l.state.Stored.Roles.SwitchoverSite != nil
-	if isSwitching && !l.switchover.areLayoutsExchanged {
+	if l.switchover.BlocksMoves() {
 		return nil
 	}
 	if change := l.decideSecondaryReplicas(); change != nil {
@@ -157,7 +147,7 @@ func (l *Leader) decideMoves() *controlpb.Change {
 	if len(plan.Moves) == 0 {
 		return nil
 	}
-	change := &controlpb.Change{Layouts: encodeMoves(plan.Moves)}
+	change := &controlpb.Change{Layouts: controlpb.EncodeMoves(plan.Moves)}
 	if plan.RepairCount > 0 && !m.repair.isAudited {
 		m.repair.isAudited = true
 		l.audit.AddEvent(change, controlpb.EventNode, "started to rebuild %d replicas on other nodes", plan.RepairCount)
@@ -187,6 +177,6 @@ func (l *Leader) decideSecondaryReplicas() *controlpb.Change {
 	}
 	formerLayouts, _ := controlpb.UnpackLayouts(l.state.Stored.FormerLayouts) // Without them, more data is copied.
 	placement.RestoreFormerNodes(moves, formerLayouts, placement.ListStorageNodes(nodes, current.PrimarySite.GetOther()))
-	return l.audit.AddEvent(&controlpb.Change{Layouts: encodeMoves(moves)}, controlpb.EventNode,
+	return l.audit.AddEvent(&controlpb.Change{Layouts: controlpb.EncodeMoves(moves)}, controlpb.EventNode,
 		"placed %d shards on %d nodes of site %s", len(moves), upCount, current.SiteNames[current.PrimarySite.GetOther()])
 }

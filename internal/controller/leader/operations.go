@@ -53,7 +53,7 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	case *twinkvv1.UpdateSettingsRequest:
 		return l.updateSettings(request.Settings)
 	case *twinkvv1.SwitchoverRequest:
-		return l.startSwitchover(request.Site)
+		return l.switchover.PlanStart(request.Site, l.buildStatus)
 	case *twinkvv1.RejoinRequest:
 		return l.allowRejoin(request.ConfirmDataLoss)
 	case *twinkvv1.RecordExportRequest:

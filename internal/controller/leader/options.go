@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/arbiterclient"
 	"github.com/puvela/twinkv/internal/controller/consensus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/switchover"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -53,6 +54,7 @@ type Options struct {
 	Logger       *slog.Logger
 	SendEnvelope func(to base.NodeID, envelope *controlpb.Envelope)
 	CallArbiter  arbiterclient.Caller
+	Paths        switchover.PathChecker
 	// Drift and ProcessAlarms hold what this process would report to another leader. A Leader only reads them.
 	Drift         *drift.Monitor
 	ProcessAlarms *alarm.Set

@@ -223,7 +223,7 @@ func (l *Leader) grantImports(
 		return nil, 0, replacedCount
 	}
 	verdict.RecordResumedLogs(next.Record, logs)
-	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves), replacedCount
+	return &controlpb.Change{Layouts: controlpb.EncodeMoves(moves), Promotion: next}, len(moves), replacedCount
 }
 
 // readmitNodes grants the shards that the named late nodes hold, without waiting for the nodes that neither

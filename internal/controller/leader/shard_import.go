@@ -66,7 +66,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 	}
 	verdict.RecordResumedLogs(change.Promotion.Record, logs)
 	if len(moves) > 0 {
-		change.Layouts = encodeMoves(moves)
+		change.Layouts = controlpb.EncodeMoves(moves)
 	}
 	if len(request.LostRecords) > 0 && len(request.Shards) > 0 {
 		_, detail, err := audit.PlanSalvageEvent(&controlpb.RecordSalvageRequest{Shard: request.Shards[0], Records: request.LostRecords})

@@ -51,7 +51,7 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 	input := &clusterstatus.Input{
 		ClusterName: l.options.ClusterName, Self: l.options.Self, WallTime: l.environment.GetWallTime(), State: l.state,
 		WaitingFor: cmp.Or(l.describeRecoveryStep(), l.modeMachine.GetWaitingFor()),
-		Operation:  cmp.Or(l.switchover.description, l.movePlanner.description), Alarms: l.clusterAlarms.List(),
+		Operation:  l.describeOperation(), Alarms: l.clusterAlarms.List(),
 		MissingWrites: l.observeLosses().ListMissingWrites(),
 		Promotion:     l.describePromotion(), IsPromotionReady: l.findPromotionBlocker() == "",
 		ForegroundRate: l.linkBudget.ComputeForegroundRate(), CatchUpBudget: l.linkBudget.ComputeCatchUpBudget(), Backlog: l.linkBudget.GetBacklog(),
@@ -74,6 +74,15 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		input.Processes = append(input.Processes, l.describeProcess(&l.state.Topology.Nodes[index]))
 	}
 	return input
+}
+
+// describeOperation adds a repair to the progress of a switchover, which may wait for it.
+func (l *Leader) describeOperation() string {
+	description := l.switchover.GetDescription()
+	if description != "" && l.movePlanner.repair.isRunning() {
+		return description + "; " + l.movePlanner.description
+	}
+	return cmp.Or(description, l.movePlanner.description)
 }
 
 func (l *Leader) describeProcess(node *topology.Node) *clusterstatus.Process {

@@ -139,7 +139,9 @@ func (a *Agent) ReceiveFrame(header wire.Header, payload []byte) {
 	switch {
 	case err != nil:
 	case len(payload) == 0:
-		a.answerProbe(header.From.GetNode())
+		a.answerProbe(header.From.GetNode(), env.LaneControl, nil)
+	case envelope.PathProbe != nil:
+		a.answerProbe(header.From.GetNode(), env.LaneForeground, controlpb.Marshal(envelope.PathProbe.MakeResponse()))
 	case envelope.HasConflictingPromotion(a.getPromotionUnixNs(header.Generation)):
 		a.noteConflictingPromotion(envelope.PromotionUnixNs)
 	case envelope.Directive != nil:

@@ -39,8 +39,8 @@ func (a *Agent) checkServedVersion(current *topology.Topology) bool {
 	return err == nil
 }
 
-// answerProbe answers the empty envelope with which a controller of this site tests the connection.
-func (a *Agent) answerProbe(controller base.NodeID) {
+// answerProbe answers the envelope with which a controller tests the connection.
+func (a *Agent) answerProbe(controller base.NodeID, lane env.Lane, payload []byte) {
 	header := a.host.MakeHeader(wire.KindControl)
-	a.environment.SendFrame(controller, env.LaneControl, wire.EncodeFrame(&header, nil))
+	a.environment.SendFrame(controller, lane, wire.EncodeFrame(&header, payload))
 }

@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ func MakeSwitchoverCondition(site string) Condition {
 			if current.UnavailableShardCount == 0 && current.UnprotectedShardCount > 0 {
 				return current.Operation + "; " + controlpb.FormatCount(current.UnprotectedShardCount, "shard") + " unprotected; see 'twinkv status'"
 			}
-			return describeUnavailableShards(current)
+			return cmp.Or(describeUnavailableShards(current), current.Operation)
 		},
 	}
 }

@@ -7,12 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // makeSyncStatus returns a healthy cluster whose Nodes are east-1 to east-3, and then west-1 to west-3.
@@ -110,11 +108,11 @@ func TestWaitEndsDespiteShortGapsOfBlocker(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSwitchoverWaitsWithoutTimeout(t *testing.T) {
+func TestSwitchoverWaitEndsWithoutProgress(t *testing.T) {
 	elapsed, err := simulateWait(t, MakeSwitchoverCondition("west"), func(s *twinkvv1.Status) {
 		s.PrimarySite, s.SecondarySite = "west", "east"
 		s.SwitchoverRunning, s.Operation = true, "switchover: 0 shards remain"
 	})
-	require.Error(t, err)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, elapsed, 2*blockerTimeout) })
+	require.ErrorContains(t, err, "switchover: 0 shards remain")
+	require.Less(t, elapsed, 2*blockerTimeout)
 }

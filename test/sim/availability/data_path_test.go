@@ -278,24 +278,6 @@ func TestSwitchoverRefusesNodeWithWrongMTU(t *testing.T) {
 	}
 }
 
-func TestKnownIssueIdleSwitchoverAcceptsNodeWithWrongMTU(t *testing.T) {
-	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 16}, func(c *sim.Cluster) {
-		c.WaitUntilSettled()
-		dropLargePacketsAcrossLink(c, c.GetSiteNodes(simtest.West)[0])
-		passesUnderLoad := c.Network.Filter
-		c.Network.Filter = func(frame *sim.Frame) bool { return len(frame.Payload) <= maxPacketSize || passesUnderLoad(frame) }
-		c.RunFor(20 * time.Second)
-		_, err := c.GetSiteNodes(simtest.East)[0].CallAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
-		c.Network.Filter = passesUnderLoad // On real processes, the switchover sends the first large frames.
-		c.RunFor(30 * time.Second)
-		isRunning := c.GetSummary().SwitchoverRunning
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, err == nil && isRunning, "an accepted switchover must end") })
-		c.Network.Filter = nil
-		c.Converge()
-	})
-}
-
 func TestKnownIssueWrongMTUOfOneNodePerSiteStartsAsync(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 16}, func(c *sim.Cluster) {

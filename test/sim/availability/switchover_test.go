@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -57,6 +58,7 @@ func TestSwitchoverWithoutMajorityInNewSitePermitsPromotion(t *testing.T) {
 		learner.Kill()
 		c.RunFor(30 * time.Second)
 		require.True(t, c.GetSummary().SwitchoverRunning)
+		require.Contains(t, c.GetSummary().Operation, "stalled, because shards that are led by")
 		evidence := c.DestroySite(simtest.East)
 		learner.Start()
 		c.RunFor(2 * time.Second)
@@ -65,8 +67,8 @@ func TestSwitchoverWithoutMajorityInNewSitePermitsPromotion(t *testing.T) {
 	})
 }
 
-// West can be promoted until the switchover ends, so its node set must prepare the return to sync.
-func TestKnownIssueStalledSwitchoverStaysInAsync(t *testing.T) {
+// West can be promoted until the switchover ends, so its node set would have to prepare the return to sync.
+func TestStalledSwitchoverEndsSoThatSyncReturns(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -78,8 +80,8 @@ func TestKnownIssueStalledSwitchoverStaysInAsync(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		heal()
 		c.RunFor(time.Minute)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, base.ModeSync.String(), c.GetSummary().Mode) })
-		require.Contains(t, c.GetSummary().WaitingFor, "a majority of each site's storage nodes")
+		require.Equal(t, base.ModeSync.String(), c.GetSummary().Mode)
+		simtest.RunPuts(c, 1)
 		learner.Start()
 		simtest.WaitForSwitchoverEnd(c, simtest.West)
 		c.WaitUntilSettled()
@@ -268,4 +270,78 @@ func TestControllersTolerateDiskLossAfterSwitchoverWithLaggingLearner(t *testing
 		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
 		c.WaitUntilSettled()
 	})
+}
+
+func requireLastEvent(t *testing.T, c *sim.Cluster, expectedDetail string) {
+	events := c.RunAdmin(&twinkvv1.GetHistoryRequest{}).(*twinkvv1.GetHistoryResponse).Events
+	require.Contains(t, fmt.Sprint(events[len(events)-2:]), expectedDetail)
+}
+
+// The cluster is idle, so only the switchover sends large frames.
+func TestSwitchoverIsCanceledByWrongMTUOfAnyProcess(t *testing.T) {
+	t.Parallel()
+	const processCount = 12
+	for id := base.NodeID(1); id <= processCount; id++ {
+		t.Run(fmt.Sprint(id), func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 2}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				victim := c.GetProcess(id)
+				dropLargePacketsAcrossLink(c, victim)
+				passesUnderLoad := c.Network.Filter
+				c.Network.Filter = func(frame *sim.Frame) bool { return len(frame.Payload) <= maxPacketSize || passesUnderLoad(frame) }
+				simtest.StartSwitchoverToWest(c)
+				c.RunFor(5 * time.Second)
+				require.Regexp(t, `large packets do not pass between.* `+victim.Spec.Name+`\b`, c.GetSummary().Operation)
+				simtest.WaitForSwitchoverEnd(c, simtest.East)
+				require.Equal(t, base.InitialStateID, c.GetStateID())
+				c.Network.Filter = nil
+				requireLastEvent(t, c, "canceled the switchover, because large packets")
+				simtest.StartSwitchoverToWest(c)
+				simtest.WaitForSwitchoverEnd(c, simtest.West)
+				c.Converge()
+			})
+		})
+	}
+}
+
+func TestSwitchoverIsReversedWithoutNewControllers(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		defer c.RestoreSite(simtest.West)
+		c.RunFor(2 * time.Second)
+		simtest.StartSwitchoverWithoutWestControllers(c)
+		c.RunFor(5 * time.Second)
+		require.Contains(t, c.GetSummary().Operation, "moving the controller's voters")
+		simtest.WaitForSwitchoverEnd(c, simtest.East)
+		requireLastEvent(t, c, "reversed the switchover")
+		require.Equal(t, layout, c.GetLayout(0))
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+	})
+}
+
+func TestEitherSiteContinuesAfterSiteLossDuringReversal(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, time.Millisecond, 50 * time.Millisecond, 200 * time.Millisecond, time.Second} {
+		for _, lostSite := range []base.SiteID{simtest.East, simtest.West} {
+			t.Run(fmt.Sprint(delay, " ", sim.SiteNames[lostSite]), func(t *testing.T) {
+				simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
+					c.WaitUntilSettled()
+					c.RunFor(2 * time.Second)
+					simtest.StartSwitchoverWithoutWestControllers(c)
+					simtest.RunPuts(c, 1)
+					c.WaitUntil("the reversal", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.East })
+					c.RunFor(delay)
+					evidence := c.DestroySite(lostSite)
+					c.RestoreSite(lostSite.GetOther())
+					c.RunFor(10 * time.Second)
+					if lostSite == simtest.East {
+						report := c.PromoteAfterRefusal(simtest.West, evidence)
+						require.Empty(t, c.CheckPromotion(report))
+						require.Equal(t, verdict.NoDataLoss, report.Verdict)
+					}
+					simtest.RunPuts(c, 1)
+				})
+			})
+		}
+	}
 }
