@@ -244,11 +244,11 @@ func newHistoryCommand(globals *cmdutil.Globals) *cobra.Command {
 }
 
 func newShardCommand(globals *cmdutil.Globals) *cobra.Command {
-	list := &cobra.Command{Use: "list", Short: "List the intended placement of each shard", Args: cobra.NoArgs}
+	list := &cobra.Command{Use: "list", Short: "List the intended placement and the actual members of each shard", Args: cobra.NoArgs}
 	lagging := list.Flags().Bool("lagging", false, "list only shards that are not current in both sites, with the reason")
 	list.RunE = func(command *cobra.Command, _ []string) error {
 		response, err := cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.ListShardsResponse, error) {
-			return admin.ListShards(ctx, &twinkvv1.ListShardsRequest{Lagging: *lagging})
+			return admin.ListShards(ctx, &twinkvv1.ListShardsRequest{Lagging: *lagging, Members: true})
 		})
 		if err != nil {
 			return err
@@ -258,9 +258,10 @@ func newShardCommand(globals *cmdutil.Globals) *cobra.Command {
 			fmt.Fprintf(command.ErrOrStderr(), "twinkv: listing %d of %d lagging shards\n", len(response.Shards), response.LaggingShardCount)
 		}
 		return globals.PrintResult(command, pbjson.WrapList(response.Shards), func(t *cmdutil.Table) {
-			t.AddRow("SHARD", "LEADER", "PRIMARY VOTER", "SECONDARY VOTER", "LEARNER", "LAG", "REASON")
+			t.AddRow("SHARD", "LEADER", "PRIMARY VOTER", "SECONDARY VOTER", "LEARNER", "ACTUAL LEADER", "ACTUAL VOTERS", "ACTUAL LEARNERS", "LAG", "REASON")
 			for _, shard := range response.Shards {
-				t.AddRow(shard.Shard, shard.Leader, shard.PrimaryVoter, shard.SecondaryVoter, shard.Learner, shard.LagEntryCount, shard.Reason)
+				t.AddRow(shard.Shard, shard.Leader, shard.PrimaryVoter, shard.SecondaryVoter, shard.Learner,
+					shard.CurrentLeader, strings.Join(shard.Voters, ","), strings.Join(shard.Learners, ","), shard.LagEntryCount, shard.Reason)
 			}
 		})
 	}

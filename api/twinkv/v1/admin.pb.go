@@ -2038,7 +2038,11 @@ func (x *AuditEvent) GetHeadline() string {
 type ListShardsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lists only the lagging shards that leaders report: at most 32 for each node.
-	Lagging       bool `protobuf:"varint,1,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging bool `protobuf:"varint,1,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// Asks every storage node for the actual members of its shards.
+	Members bool `protobuf:"varint,2,opt,name=members,proto3" json:"members,omitempty"`
+	// Returns only local_replicas.
+	LocalOnly     bool `protobuf:"varint,3,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2084,20 @@ func (x *ListShardsRequest) GetLagging() bool {
 	return false
 }
 
+func (x *ListShardsRequest) GetMembers() bool {
+	if x != nil {
+		return x.Members
+	}
+	return false
+}
+
+func (x *ListShardsRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
+}
+
 type ListShardsResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Shards            []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -2087,7 +2105,8 @@ type ListShardsResponse struct {
 	// Set if no controller answered.
 	Stale bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The ShardCondition of each shard. Empty if stale.
-	Conditions    []ShardCondition `protobuf:"varint,4,rep,packed,name=conditions,proto3,enum=twinkv.v1.ShardCondition" json:"conditions,omitempty"`
+	Conditions    []ShardCondition  `protobuf:"varint,4,rep,packed,name=conditions,proto3,enum=twinkv.v1.ShardCondition" json:"conditions,omitempty"`
+	LocalReplicas []*ReplicaMembers `protobuf:"bytes,5,rep,name=local_replicas,json=localReplicas,proto3" json:"local_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2150,6 +2169,108 @@ func (x *ListShardsResponse) GetConditions() []ShardCondition {
 	return nil
 }
 
+func (x *ListShardsResponse) GetLocalReplicas() []*ReplicaMembers {
+	if x != nil {
+		return x.LocalReplicas
+	}
+	return nil
+}
+
+// ReplicaMembers is the latest Raft configuration of one replica, by node name.
+type ReplicaMembers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The position of the replica's last entry.
+	LastTerm  uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Set only by the leader itself.
+	Leader         string   `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Voters         []string `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
+	Learners       []string `protobuf:"bytes,6,rep,name=learners,proto3" json:"learners,omitempty"`
+	LogOnlyMembers []string `protobuf:"bytes,7,rep,name=log_only_members,json=logOnlyMembers,proto3" json:"log_only_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReplicaMembers) Reset() {
+	*x = ReplicaMembers{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaMembers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaMembers) ProtoMessage() {}
+
+func (x *ReplicaMembers) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaMembers.ProtoReflect.Descriptor instead.
+func (*ReplicaMembers) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReplicaMembers) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReplicaMembers) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaMembers) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaMembers) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *ReplicaMembers) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ReplicaMembers) GetLearners() []string {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *ReplicaMembers) GetLogOnlyMembers() []string {
+	if x != nil {
+		return x.LogOnlyMembers
+	}
+	return nil
+}
+
 // ShardStatus is the intended placement of one shard, by node name, and its lag.
 type ShardStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2161,13 +2282,19 @@ type ShardStatus struct {
 	Lagging        bool                   `protobuf:"varint,6,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	Reason         string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	LagEntryCount  uint64                 `protobuf:"varint,8,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
+	// The actual roles, from the replica with the most recent log. They need ListShardsRequest.members, and are empty if no
+	// replica answers. log_only_members are those voters and learners that store no data.
+	CurrentLeader  string   `protobuf:"bytes,9,opt,name=current_leader,json=currentLeader,proto3" json:"current_leader,omitempty"`
+	Voters         []string `protobuf:"bytes,10,rep,name=voters,proto3" json:"voters,omitempty"`
+	Learners       []string `protobuf:"bytes,11,rep,name=learners,proto3" json:"learners,omitempty"`
+	LogOnlyMembers []string `protobuf:"bytes,12,rep,name=log_only_members,json=logOnlyMembers,proto3" json:"log_only_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2306,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2319,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2251,6 +2378,34 @@ func (x *ShardStatus) GetLagEntryCount() uint64 {
 	return 0
 }
 
+func (x *ShardStatus) GetCurrentLeader() string {
+	if x != nil {
+		return x.CurrentLeader
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetLearners() []string {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetLogOnlyMembers() []string {
+	if x != nil {
+		return x.LogOnlyMembers
+	}
+	return nil
+}
+
 // OperationResponse is the result of an operator action.
 type OperationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2265,7 +2420,7 @@ type OperationResponse struct {
 
 func (x *OperationResponse) Reset() {
 	*x = OperationResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2432,7 @@ func (x *OperationResponse) String() string {
 func (*OperationResponse) ProtoMessage() {}
 
 func (x *OperationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2445,7 @@ func (x *OperationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResponse.ProtoReflect.Descriptor instead.
 func (*OperationResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OperationResponse) GetChanged() bool {
@@ -2336,7 +2491,7 @@ type NodeSpec struct {
 
 func (x *NodeSpec) Reset() {
 	*x = NodeSpec{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2503,7 @@ func (x *NodeSpec) String() string {
 func (*NodeSpec) ProtoMessage() {}
 
 func (x *NodeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2516,7 @@ func (x *NodeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpec.ProtoReflect.Descriptor instead.
 func (*NodeSpec) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeSpec) GetId() uint32 {
@@ -2452,7 +2607,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2619,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2632,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddNodeRequest) GetNode() *NodeSpec {
@@ -2505,7 +2660,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2672,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2685,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2558,7 +2713,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2725,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2738,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2613,7 +2768,7 @@ type RetireNodesRequest struct {
 
 func (x *RetireNodesRequest) Reset() {
 	*x = RetireNodesRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2780,7 @@ func (x *RetireNodesRequest) String() string {
 func (*RetireNodesRequest) ProtoMessage() {}
 
 func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2793,7 @@ func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodesRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetireNodesRequest) GetNames() []string {
@@ -2692,7 +2847,7 @@ type PlaceShardsRequest struct {
 
 func (x *PlaceShardsRequest) Reset() {
 	*x = PlaceShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2859,7 @@ func (x *PlaceShardsRequest) String() string {
 func (*PlaceShardsRequest) ProtoMessage() {}
 
 func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2872,7 @@ func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceShardsRequest.ProtoReflect.Descriptor instead.
 func (*PlaceShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PlaceShardsRequest) GetShards() []uint32 {
@@ -2806,7 +2961,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2973,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2986,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetMaintenanceRequest) GetEnabled() bool {
@@ -2851,7 +3006,7 @@ type ForceAsyncRequest struct {
 
 func (x *ForceAsyncRequest) Reset() {
 	*x = ForceAsyncRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3018,7 @@ func (x *ForceAsyncRequest) String() string {
 func (*ForceAsyncRequest) ProtoMessage() {}
 
 func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3031,7 @@ func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceAsyncRequest.ProtoReflect.Descriptor instead.
 func (*ForceAsyncRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForceAsyncRequest) GetClusterName() string {
@@ -2896,7 +3051,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3063,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3076,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -2941,7 +3096,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3108,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3121,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SwitchoverRequest) GetSite() string {
@@ -2986,7 +3141,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3153,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3166,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RejoinRequest) GetConfirmDataLoss() string {
@@ -3041,7 +3196,7 @@ type RecordExportRequest struct {
 
 func (x *RecordExportRequest) Reset() {
 	*x = RecordExportRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3208,7 @@ func (x *RecordExportRequest) String() string {
 func (*RecordExportRequest) ProtoMessage() {}
 
 func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3221,7 @@ func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordExportRequest.ProtoReflect.Descriptor instead.
 func (*RecordExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecordExportRequest) GetGeneration() uint32 {
@@ -3134,7 +3289,7 @@ type RecordApplyRequest struct {
 
 func (x *RecordApplyRequest) Reset() {
 	*x = RecordApplyRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3301,7 @@ func (x *RecordApplyRequest) String() string {
 func (*RecordApplyRequest) ProtoMessage() {}
 
 func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3314,7 @@ func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordApplyRequest.ProtoReflect.Descriptor instead.
 func (*RecordApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecordApplyRequest) GetGeneration() uint32 {
@@ -3203,7 +3358,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3370,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3383,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcceptLossRequest) GetConfirmDataLoss() string {
@@ -3265,7 +3420,7 @@ type CheckPurgeRequest struct {
 
 func (x *CheckPurgeRequest) Reset() {
 	*x = CheckPurgeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3432,7 @@ func (x *CheckPurgeRequest) String() string {
 func (*CheckPurgeRequest) ProtoMessage() {}
 
 func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3445,7 @@ func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckPurgeRequest) GetGeneration() uint32 {
@@ -3330,7 +3485,7 @@ type ConfirmNoPromotionRequest struct {
 
 func (x *ConfirmNoPromotionRequest) Reset() {
 	*x = ConfirmNoPromotionRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3497,7 @@ func (x *ConfirmNoPromotionRequest) String() string {
 func (*ConfirmNoPromotionRequest) ProtoMessage() {}
 
 func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3510,7 @@ func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmNoPromotionRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmNoPromotionRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConfirmNoPromotionRequest) GetClusterName() string {
@@ -3376,7 +3531,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3543,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3556,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TrustDiskRequest) GetName() string {
@@ -3428,7 +3583,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3595,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3608,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FinalizeUpgradeRequest) GetAllowMissingNodes() bool {
@@ -3477,7 +3632,7 @@ type RecordBackupEventRequest struct {
 
 func (x *RecordBackupEventRequest) Reset() {
 	*x = RecordBackupEventRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3644,7 @@ func (x *RecordBackupEventRequest) String() string {
 func (*RecordBackupEventRequest) ProtoMessage() {}
 
 func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3657,7 @@ func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecordBackupEventRequest) GetDetail() string {
@@ -3545,7 +3700,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3712,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3725,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetUsageRequest) GetLimit() uint32 {
@@ -3606,7 +3761,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3773,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3786,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Usage) GetPartial() bool {
@@ -3697,7 +3852,7 @@ type RequestRate struct {
 
 func (x *RequestRate) Reset() {
 	*x = RequestRate{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3864,7 @@ func (x *RequestRate) String() string {
 func (*RequestRate) ProtoMessage() {}
 
 func (x *RequestRate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3877,7 @@ func (x *RequestRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRate.ProtoReflect.Descriptor instead.
 func (*RequestRate) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RequestRate) GetWritesPerSecond() float64 {
@@ -3765,7 +3920,7 @@ type HotShard struct {
 
 func (x *HotShard) Reset() {
 	*x = HotShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3932,7 @@ func (x *HotShard) String() string {
 func (*HotShard) ProtoMessage() {}
 
 func (x *HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3945,7 @@ func (x *HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotShard.ProtoReflect.Descriptor instead.
 func (*HotShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HotShard) GetShard() uint32 {
@@ -3829,7 +3984,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3996,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +4009,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HotKey) GetKeyBytes() []byte {
@@ -3905,7 +4060,7 @@ type ShardSize struct {
 
 func (x *ShardSize) Reset() {
 	*x = ShardSize{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +4072,7 @@ func (x *ShardSize) String() string {
 func (*ShardSize) ProtoMessage() {}
 
 func (x *ShardSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4085,7 @@ func (x *ShardSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
 func (*ShardSize) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardSize) GetShard() uint32 {
@@ -3968,7 +4123,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4135,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4148,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeUsage) GetName() string {
@@ -4052,7 +4207,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4219,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4232,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DiskUsage) GetTotalBytes() int64 {
@@ -4332,16 +4487,29 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\asubject\x18\x16 \x01(\tR\asubject\x12!\n" +
 	"\fstore_serial\x18\x17 \x01(\rR\vstoreSerial\x12 \n" +
 	"\vunconfirmed\x18\x18 \x01(\bR\vunconfirmed\x12\x1a\n" +
-	"\bheadline\x18\x19 \x01(\tR\bheadline\"-\n" +
+	"\bheadline\x18\x19 \x01(\tR\bheadline\"f\n" +
 	"\x11ListShardsRequest\x12\x18\n" +
-	"\alagging\x18\x01 \x01(\bR\alagging\"\xc5\x01\n" +
+	"\alagging\x18\x01 \x01(\bR\alagging\x12\x18\n" +
+	"\amembers\x18\x02 \x01(\bR\amembers\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x03 \x01(\bR\tlocalOnly\"\x87\x02\n" +
 	"\x12ListShardsResponse\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.twinkv.v1.ShardStatusR\x06shards\x12.\n" +
 	"\x13lagging_shard_count\x18\x02 \x01(\rR\x11laggingShardCount\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x129\n" +
 	"\n" +
 	"conditions\x18\x04 \x03(\x0e2\x19.twinkv.v1.ShardConditionR\n" +
-	"conditions\"\xfd\x01\n" +
+	"conditions\x12@\n" +
+	"\x0elocal_replicas\x18\x05 \x03(\v2\x19.twinkv.v1.ReplicaMembersR\rlocalReplicas\"\xd8\x01\n" +
+	"\x0eReplicaMembers\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x16\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x16\n" +
+	"\x06voters\x18\x05 \x03(\tR\x06voters\x12\x1a\n" +
+	"\blearners\x18\x06 \x03(\tR\blearners\x12(\n" +
+	"\x10log_only_members\x18\a \x03(\tR\x0elogOnlyMembers\"\x82\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12#\n" +
@@ -4350,7 +4518,12 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\alearner\x18\x05 \x01(\tR\alearner\x12\x18\n" +
 	"\alagging\x18\x06 \x01(\bR\alagging\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\b \x01(\x04R\rlagEntryCount\"n\n" +
+	"\x0flag_entry_count\x18\b \x01(\x04R\rlagEntryCount\x12%\n" +
+	"\x0ecurrent_leader\x18\t \x01(\tR\rcurrentLeader\x12\x16\n" +
+	"\x06voters\x18\n" +
+	" \x03(\tR\x06voters\x12\x1a\n" +
+	"\blearners\x18\v \x03(\tR\blearners\x12(\n" +
+	"\x10log_only_members\x18\f \x03(\tR\x0elogOnlyMembers\"n\n" +
 	"\x11OperationResponse\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\bR\achanged\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
@@ -4570,7 +4743,7 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                  // 0: twinkv.v1.AuditAction
 	(ShardCondition)(0),               // 1: twinkv.v1.ShardCondition
@@ -4591,39 +4764,40 @@ var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(*AuditEvent)(nil),                // 16: twinkv.v1.AuditEvent
 	(*ListShardsRequest)(nil),         // 17: twinkv.v1.ListShardsRequest
 	(*ListShardsResponse)(nil),        // 18: twinkv.v1.ListShardsResponse
-	(*ShardStatus)(nil),               // 19: twinkv.v1.ShardStatus
-	(*OperationResponse)(nil),         // 20: twinkv.v1.OperationResponse
-	(*NodeSpec)(nil),                  // 21: twinkv.v1.NodeSpec
-	(*AddNodeRequest)(nil),            // 22: twinkv.v1.AddNodeRequest
-	(*DrainNodeRequest)(nil),          // 23: twinkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 24: twinkv.v1.RemoveNodeRequest
-	(*RetireNodesRequest)(nil),        // 25: twinkv.v1.RetireNodesRequest
-	(*PlaceShardsRequest)(nil),        // 26: twinkv.v1.PlaceShardsRequest
-	(*SetMaintenanceRequest)(nil),     // 27: twinkv.v1.SetMaintenanceRequest
-	(*ForceAsyncRequest)(nil),         // 28: twinkv.v1.ForceAsyncRequest
-	(*UpdateSettingsRequest)(nil),     // 29: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 30: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 31: twinkv.v1.RejoinRequest
-	(*RecordExportRequest)(nil),       // 32: twinkv.v1.RecordExportRequest
-	(*RecordApplyRequest)(nil),        // 33: twinkv.v1.RecordApplyRequest
-	(*AcceptLossRequest)(nil),         // 34: twinkv.v1.AcceptLossRequest
-	(*CheckPurgeRequest)(nil),         // 35: twinkv.v1.CheckPurgeRequest
-	(*ConfirmNoPromotionRequest)(nil), // 36: twinkv.v1.ConfirmNoPromotionRequest
-	(*TrustDiskRequest)(nil),          // 37: twinkv.v1.TrustDiskRequest
-	(*FinalizeUpgradeRequest)(nil),    // 38: twinkv.v1.FinalizeUpgradeRequest
-	(*RecordBackupEventRequest)(nil),  // 39: twinkv.v1.RecordBackupEventRequest
-	(*GetUsageRequest)(nil),           // 40: twinkv.v1.GetUsageRequest
-	(*Usage)(nil),                     // 41: twinkv.v1.Usage
-	(*RequestRate)(nil),               // 42: twinkv.v1.RequestRate
-	(*HotShard)(nil),                  // 43: twinkv.v1.HotShard
-	(*HotKey)(nil),                    // 44: twinkv.v1.HotKey
-	(*ShardSize)(nil),                 // 45: twinkv.v1.ShardSize
-	(*NodeUsage)(nil),                 // 46: twinkv.v1.NodeUsage
-	(*DiskUsage)(nil),                 // 47: twinkv.v1.DiskUsage
-	(*timestamppb.Timestamp)(nil),     // 48: google.protobuf.Timestamp
+	(*ReplicaMembers)(nil),            // 19: twinkv.v1.ReplicaMembers
+	(*ShardStatus)(nil),               // 20: twinkv.v1.ShardStatus
+	(*OperationResponse)(nil),         // 21: twinkv.v1.OperationResponse
+	(*NodeSpec)(nil),                  // 22: twinkv.v1.NodeSpec
+	(*AddNodeRequest)(nil),            // 23: twinkv.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 24: twinkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 25: twinkv.v1.RemoveNodeRequest
+	(*RetireNodesRequest)(nil),        // 26: twinkv.v1.RetireNodesRequest
+	(*PlaceShardsRequest)(nil),        // 27: twinkv.v1.PlaceShardsRequest
+	(*SetMaintenanceRequest)(nil),     // 28: twinkv.v1.SetMaintenanceRequest
+	(*ForceAsyncRequest)(nil),         // 29: twinkv.v1.ForceAsyncRequest
+	(*UpdateSettingsRequest)(nil),     // 30: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 31: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 32: twinkv.v1.RejoinRequest
+	(*RecordExportRequest)(nil),       // 33: twinkv.v1.RecordExportRequest
+	(*RecordApplyRequest)(nil),        // 34: twinkv.v1.RecordApplyRequest
+	(*AcceptLossRequest)(nil),         // 35: twinkv.v1.AcceptLossRequest
+	(*CheckPurgeRequest)(nil),         // 36: twinkv.v1.CheckPurgeRequest
+	(*ConfirmNoPromotionRequest)(nil), // 37: twinkv.v1.ConfirmNoPromotionRequest
+	(*TrustDiskRequest)(nil),          // 38: twinkv.v1.TrustDiskRequest
+	(*FinalizeUpgradeRequest)(nil),    // 39: twinkv.v1.FinalizeUpgradeRequest
+	(*RecordBackupEventRequest)(nil),  // 40: twinkv.v1.RecordBackupEventRequest
+	(*GetUsageRequest)(nil),           // 41: twinkv.v1.GetUsageRequest
+	(*Usage)(nil),                     // 42: twinkv.v1.Usage
+	(*RequestRate)(nil),               // 43: twinkv.v1.RequestRate
+	(*HotShard)(nil),                  // 44: twinkv.v1.HotShard
+	(*HotKey)(nil),                    // 45: twinkv.v1.HotKey
+	(*ShardSize)(nil),                 // 46: twinkv.v1.ShardSize
+	(*NodeUsage)(nil),                 // 47: twinkv.v1.NodeUsage
+	(*DiskUsage)(nil),                 // 48: twinkv.v1.DiskUsage
+	(*timestamppb.Timestamp)(nil),     // 49: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	48, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	49, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
 	12, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
 	10, // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
 	11, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
@@ -4633,78 +4807,79 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	4,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
 	5,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
 	6,  // 9: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
-	48, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	48, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
+	49, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	49, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
 	7,  // 12: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
-	48, // 13: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
-	48, // 14: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	49, // 13: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
+	49, // 14: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
 	4,  // 15: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	48, // 16: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	49, // 16: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
 	16, // 17: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	48, // 18: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	49, // 18: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
 	0,  // 19: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
-	19, // 20: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
+	20, // 20: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
 	1,  // 21: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
-	21, // 22: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
-	13, // 23: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	0,  // 24: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
-	43, // 25: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
-	44, // 26: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
-	45, // 27: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
-	46, // 28: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
-	42, // 29: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
-	42, // 30: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
-	42, // 31: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
-	47, // 32: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
-	2,  // 33: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	14, // 34: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	17, // 35: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	40, // 36: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
-	22, // 37: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	23, // 38: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	24, // 39: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	25, // 40: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	26, // 41: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	27, // 42: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	28, // 43: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
-	29, // 44: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	30, // 45: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	31, // 46: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	36, // 47: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	39, // 48: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	32, // 49: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
-	33, // 50: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
-	34, // 51: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
-	35, // 52: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
-	37, // 53: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	38, // 54: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
-	3,  // 55: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	15, // 56: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	18, // 57: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	41, // 58: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
-	20, // 59: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	20, // 60: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	20, // 61: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	20, // 62: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	20, // 63: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	20, // 64: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	20, // 65: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	20, // 66: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	20, // 67: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	20, // 68: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	20, // 69: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	20, // 70: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	20, // 71: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
-	20, // 72: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
-	20, // 73: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
-	20, // 74: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
-	20, // 75: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	20, // 76: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
-	55, // [55:77] is the sub-list for method output_type
-	33, // [33:55] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 22: twinkv.v1.ListShardsResponse.local_replicas:type_name -> twinkv.v1.ReplicaMembers
+	22, // 23: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
+	13, // 24: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
+	0,  // 25: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
+	44, // 26: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	45, // 27: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	46, // 28: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	47, // 29: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	43, // 30: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	43, // 31: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	43, // 32: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	48, // 33: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	2,  // 34: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	14, // 35: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	17, // 36: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	41, // 37: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	23, // 38: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	24, // 39: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	25, // 40: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	26, // 41: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	27, // 42: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	28, // 43: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	29, // 44: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	30, // 45: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	31, // 46: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	32, // 47: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	37, // 48: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	40, // 49: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	33, // 50: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
+	34, // 51: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
+	35, // 52: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
+	36, // 53: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
+	38, // 54: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	39, // 55: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
+	3,  // 56: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	15, // 57: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	18, // 58: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	42, // 59: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	21, // 60: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	21, // 61: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	21, // 62: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	21, // 63: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	21, // 64: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	21, // 65: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	21, // 66: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	21, // 67: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	21, // 68: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	21, // 69: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	21, // 70: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	21, // 71: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	21, // 72: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
+	21, // 73: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
+	21, // 74: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
+	21, // 75: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
+	21, // 76: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	21, // 77: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
+	56, // [56:78] is the sub-list for method output_type
+	34, // [34:56] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }
@@ -4715,15 +4890,15 @@ func file_api_twinkv_v1_admin_proto_init() {
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[45].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

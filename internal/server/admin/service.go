@@ -28,6 +28,9 @@ type Service struct {
 func (s *Service) ListShards(
 	ctx context.Context, request *twinkvv1.ListShardsRequest,
 ) (*twinkvv1.ListShardsResponse, error) {
+	if request.LocalOnly {
+		return s.listLocalReplicas(ctx)
+	}
 	response, err := forwardRequest[*twinkvv1.ListShardsResponse](ctx, s, request)
 	if err != nil {
 		return nil, err
@@ -52,16 +55,14 @@ func (s *Service) ListShards(
 		}
 		response.Shards = all
 	}
-	getName := func(id base.NodeID) string {
-		if node := current.FindNode(id); node != nil {
-			return node.Name
-		}
-		return ""
-	}
+	getName := func(id base.NodeID) string { return getNodeName(current, id) }
 	for _, shard := range response.Shards {
 		layout := current.Layouts[shard.Shard]
 		shard.Leader, shard.PrimaryVoter = getName(layout[topology.SlotLeader]), getName(layout[topology.SlotPrimaryVoter])
 		shard.SecondaryVoter, shard.Learner = getName(layout[topology.SlotSecondaryVoter]), getName(layout[topology.SlotLearner])
+	}
+	if request.Members && len(response.Shards) > 0 {
+		s.addMembers(ctx, current, response.Shards)
 	}
 	return response, nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,11 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/server/hotspot"
 )
 
-const (
-	defaultUsageLimit = 10
-	// nodeUsageTimeout is how long a silent node delays the answer. It exceeds sizeTimeout.
-	nodeUsageTimeout = 3 * time.Second
-)
+const defaultUsageLimit = 10
 
 // GetUsage asks every storage node directly, so it needs no controller.
 func (s *Service) GetUsage(ctx context.Context, request *twinkvv1.GetUsageRequest) (*twinkvv1.Usage, error) {
@@ -34,34 +29,18 @@ func (s *Service) GetUsage(ctx context.Context, request *twinkvv1.GetUsageReques
 	if request.LocalOnly {
 		return s.measureLocalUsage(ctx, current, limit)
 	}
-	nodes := slices.DeleteFunc(slices.Clone(current.Nodes), func(node topology.Node) bool {
-		return node.Role != topology.RoleStorage || node.State == topology.NodeRemoved
-	})
-	parts := make([]*twinkvv1.Usage, len(nodes))
-	var calls sync.WaitGroup
-	for index, node := range nodes {
-		calls.Go(func() {
-			var err error
-			if parts[index], err = s.fetchNodeUsage(ctx, node, limit); err != nil {
-				cause := fmt.Sprintf("%s: %s", status.Code(err), status.Convert(err).Message())
-				failed := &twinkvv1.NodeUsage{Name: node.Name, Site: current.SiteNames[node.Site], Error: cause}
-				parts[index] = &twinkvv1.Usage{Partial: true, Nodes: []*twinkvv1.NodeUsage{failed}}
-			}
-		})
+	var parts []*twinkvv1.Usage
+	for _, result := range callStorageNodes(ctx, s, current, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.Usage, error) {
+		return admin.GetUsage(ctx, &twinkvv1.GetUsageRequest{Limit: limit, LocalOnly: true})
+	}) {
+		if result.err != nil {
+			cause := fmt.Sprintf("%s: %s", status.Code(result.err), status.Convert(result.err).Message())
+			failed := &twinkvv1.NodeUsage{Name: result.node.Name, Site: current.SiteNames[result.node.Site], Error: cause}
+			result.value = &twinkvv1.Usage{Partial: true, Nodes: []*twinkvv1.NodeUsage{failed}}
+		}
+		parts = append(parts, result.value)
 	}
-	calls.Wait()
 	return mergeUsages(len(current.Layouts), limit, parts...), nil
-}
-
-func (s *Service) fetchNodeUsage(ctx context.Context, node topology.Node, limit uint32) (*twinkvv1.Usage, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeUsageTimeout)
-	defer cancel()
-	connection, err := s.options.Peers.Dial(node.Addresses.GRPC)
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	return twinkvv1.NewAdminClient(connection).GetUsage(ctx, &twinkvv1.GetUsageRequest{Limit: limit, LocalOnly: true})
 }
 
 func (s *Service) measureLocalUsage(ctx context.Context, current *topology.Topology, limit uint32) (*twinkvv1.Usage, error) {
