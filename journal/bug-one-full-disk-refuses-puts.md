@@ -1,4 +1,4 @@
-# One full disk refuses the puts of all its shards (open)
+# One full disk refuses the puts of all its shards (open in a site of two nodes)
 
 - **Found by** model-run reviews of this journal and of operations.
 - **Symptom.** Another program fills the disk of one node. Every shard with a replica there refuses puts, although stopping that node restores them.
@@ -9,3 +9,4 @@
 - **Not built.** Moving the replicas away keeps every copy. It needs a third node with room in that site and a balancer that knows the free space, and puts fail until each copy ends.
   An operator gets that result with `node drain`.
 - **Test.** sim: `TestKnownIssueOneFullDiskRefusesPuts`.
+- **Larger sites** now [route around it](design-disk-aware-placement.md).

@@ -38,10 +38,15 @@ func (n *Node) announceSpaceLevel(usage space.Usage) {
 	n.alarms.Clear(alarmDiskLow)
 	n.alarms.Clear(alarmDiskFull)
 	if usage.Level >= space.LevelFull {
-		n.alarms.Raise(alarmDiskFull, "the disk is full, so the node's shards refuse puts; delete keys or add space")
+		n.alarms.Raise(alarmDiskFull, "the disk is full, so the node has withdrawn or its shards refuse puts; add space, or delete keys")
 	} else if usage.Level == space.LevelLow {
 		n.alarms.Raise(alarmDiskLow,
 			fmt.Sprintf("the disk has room for at most about %d MiB of puts", usage.ReserveSize>>20))
 	}
+	n.updateFailure()
 	n.sendHeartbeats()
+}
+
+func (n *Node) isWithdrawn() bool {
+	return n.agent.IsWithdrawn(n.partition.GetStorageHealth().SpaceLevel)
 }

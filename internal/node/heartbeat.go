@@ -21,7 +21,7 @@ type heartbeatState struct {
 	heartbeatAt env.Instant
 	// expiryAt is when a heartbeat or the silence of a peer next needs a tick, possibly before the regular one.
 	expiryAt env.Instant
-	// isStallAnnounced is set if the disk or the network was stalled at the last tick, and isNetworkStalled if the latter was.
+	// isStallAnnounced is the last result of isFailed, and isNetworkStalled is set if the network was stalled at the last tick.
 	isStallAnnounced, isNetworkStalled bool
 	// isSlow is set if the node was slow at the last tick.
 	isSlow bool
@@ -97,15 +97,27 @@ func (n *Node) detectFailures(delay time.Duration) {
 	}
 
 	n.isNetworkStalled = detector.IsNetworkStalled(n.now)
-	if isStalled := n.partition.IsDiskStalled() || n.isNetworkStalled; isStalled != n.isStallAnnounced {
-		n.isStallAnnounced = isStalled
-		n.logger.Warn("changed the disk or network state", "stalled", isStalled, "network_stalled", n.isNetworkStalled)
-		n.partition.SetStallAnnounced(isStalled)
-		n.sendHeartbeats()
-	} else if n.now.Sub(n.heartbeatAt) >= timing.HeartbeatInterval {
+	if n.updateFailure() || n.now.Sub(n.heartbeatAt) >= timing.HeartbeatInterval {
 		n.sendHeartbeats()
 	}
 	n.expiryAt = min(detector.GetNextExpiry(n.now), n.heartbeatAt.Add(timing.HeartbeatInterval))
+}
+
+// isFailed reports whether this node asks its peers to treat it as failed.
+func (n *Node) isFailed() bool {
+	return n.partition.IsDiskStalled() || n.isNetworkStalled || n.isWithdrawn()
+}
+
+// updateFailure passes isFailed to the partition, and reports whether it has changed. The caller must then send heartbeats.
+func (n *Node) updateFailure() bool {
+	isFailed := n.isFailed()
+	if isFailed == n.isStallAnnounced {
+		return false
+	}
+	n.isStallAnnounced = isFailed
+	n.logger.Warn("changed the disk or network state", "stalled", isFailed, "network_stalled", n.isNetworkStalled, "withdrawn", n.isWithdrawn())
+	n.partition.SetStallAnnounced(isFailed)
+	return true
 }
 
 func (n *Node) sendHeartbeats() {
@@ -123,7 +135,7 @@ func (n *Node) sendHeartbeats() {
 
 func (n *Node) sendHeartbeat(to *peer) {
 	h := heartbeat{storage: n.partition.GetStorageHealth(), Heartbeat: liveness.Heartbeat{
-		IsHealthy:   n.isServing && !n.partition.IsDiskStalled() && !n.isNetworkStalled,
+		IsHealthy:   n.isServing && !n.isFailed(),
 		IsAttached:  to.attachment.state == stateAttached,
 		IsStopping:  n.isStopping,
 		SyncLatency: max(n.log.GetSyncLatency(), n.log.GetWriteDuration(n.now)),

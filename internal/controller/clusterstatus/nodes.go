@@ -18,6 +18,8 @@ func (p *Process) GetHealth() string {
 		return controlpb.HealthJoining
 	case p.Load.GetNetworkStalled():
 		return controlpb.HealthNetworkStalled
+	case p.Load.GetWithdrawn():
+		return controlpb.HealthDiskFull
 	case !p.IsUp:
 		return controlpb.HealthDiskStalled
 	case p.IsUnanswered:

@@ -205,6 +205,7 @@ const (
 	HealthDown           = "down"
 	HealthJoining        = "joining"
 	HealthDiskStalled    = "disk-stalled"
+	HealthDiskFull       = "disk-full"
 	HealthNetworkStalled = "network-stalled"
 	HealthUnknown        = "unknown"
 )

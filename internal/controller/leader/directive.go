@@ -124,6 +124,9 @@ func (l *Leader) addUpdates(node *topology.Node, s *session.Session, directive *
 	if s.RecoveredID == state.Mode.ActiveID {
 		directive.RecoveredCount = s.RecoveredCount
 	}
+	if isPermitted, isKnown := l.movePlanner.withdrawals.GetPermission(node.ID); isKnown {
+		directive.MayWithdraw = &isPermitted
+	}
 	l.floor.AddFloor(node, s, directive)
 	l.linkBudget.AddShare(node.ID, directive)
 }

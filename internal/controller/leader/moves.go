@@ -22,6 +22,7 @@ type movePlanner struct {
 	// description is the progress of the moves for status.
 	description string
 	repair      repairProgress
+	withdrawals placement.WithdrawalPolicy
 	// filledVersion is a topology version in which no shard lacked secondary nodes.
 	filledVersion uint64
 	// majorityAt is the last time that most of the secondary site had not joined.
@@ -72,6 +73,7 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		isSiteDown[site] = 2*upCount < count
 	}
 	repairDelays := [base.SiteCount]time.Duration{l.getRepairDelay(0), l.getRepairDelay(1)}
+	replicaSize := computeReplicaSize(l.sessions)
 	var nodes []placement.Node
 	for index, node := range l.state.Topology.Nodes {
 		if node.Role != topology.RoleStorage {
@@ -86,8 +88,9 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.sessions.IsUp(s), IsRetired: isRetired, IsSlow: load.GetSlow(),
 			IsLeaving:    node.State != topology.NodeActive || isRetired || l.now.Sub(s.UpAt) >= repairDelays[node.Site],
 			IsImporting:  !isRetired && l.isImportTarget(&node),
-			CurrentCount: int(load.GetReplicaCount()) - int(load.GetTemporaryCount()) - int(load.GetCatchUpCount()),
+			CurrentCount: countCurrentReplicas(load),
 		})
+		setDiskSpace(&nodes[len(nodes)-1], load, replicaSize, len(l.state.Topology.Layouts))
 	}
 	return nodes
 }
@@ -137,12 +140,13 @@ func (l *Leader) decideMoves() *controlpb.Change {
 		isSwitching: isSwitching,
 	}
 	servedByShard := l.collectServedShards()
+	isServed := func(shard base.ShardID) bool { return servedByShard[shard] }
+	m.withdrawals.Update(l.now, current.Layouts, nodes, isServed)
 	if input == m.input && slices.Equal(nodes, m.nodes) && slices.Equal(servedByShard, m.servedByShard) && !m.repair.isConfirming() {
 		return nil
 	}
 	m.input, m.nodes, m.servedByShard = input, nodes, servedByShard
-	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.isSync && !input.isRepairing && !isSwitching,
-		func(shard base.ShardID) bool { return servedByShard[shard] })
+	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.isSync && !input.isRepairing && !isSwitching, isServed)
 	m.updateProgress(l.now, &plan)
 	if len(plan.Moves) == 0 {
 		return nil

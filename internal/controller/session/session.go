@@ -99,7 +99,8 @@ func (t *Table) IsFresh(s *Session) bool {
 }
 
 func (t *Table) IsUp(s *Session) bool {
-	return s.IsAdmitted && t.IsFresh(s) && !s.Report.Load.GetDiskStalled() && !s.Report.Load.GetNetworkStalled()
+	load := s.Report.Load
+	return s.IsAdmitted && t.IsFresh(s) && !load.GetDiskStalled() && !load.GetNetworkStalled() && !load.GetWithdrawn()
 }
 
 // PruneHandovers drops the expired handovers of s, and returns the others.

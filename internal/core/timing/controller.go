@@ -64,6 +64,10 @@ const (
 	SurveyTimeout = 3 * FailoverInterval
 	// RejoinTimeout is how long a rejoin waits for the last nodes of a site, once most have joined.
 	RejoinTimeout = 10 * FailoverInterval
+	// WithdrawalTimeout is how long a shard may be unavailable before a node that has withdrawn with a full disk returns. It covers an
+	// election and its report. WithdrawalRetryInterval then gives the shard the time to get a third voter.
+	WithdrawalTimeout       = FailoverInterval + 2*ReportInterval
+	WithdrawalRetryInterval = 15 * FailoverInterval
 	// SiteProbeInterval is the period at which a controller of the secondary site probes the nodes of that site.
 	SiteProbeInterval = 2 * ReportInterval
 	// SiteProbeTimeout is the age at which the answer to such a probe no longer counts.

@@ -2,10 +2,12 @@ package chaos
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/history"
 	"github.com/puvela/twinkv/internal/dev/workload"
@@ -65,6 +67,24 @@ func runDiskFull(t *trial) {
 	t.checkNoFailure(t.stopLoad())
 	restart()
 	t.waitForStatus("the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 1 })
+	if len(t.listNodes(primarySite, devcluster.RoleStorage)) == 2 {
+		t.checkOnlyPutsAreRefused()
+	} else {
+		t.waitForStatus("the withdrawal", func(status *twinkvv1.Status) bool {
+			return slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.Health == controlpb.HealthDiskFull })
+		})
+		t.startLoad()
+		t.sleepFor(t.options.Duration)
+		t.checkMasked(t.stopLoad())
+	}
+	t.runStep("free the volume's space", volume.FreeSpace)
+	t.waitForStatus("the end of the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 0 })
+	t.startLoad()
+	t.checkMasked(t.finishLoad())
+}
+
+// checkOnlyPutsAreRefused runs deletes, puts and gets while a node that cannot be replaced has a full disk.
+func (t *trial) checkOnlyPutsAreRefused() {
 	t.waitForRecovery()
 	options := t.makeLoadOptions("heavy-deletes", t.options.Rate)
 	options.Spec.Operations = append(options.Spec.Operations, workload.Operation{Kind: workload.KindGet, Keys: workload.KeysPayments, Weight: 20})
@@ -84,8 +104,4 @@ func runDiskFull(t *trial) {
 	t.checkRequirement("gets and deletes continue",
 		successCounts[history.KindGet] > 0 && successCounts[history.KindDelete] > 0 && failureCounts[history.KindDelete] == 0,
 		"succeeded=%v, failed=%v", successCounts, failureCounts)
-	t.runStep("free the volume's space", volume.FreeSpace)
-	t.waitForStatus("the end of the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 0 })
-	t.startLoad()
-	t.checkMasked(t.finishLoad())
 }

@@ -45,6 +45,8 @@ type Agent struct {
 	storedSettingsVersion uint64
 	// catchUpBudget and protectedRate are the last arguments of Host.SetCatchUpBudget.
 	catchUpBudget, protectedRate int64
+	// mayWithdraw is the last Directive.MayWithdraw.
+	mayWithdraw bool
 
 	// record is the last value passed to the Host, and durableRecord the last one that it has synced. Reports use
 	// only durableRecord. Both are replaced, never modified.

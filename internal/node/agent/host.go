@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/mode"
+	"github.com/puvela/twinkv/internal/storage/space"
 )
 
 // Identity is what a node knows about itself from its own disk.
@@ -116,6 +117,9 @@ type ShardReport struct {
 	Peers          []PeerReport
 	DiskStalled    bool
 	NetworkStalled bool
+	Disk           space.Usage
+	// StoredSize is the size of the applied state on disk.
+	StoredSize int64
 
 	// These counters are cumulative since the process started.
 	WriteCount               uint64

@@ -98,6 +98,10 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 		ArchiveBytes:  shards.ArchiveSize, CatchUpCount: uint32(shards.CatchUp.ShardCount),
 		CatchUpRemainingBytes: shards.CatchUp.RemainingBytes,
 	}
+	load.Withdrawn = a.IsWithdrawn(shards.Disk.Level)
+	if shards.Disk.TotalSize > 0 {
+		load.Disk = &controlpb.DiskSpace{StoredBytes: shards.StoredSize, SpareBytes: shards.Disk.GetSurplusSize()}
+	}
 	for _, shard := range shards.Lagging[:min(len(shards.Lagging), MaxLaggingCount)] {
 		load.Lagging = append(load.Lagging,
 			&twinkvv1.LaggingShard{Shard: uint32(shard.Shard), Reason: shard.Reason, LagEntryCount: shard.LagEntryCount})

@@ -22,6 +22,8 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		RecoveredStateID:         p.identity.StateID,
 		RecoveredShards:          slices.Clip(p.recoveredShards),
 		DiskStalled:              p.IsDiskStalled(),
+		Disk:                     p.space.GetUsage(),
+		StoredSize:               p.store.GetUsage().FileSize,
 		WriteCount:               p.traffic.WriteCount,
 		SyncWriteCount:           p.traffic.SyncWriteCount,
 		SingleSiteWriteCount:     p.traffic.SingleSiteWriteCount,

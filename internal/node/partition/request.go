@@ -163,6 +163,9 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	case p.topology == nil && command.NeedsStamp(request.Command):
 		return command.CodeNotServing
 	case r.lacksSpaceFor(request.Command):
+		if p.isStallAnnounced {
+			return command.CodeNotServing // Another replica is about to lead.
+		}
 		return command.CodeDiskFull
 	// A shard that has been blocked for the whole window must not use up the node's memory limit.
 	case len(r.leadership.writes) > 0 && p.now.Sub(r.leadership.writes[0].acceptedAt) > p.settings.MaxWriteStall:

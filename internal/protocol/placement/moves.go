@@ -24,6 +24,8 @@ type Node struct {
 	IsUp bool
 	// IsSlow is set if it has declared itself slow. It then receives only the repairs that have no other destination.
 	IsSlow bool
+	// IsWithdrawn is set if it acts as a failed node because its disk is full.
+	IsWithdrawn bool
 	// IsLeaving is set if the node must hold no replica: it is draining, removed, retired or down for too long.
 	IsLeaving bool
 	// IsRetired is set if its shards were recovered by force, so that they can change without a majority.
@@ -32,6 +34,9 @@ type Node struct {
 	IsImporting bool
 	// CurrentCount is the number of its replicas that are not catching up.
 	CurrentCount int
+	// ReplicaLimit is the result of Disk.ComputeReplicaLimit, if the node has reported its disk space.
+	HasReplicaLimit bool
+	ReplicaLimit    int
 }
 
 // Plan is the next batch of moves.
@@ -49,9 +54,19 @@ type plannedNode struct {
 	Node
 	replicaCount int
 	leaderCount  int
+	// outgoingCount is the number of replicas that this plan takes from the node.
+	outgoingCount int
+	// quota is the number of replicas that its disk should hold at most, and share the number that it should hold.
+	quota, share float64
 }
 
-func (n *plannedNode) hasCapacity() bool { return n.replicaCount-n.CurrentCount < MaxIncomingCount }
+func (n *plannedNode) isBelow(limit float64) bool { return float64(n.replicaCount+1) <= limit }
+
+func (n *plannedNode) getExcess() float64 { return float64(n.replicaCount) - n.share }
+
+func (n *plannedNode) hasCapacity() bool {
+	return n.replicaCount+n.outgoingCount-n.CurrentCount < MaxIncomingCount
+}
 
 type planner struct {
 	layouts     []topology.Layout
@@ -80,6 +95,9 @@ func PlanMoves(layouts []topology.Layout, nodes []Node, primarySite base.SiteID,
 	}
 	for _, layout := range layouts {
 		p.countLayout(layout, 1)
+	}
+	for _, siteNodes := range p.staying {
+		assignQuotas(siteNodes, 2*len(layouts))
 	}
 	for _, node := range slices.Concat(p.staying[:]...) {
 		if node.IsUp {
@@ -137,6 +155,7 @@ func (p *planner) addMove(shard base.ShardID, layout topology.Layout) {
 
 func (p *planner) replaceNode(shard base.ShardID, slot int, target *plannedNode) {
 	layout := p.layouts[shard]
+	p.nodes[layout[slot]].outgoingCount++
 	if slot == topology.SlotSecondaryVoter && layout[topology.SlotLearner] != 0 {
 		// The learner has the data, and it is one peer for the leader instead of one for each target.
 		layout[slot], slot = layout[topology.SlotLearner], topology.SlotLearner
@@ -145,13 +164,13 @@ func (p *planner) replaceNode(shard base.ShardID, slot int, target *plannedNode)
 	p.addMove(shard, layout)
 }
 
-// findTarget returns the least loaded node of site that is accepted and has capacity. It also reports
+// findTarget returns the node of site furthest below its share that is accepted and has capacity. It also reports
 // whether any node is accepted.
 func (p *planner) findTarget(site base.SiteID, accept func(*plannedNode) bool) (target *plannedNode, exists bool) {
 	for _, node := range p.staying[site] {
 		if node.IsUp && accept(node) {
 			exists = true
-			if node.hasCapacity() && (target == nil || node.replicaCount < target.replicaCount) {
+			if node.hasCapacity() && (target == nil || node.getExcess() < target.getExcess()) {
 				target = node
 			}
 		}
@@ -195,40 +214,56 @@ func (p *planner) repairSlot(shard base.ShardID, slot int, holder, mate *planned
 	if p.moved[shard] || !p.canChange(shard) || holder.IsImporting && !p.isServed(shard) {
 		return
 	}
-	site := p.getSite(slot)
-	target, exists := p.findRepairTarget(site, func(node *plannedNode) bool { return node != mate && node.Rack != mate.Rack })
-	if !exists {
-		target, _ = p.findRepairTarget(site, func(node *plannedNode) bool { return node != mate })
-	}
-	if target != nil {
-		p.replaceNode(shard, slot, target)
+	// A limit is an estimate, so a replica that fits nowhere is still assigned. The node itself stops a copy that would fill its disk.
+	for _, accept := range [...]func(*plannedNode) bool{
+		func(node *plannedNode) bool {
+			return node.Rack != mate.Rack && node.isBelow(min(node.quota, node.getReplicaLimit()))
+		},
+		func(node *plannedNode) bool { return node.Rack != mate.Rack && node.isBelow(node.getReplicaLimit()) },
+		func(node *plannedNode) bool { return node.isBelow(node.getReplicaLimit()) },
+		func(node *plannedNode) bool { return node.Rack != mate.Rack },
+		func(*plannedNode) bool { return true },
+	} {
+		target, exists := p.findRepairTarget(p.getSite(slot), func(node *plannedNode) bool { return node != mate && accept(node) })
+		if target != nil {
+			p.replaceNode(shard, slot, target)
+		}
+		if exists {
+			return
+		}
 	}
 }
 
-// makeBalancer returns the visitor that separates racks, and moves replicas from nodes above their site's
-// mean to the nodes furthest below it while either is off by more than 2%. A slow node is no destination, and does
-// not count towards the mean.
+// makeBalancer returns the visitor that separates racks, and moves replicas from nodes above their share to the nodes furthest
+// below theirs while either is off by more than 2%. A slow node is no destination. A shard loses its second rack only if the
+// replica does not fit there.
 func (p *planner) makeBalancer() func(base.ShardID, int, *plannedNode, *plannedNode) {
-	var means, maxDeficits [base.SiteCount]float64
+	var maxDeficits [base.SiteCount]float64
 	for site, nodes := range p.staying {
-		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *plannedNode) bool { return node.IsSlow })
+		assignShares(nodes)
 		for _, node := range nodes {
-			means[site] += float64(node.replicaCount) / float64(len(nodes))
-		}
-		for _, node := range nodes {
-			maxDeficits[site] = max(maxDeficits[site], means[site]-float64(node.replicaCount))
+			if !node.IsSlow {
+				maxDeficits[site] = max(maxDeficits[site], -node.getExcess())
+			}
 		}
 	}
 	return func(shard base.ShardID, slot int, holder, mate *plannedNode) {
-		site := p.getSite(slot)
-		excess, tolerance := float64(holder.replicaCount)-means[site], max(2, means[site]/50)
-		if p.moved[shard] || excess <= 0 && holder.Rack != mate.Rack {
+		site, excess, sharesRack := p.getSite(slot), holder.getExcess(), holder.Rack == mate.Rack
+		if p.moved[shard] || excess <= 0 && !sharesRack {
 			return
 		}
+		mayShareRack := sharesRack || float64(holder.replicaCount) > max(holder.quota, holder.getReplicaLimit())
 		target, exists := p.findTarget(site, func(node *plannedNode) bool {
-			deficit := means[site] - float64(node.replicaCount)
-			improves := deficit > 0 && deficit >= maxDeficits[site]/4 && max(excess, deficit) > tolerance
-			return !node.IsSlow && node.Rack != mate.Rack && (improves || holder.Rack == mate.Rack)
+			if node.IsSlow || node == mate || !node.isBelow(node.getReplicaLimit()/fillTolerance) {
+				return false
+			}
+			deficit := -node.getExcess()
+			isUneven := excess > max(2, holder.share/50) || deficit > max(2, node.share/50)
+			improves := excess > 0 && deficit > 0 && deficit >= maxDeficits[site]/4 && isUneven
+			if node.Rack == mate.Rack {
+				return improves && mayShareRack
+			}
+			return improves || sharesRack
 		})
 		p.plan.IsBalancing = p.plan.IsBalancing || exists
 		if target != nil {

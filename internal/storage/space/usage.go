@@ -47,7 +47,10 @@ func (u Usage) GetWritableSize() int64 {
 }
 
 // GetMissingSize returns the free space that LevelNormal lacks.
-func (u Usage) GetMissingSize() int64 { return max(u.getThreshold(LevelLow)-u.FreeSize, 0) }
+func (u Usage) GetMissingSize() int64 { return max(-u.GetSurplusSize(), 0) }
+
+// GetSurplusSize returns the free space above LevelLow, which is negative from that level on.
+func (u Usage) GetSurplusSize() int64 { return u.FreeSize - u.getThreshold(LevelLow) }
 
 // GetSpareSize returns the free space above the point halfway from LevelLow to LevelFull. Views and new replicas may use
 // only that, so that they yield before a put is refused.

@@ -2,7 +2,7 @@
 
 import { createElement, createText, findElement, formatBytes, formatCount, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
 
-const HEALTH_TONES = { up: "good", joining: "warning", down: "bad", unreachable: "bad", "one-way": "bad", "disk-stalled": "bad", "network-stalled": "bad" };
+const HEALTH_TONES = { up: "good", joining: "warning", down: "bad", unreachable: "bad", "one-way": "bad", "disk-stalled": "bad", "disk-full": "bad", "network-stalled": "bad" };
 const SEVERITY_TONES = { ok: "good", warning: "warning", critical: "bad" };
 const LINK_STATES = {
   up: ["good", "Link up"], degraded: ["warning", "Link degraded"], "one-way": ["bad", "Link cut one way"], down: ["bad", "Secondary unreachable"],
