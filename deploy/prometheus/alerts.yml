@@ -57,6 +57,12 @@ groups:
         annotations:
           summary: "A recovery may have dropped acknowledged writes, and their state is {{ $labels.state }}."
 
+      - alert: TwinkvOpenConflicts
+        expr: max by (job) (twinkv_cluster_open_conflicts) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} dropped transactions await a decision. Run `twinkv dr conflicts list`."
+
       - alert: TwinkvPromotionNotReady
         expr: min by (job) (twinkv_cluster_promotion_ready) == 0 and max by (job) (twinkv_cluster_maintenance) == 0
         for: 1m

@@ -53,6 +53,8 @@ type Coordinator struct {
 	ProbeTimeout time.Duration
 	// CheckClusterVersion, unless it is nil, can refuse a procedure after its first probe.
 	CheckClusterVersion func(version.Version) error
+	// RunConcurrently, unless it is nil, runs tasks that each use Caller, and returns after the last.
+	RunConcurrently func(tasks []func())
 }
 
 // ProbeCluster reads the states of the seeds, then of the other nodes that they know.

@@ -295,6 +295,8 @@ type Status struct {
 	Promotion *PromotionStatus `protobuf:"bytes,50,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	// One element for each recovery that may have dropped acknowledged writes, the oldest first. Unknown if stale.
 	MissingWrites []*MissingWrites `protobuf:"bytes,51,rep,name=missing_writes,json=missingWrites,proto3" json:"missing_writes,omitempty"`
+	// The sum of that field of missing_writes. Unknown if stale.
+	OpenConflictCount uint32 `protobuf:"varint,52,opt,name=open_conflict_count,json=openConflictCount,proto3" json:"open_conflict_count,omitempty"`
 	// Whether the secondary site could now prove, without an operator's evidence, that the cluster has not left sync.
 	// That needs async_policy manual or an arbiter.
 	SyncProvable bool `protobuf:"varint,100,opt,name=sync_provable,json=syncProvable,proto3" json:"sync_provable,omitempty"`
@@ -700,6 +702,13 @@ func (x *Status) GetMissingWrites() []*MissingWrites {
 	return nil
 }
 
+func (x *Status) GetOpenConflictCount() uint32 {
+	if x != nil {
+		return x.OpenConflictCount
+	}
+	return 0
+}
+
 func (x *Status) GetSyncProvable() bool {
 	if x != nil {
 		return x.SyncProvable
@@ -899,15 +908,15 @@ type MissingWrites struct {
 	// The generation in which it took place, or that it started.
 	Generation uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Time       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
-	// One of unknown, not-exported, partly-exported, exported, in-conflict, applied, accepted and none.
+	// One of unknown, not-exported, partly-exported, exported, in-conflict, applied, resolved, accepted and none.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	// Set unless state is one of the last three.
+	// Set unless state is one of the last four.
 	Open bool `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
 	// The state in words.
 	Summary string `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The dropped writes in the most complete export. Absent if none is recorded.
 	ExportedWriteCount *uint64 `protobuf:"varint,8,opt,name=exported_write_count,json=exportedWriteCount,proto3,oneof" json:"exported_write_count,omitempty"`
-	// The transactions that `dr reconcile apply` has listed. Absent until a run has finished.
+	// The transactions that `dr reconcile apply` has listed, without the resolved ones. Absent until a run has finished.
 	ConflictCount *uint64 `protobuf:"varint,9,opt,name=conflict_count,json=conflictCount,proto3,oneof" json:"conflict_count,omitempty"`
 	// Set if that export has yet to be applied.
 	HasUnappliedExport bool `protobuf:"varint,10,opt,name=has_unapplied_export,json=hasUnappliedExport,proto3" json:"has_unapplied_export,omitempty"`
@@ -916,8 +925,17 @@ type MissingWrites struct {
 	// Set once the writes that a consistent promotion removed have been applied without a conflict.
 	RemovalApplied bool            `protobuf:"varint,12,opt,name=removal_applied,json=removalApplied,proto3" json:"removal_applied,omitempty"`
 	Acceptance     *LossAcceptance `protobuf:"bytes,13,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The part of conflict_count that `dr conflicts list` shows. Zero after an acceptance.
+	OpenConflictCount uint32 `protobuf:"varint,14,opt,name=open_conflict_count,json=openConflictCount,proto3" json:"open_conflict_count,omitempty"`
+	// Absent until the dropped writes are exported.
+	Writes *WriteCounts `protobuf:"bytes,15,opt,name=writes,proto3" json:"writes,omitempty"`
+	// The range of the old leaders' clocks in the exported writes. Absent if none has a time.
+	FirstDroppedAt *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=first_dropped_at,json=firstDroppedAt,proto3" json:"first_dropped_at,omitempty"`
+	LastDroppedAt  *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=last_dropped_at,json=lastDroppedAt,proto3" json:"last_dropped_at,omitempty"`
+	// Removal.checksum, or zero.
+	RemovalChecksum uint64 `protobuf:"fixed64,18,opt,name=removal_checksum,json=removalChecksum,proto3" json:"removal_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MissingWrites) Reset() {
@@ -1041,6 +1059,113 @@ func (x *MissingWrites) GetAcceptance() *LossAcceptance {
 	return nil
 }
 
+func (x *MissingWrites) GetOpenConflictCount() uint32 {
+	if x != nil {
+		return x.OpenConflictCount
+	}
+	return 0
+}
+
+func (x *MissingWrites) GetWrites() *WriteCounts {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *MissingWrites) GetFirstDroppedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstDroppedAt
+	}
+	return nil
+}
+
+func (x *MissingWrites) GetLastDroppedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastDroppedAt
+	}
+	return nil
+}
+
+func (x *MissingWrites) GetRemovalChecksum() uint64 {
+	if x != nil {
+		return x.RemovalChecksum
+	}
+	return 0
+}
+
+// WriteCounts divides the writes of one promotion's exports. Each put, delete and addition counts as one.
+type WriteCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sum of the other fields.
+	Dropped  uint64 `protobuf:"varint,1,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Restored uint64 `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Given up by `dr conflicts resolve --discard` or `dr accept-loss`.
+	Discarded uint64 `protobuf:"varint,3,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// Not applied yet, or in an open conflict. An unfinished apply counts as none.
+	Open          uint64 `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteCounts) Reset() {
+	*x = WriteCounts{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteCounts) ProtoMessage() {}
+
+func (x *WriteCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteCounts.ProtoReflect.Descriptor instead.
+func (*WriteCounts) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WriteCounts) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *WriteCounts) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *WriteCounts) GetDiscarded() uint64 {
+	if x != nil {
+		return x.Discarded
+	}
+	return 0
+}
+
+func (x *WriteCounts) GetOpen() uint64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
 // LossAcceptance is an operator's statement that missing writes will not be put back.
 type LossAcceptance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1053,7 +1178,7 @@ type LossAcceptance struct {
 
 func (x *LossAcceptance) Reset() {
 	*x = LossAcceptance{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1190,7 @@ func (x *LossAcceptance) String() string {
 func (*LossAcceptance) ProtoMessage() {}
 
 func (x *LossAcceptance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1203,7 @@ func (x *LossAcceptance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossAcceptance.ProtoReflect.Descriptor instead.
 func (*LossAcceptance) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LossAcceptance) GetTime() *timestamppb.Timestamp {
@@ -1118,7 +1243,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1255,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1268,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkStatus) GetUp() bool {
@@ -1194,7 +1319,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1331,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1344,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatchUpStatus) GetReplicaCount() uint32 {
@@ -1321,7 +1446,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1458,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1471,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1530,7 +1655,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1667,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1680,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ModeChange) GetTime() *timestamppb.Timestamp {
@@ -1599,7 +1724,7 @@ type LaggingShard struct {
 
 func (x *LaggingShard) Reset() {
 	*x = LaggingShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1736,7 @@ func (x *LaggingShard) String() string {
 func (*LaggingShard) ProtoMessage() {}
 
 func (x *LaggingShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1749,7 @@ func (x *LaggingShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingShard.ProtoReflect.Descriptor instead.
 func (*LaggingShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LaggingShard) GetShard() uint32 {
@@ -1679,7 +1804,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1816,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1829,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settings) GetMaxWriteStallMs() int64 {
@@ -1792,7 +1917,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1929,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1942,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type GetHistoryResponse struct {
@@ -1834,7 +1959,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1971,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1984,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHistoryResponse) GetEvents() []*AuditEvent {
@@ -1916,7 +2041,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2053,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2066,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -2049,7 +2174,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2186,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2199,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListShardsRequest) GetLagging() bool {
@@ -2113,7 +2238,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2250,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2263,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardStatus {
@@ -2194,7 +2319,7 @@ type ReplicaMembers struct {
 
 func (x *ReplicaMembers) Reset() {
 	*x = ReplicaMembers{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2331,7 @@ func (x *ReplicaMembers) String() string {
 func (*ReplicaMembers) ProtoMessage() {}
 
 func (x *ReplicaMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2344,7 @@ func (x *ReplicaMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMembers.ProtoReflect.Descriptor instead.
 func (*ReplicaMembers) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaMembers) GetShard() uint32 {
@@ -2294,7 +2419,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2431,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2444,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2420,7 +2545,7 @@ type OperationResponse struct {
 
 func (x *OperationResponse) Reset() {
 	*x = OperationResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2557,7 @@ func (x *OperationResponse) String() string {
 func (*OperationResponse) ProtoMessage() {}
 
 func (x *OperationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2570,7 @@ func (x *OperationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResponse.ProtoReflect.Descriptor instead.
 func (*OperationResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OperationResponse) GetChanged() bool {
@@ -2491,7 +2616,7 @@ type NodeSpec struct {
 
 func (x *NodeSpec) Reset() {
 	*x = NodeSpec{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2628,7 @@ func (x *NodeSpec) String() string {
 func (*NodeSpec) ProtoMessage() {}
 
 func (x *NodeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2641,7 @@ func (x *NodeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpec.ProtoReflect.Descriptor instead.
 func (*NodeSpec) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeSpec) GetId() uint32 {
@@ -2607,7 +2732,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2744,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2757,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddNodeRequest) GetNode() *NodeSpec {
@@ -2660,7 +2785,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2797,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2810,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2713,7 +2838,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2850,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2863,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2768,7 +2893,7 @@ type RetireNodesRequest struct {
 
 func (x *RetireNodesRequest) Reset() {
 	*x = RetireNodesRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2905,7 @@ func (x *RetireNodesRequest) String() string {
 func (*RetireNodesRequest) ProtoMessage() {}
 
 func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2918,7 @@ func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodesRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetireNodesRequest) GetNames() []string {
@@ -2847,7 +2972,7 @@ type PlaceShardsRequest struct {
 
 func (x *PlaceShardsRequest) Reset() {
 	*x = PlaceShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2984,7 @@ func (x *PlaceShardsRequest) String() string {
 func (*PlaceShardsRequest) ProtoMessage() {}
 
 func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2997,7 @@ func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceShardsRequest.ProtoReflect.Descriptor instead.
 func (*PlaceShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PlaceShardsRequest) GetShards() []uint32 {
@@ -2961,7 +3086,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3098,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3111,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetMaintenanceRequest) GetEnabled() bool {
@@ -3006,7 +3131,7 @@ type ForceAsyncRequest struct {
 
 func (x *ForceAsyncRequest) Reset() {
 	*x = ForceAsyncRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3143,7 @@ func (x *ForceAsyncRequest) String() string {
 func (*ForceAsyncRequest) ProtoMessage() {}
 
 func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3156,7 @@ func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceAsyncRequest.ProtoReflect.Descriptor instead.
 func (*ForceAsyncRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ForceAsyncRequest) GetClusterName() string {
@@ -3051,7 +3176,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3188,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3201,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -3096,7 +3221,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3233,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3246,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SwitchoverRequest) GetSite() string {
@@ -3141,7 +3266,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3278,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3291,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RejoinRequest) GetConfirmDataLoss() string {
@@ -3189,14 +3314,16 @@ type RecordExportRequest struct {
 	// Set if every replica of every shard was read, and no write is unproven.
 	Complete bool `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Identifies the copy of each store that was exported completely.
-	StoreFingerprints []uint64 `protobuf:"fixed64,7,rep,packed,name=store_fingerprints,json=storeFingerprints,proto3" json:"store_fingerprints,omitempty"`
+	StoreFingerprints []uint64               `protobuf:"fixed64,7,rep,packed,name=store_fingerprints,json=storeFingerprints,proto3" json:"store_fingerprints,omitempty"`
+	FirstDroppedAt    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_dropped_at,json=firstDroppedAt,proto3" json:"first_dropped_at,omitempty"`
+	LastDroppedAt     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=last_dropped_at,json=lastDroppedAt,proto3" json:"last_dropped_at,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecordExportRequest) Reset() {
 	*x = RecordExportRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3335,7 @@ func (x *RecordExportRequest) String() string {
 func (*RecordExportRequest) ProtoMessage() {}
 
 func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3348,7 @@ func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordExportRequest.ProtoReflect.Descriptor instead.
 func (*RecordExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecordExportRequest) GetGeneration() uint32 {
@@ -3273,23 +3400,38 @@ func (x *RecordExportRequest) GetStoreFingerprints() []uint64 {
 	return nil
 }
 
+func (x *RecordExportRequest) GetFirstDroppedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstDroppedAt
+	}
+	return nil
+}
+
+func (x *RecordExportRequest) GetLastDroppedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastDroppedAt
+	}
+	return nil
+}
+
 type RecordApplyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The generation that the promotion started.
 	Generation uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The RecordExportRequest.checksum of each file.
-	Checksums []uint64 `protobuf:"fixed64,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
-	// The conflicts of dropped transactions.
-	ConflictCount uint64 `protobuf:"varint,3,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
-	// Those of the transactions that a consistent promotion removed. Absent unless the files had all of them.
-	RemovalConflictCount *uint64 `protobuf:"varint,4,opt,name=removal_conflict_count,json=removalConflictCount,proto3,oneof" json:"removal_conflict_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Checksums []uint64       `protobuf:"fixed64,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	Dropped   *AppliedExport `protobuf:"bytes,3,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The transactions that a consistent promotion removed. Absent unless the files had all of them.
+	Removed *AppliedExport `protobuf:"bytes,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The state after the run.
+	WorkLists     []*WorkListCounts `protobuf:"bytes,5,rep,name=work_lists,json=workLists,proto3" json:"work_lists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordApplyRequest) Reset() {
 	*x = RecordApplyRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3443,7 @@ func (x *RecordApplyRequest) String() string {
 func (*RecordApplyRequest) ProtoMessage() {}
 
 func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3456,7 @@ func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordApplyRequest.ProtoReflect.Descriptor instead.
 func (*RecordApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecordApplyRequest) GetGeneration() uint32 {
@@ -3331,18 +3473,228 @@ func (x *RecordApplyRequest) GetChecksums() []uint64 {
 	return nil
 }
 
-func (x *RecordApplyRequest) GetConflictCount() uint64 {
+func (x *RecordApplyRequest) GetDropped() *AppliedExport {
 	if x != nil {
-		return x.ConflictCount
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *RecordApplyRequest) GetRemoved() *AppliedExport {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *RecordApplyRequest) GetWorkLists() []*WorkListCounts {
+	if x != nil {
+		return x.WorkLists
+	}
+	return nil
+}
+
+// AppliedExport is the result of one export.
+type AppliedExport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	WriteCount uint64                 `protobuf:"varint,1,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// The transactions with a conflict that the work list lacks, and their writes.
+	UnlistedCount      uint64 `protobuf:"varint,2,opt,name=unlisted_count,json=unlistedCount,proto3" json:"unlisted_count,omitempty"`
+	UnlistedWriteCount uint64 `protobuf:"varint,3,opt,name=unlisted_write_count,json=unlistedWriteCount,proto3" json:"unlisted_write_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *AppliedExport) Reset() {
+	*x = AppliedExport{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedExport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedExport) ProtoMessage() {}
+
+func (x *AppliedExport) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedExport.ProtoReflect.Descriptor instead.
+func (*AppliedExport) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *AppliedExport) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
 	}
 	return 0
 }
 
-func (x *RecordApplyRequest) GetRemovalConflictCount() uint64 {
-	if x != nil && x.RemovalConflictCount != nil {
-		return *x.RemovalConflictCount
+func (x *AppliedExport) GetUnlistedCount() uint64 {
+	if x != nil {
+		return x.UnlistedCount
 	}
 	return 0
+}
+
+func (x *AppliedExport) GetUnlistedWriteCount() uint64 {
+	if x != nil {
+		return x.UnlistedWriteCount
+	}
+	return 0
+}
+
+// WorkListCounts describes the conflicts of one promotion in all shards.
+type WorkListCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The generation that the promotion started.
+	Generation uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Transactions.
+	OpenCount           uint64 `protobuf:"varint,2,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
+	AppliedCount        uint64 `protobuf:"varint,3,opt,name=applied_count,json=appliedCount,proto3" json:"applied_count,omitempty"`
+	DiscardedCount      uint64 `protobuf:"varint,4,opt,name=discarded_count,json=discardedCount,proto3" json:"discarded_count,omitempty"`
+	OpenWriteCount      uint64 `protobuf:"varint,5,opt,name=open_write_count,json=openWriteCount,proto3" json:"open_write_count,omitempty"`
+	DiscardedWriteCount uint64 `protobuf:"varint,6,opt,name=discarded_write_count,json=discardedWriteCount,proto3" json:"discarded_write_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *WorkListCounts) Reset() {
+	*x = WorkListCounts{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkListCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkListCounts) ProtoMessage() {}
+
+func (x *WorkListCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkListCounts.ProtoReflect.Descriptor instead.
+func (*WorkListCounts) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *WorkListCounts) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *WorkListCounts) GetOpenCount() uint64 {
+	if x != nil {
+		return x.OpenCount
+	}
+	return 0
+}
+
+func (x *WorkListCounts) GetAppliedCount() uint64 {
+	if x != nil {
+		return x.AppliedCount
+	}
+	return 0
+}
+
+func (x *WorkListCounts) GetDiscardedCount() uint64 {
+	if x != nil {
+		return x.DiscardedCount
+	}
+	return 0
+}
+
+func (x *WorkListCounts) GetOpenWriteCount() uint64 {
+	if x != nil {
+		return x.OpenWriteCount
+	}
+	return 0
+}
+
+func (x *WorkListCounts) GetDiscardedWriteCount() uint64 {
+	if x != nil {
+		return x.DiscardedWriteCount
+	}
+	return 0
+}
+
+type RecordConflictsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One element for each promotion that has a conflict in any shard.
+	WorkLists []*WorkListCounts `protobuf:"bytes,1,rep,name=work_lists,json=workLists,proto3" json:"work_lists,omitempty"`
+	// For the audit log.
+	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordConflictsRequest) Reset() {
+	*x = RecordConflictsRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordConflictsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordConflictsRequest) ProtoMessage() {}
+
+func (x *RecordConflictsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordConflictsRequest.ProtoReflect.Descriptor instead.
+func (*RecordConflictsRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RecordConflictsRequest) GetWorkLists() []*WorkListCounts {
+	if x != nil {
+		return x.WorkLists
+	}
+	return nil
+}
+
+func (x *RecordConflictsRequest) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
 }
 
 type AcceptLossRequest struct {
@@ -3358,7 +3710,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3722,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3735,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AcceptLossRequest) GetConfirmDataLoss() string {
@@ -3420,7 +3772,7 @@ type CheckPurgeRequest struct {
 
 func (x *CheckPurgeRequest) Reset() {
 	*x = CheckPurgeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3784,7 @@ func (x *CheckPurgeRequest) String() string {
 func (*CheckPurgeRequest) ProtoMessage() {}
 
 func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3797,7 @@ func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckPurgeRequest) GetGeneration() uint32 {
@@ -3485,7 +3837,7 @@ type ConfirmNoPromotionRequest struct {
 
 func (x *ConfirmNoPromotionRequest) Reset() {
 	*x = ConfirmNoPromotionRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3849,7 @@ func (x *ConfirmNoPromotionRequest) String() string {
 func (*ConfirmNoPromotionRequest) ProtoMessage() {}
 
 func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3862,7 @@ func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmNoPromotionRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmNoPromotionRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ConfirmNoPromotionRequest) GetClusterName() string {
@@ -3531,7 +3883,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3895,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3908,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TrustDiskRequest) GetName() string {
@@ -3583,7 +3935,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3595,7 +3947,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3608,7 +3960,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FinalizeUpgradeRequest) GetAllowMissingNodes() bool {
@@ -3632,7 +3984,7 @@ type RecordBackupEventRequest struct {
 
 func (x *RecordBackupEventRequest) Reset() {
 	*x = RecordBackupEventRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3996,7 @@ func (x *RecordBackupEventRequest) String() string {
 func (*RecordBackupEventRequest) ProtoMessage() {}
 
 func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +4009,7 @@ func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecordBackupEventRequest) GetDetail() string {
@@ -3700,7 +4052,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +4064,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +4077,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetUsageRequest) GetLimit() uint32 {
@@ -3761,7 +4113,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +4125,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +4138,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Usage) GetPartial() bool {
@@ -3852,7 +4204,7 @@ type RequestRate struct {
 
 func (x *RequestRate) Reset() {
 	*x = RequestRate{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3864,7 +4216,7 @@ func (x *RequestRate) String() string {
 func (*RequestRate) ProtoMessage() {}
 
 func (x *RequestRate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3877,7 +4229,7 @@ func (x *RequestRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRate.ProtoReflect.Descriptor instead.
 func (*RequestRate) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RequestRate) GetWritesPerSecond() float64 {
@@ -3920,7 +4272,7 @@ type HotShard struct {
 
 func (x *HotShard) Reset() {
 	*x = HotShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4284,7 @@ func (x *HotShard) String() string {
 func (*HotShard) ProtoMessage() {}
 
 func (x *HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4297,7 @@ func (x *HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotShard.ProtoReflect.Descriptor instead.
 func (*HotShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HotShard) GetShard() uint32 {
@@ -3984,7 +4336,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4348,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4361,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HotKey) GetKeyBytes() []byte {
@@ -4060,7 +4412,7 @@ type ShardSize struct {
 
 func (x *ShardSize) Reset() {
 	*x = ShardSize{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4424,7 @@ func (x *ShardSize) String() string {
 func (*ShardSize) ProtoMessage() {}
 
 func (x *ShardSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4437,7 @@ func (x *ShardSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
 func (*ShardSize) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ShardSize) GetShard() uint32 {
@@ -4123,7 +4475,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4487,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4500,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeUsage) GetName() string {
@@ -4207,7 +4559,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4571,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4584,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DiskUsage) GetTotalBytes() int64 {
@@ -4289,7 +4641,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe8\x12\n" +
+	"\x10GetStatusRequest\"\x98\x13\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -4350,7 +4702,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x12secondary_snapshot\x18n \x01(\tR\x11secondarySnapshot\x12>\n" +
 	"\x19secondary_snapshot_age_ms\x18o \x01(\x03H\x02R\x16secondarySnapshotAgeMs\x88\x01\x01\x128\n" +
 	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotion\x12?\n" +
-	"\x0emissing_writes\x183 \x03(\v2\x18.twinkv.v1.MissingWritesR\rmissingWrites\x12#\n" +
+	"\x0emissing_writes\x183 \x03(\v2\x18.twinkv.v1.MissingWritesR\rmissingWrites\x12.\n" +
+	"\x13open_conflict_count\x184 \x01(\rR\x11openConflictCount\x12#\n" +
 	"\rsync_provable\x18d \x01(\bR\fsyncProvable\x12%\n" +
 	"\x0earbiter_health\x18e \x01(\tR\rarbiterHealth\x12#\n" +
 	"\rasync_blocked\x18f \x01(\bR\fasyncBlockedB\x1a\n" +
@@ -4370,7 +4723,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\vpromoted_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"promotedAt\x12)\n" +
 	"\x10unexported_nodes\x18\a \x03(\tR\x0funexportedNodes\x12.\n" +
-	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCountJ\x04\b\t\x10\fR\x0fexport_unneededR\x0fexported_storesR\x15exported_fingerprints\"\xa4\x04\n" +
+	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCountJ\x04\b\t\x10\fR\x0fexport_unneededR\x0fexported_storesR\x15exported_fingerprints\"\xb9\x06\n" +
 	"\rMissingWrites\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +
@@ -4389,9 +4742,19 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x0fremoval_applied\x18\f \x01(\bR\x0eremovalApplied\x129\n" +
 	"\n" +
 	"acceptance\x18\r \x01(\v2\x19.twinkv.v1.LossAcceptanceR\n" +
-	"acceptanceB\x17\n" +
+	"acceptance\x12.\n" +
+	"\x13open_conflict_count\x18\x0e \x01(\rR\x11openConflictCount\x12.\n" +
+	"\x06writes\x18\x0f \x01(\v2\x16.twinkv.v1.WriteCountsR\x06writes\x12D\n" +
+	"\x10first_dropped_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\x0efirstDroppedAt\x12B\n" +
+	"\x0flast_dropped_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\rlastDroppedAt\x12)\n" +
+	"\x10removal_checksum\x18\x12 \x01(\x06R\x0fremovalChecksumB\x17\n" +
 	"\x15_exported_write_countB\x11\n" +
-	"\x0f_conflict_count\"n\n" +
+	"\x0f_conflict_count\"u\n" +
+	"\vWriteCounts\x12\x18\n" +
+	"\adropped\x18\x01 \x01(\x04R\adropped\x12\x1a\n" +
+	"\brestored\x18\x02 \x01(\x04R\brestored\x12\x1c\n" +
+	"\tdiscarded\x18\x03 \x01(\x04R\tdiscarded\x12\x12\n" +
+	"\x04open\x18\x04 \x01(\x04R\x04open\"n\n" +
 	"\x0eLossAcceptance\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
@@ -4581,7 +4944,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x11SwitchoverRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
 	"\rRejoinRequest\x12*\n" +
-	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\"\x90\x02\n" +
+	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\"\x9a\x03\n" +
 	"\x13RecordExportRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -4592,15 +4955,37 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\vwrite_count\x18\x05 \x01(\x04R\n" +
 	"writeCount\x12\x1a\n" +
 	"\bcomplete\x18\x06 \x01(\bR\bcomplete\x12-\n" +
-	"\x12store_fingerprints\x18\a \x03(\x06R\x11storeFingerprints\"\xcf\x01\n" +
+	"\x12store_fingerprints\x18\a \x03(\x06R\x11storeFingerprints\x12D\n" +
+	"\x10first_dropped_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x0efirstDroppedAt\x12B\n" +
+	"\x0flast_dropped_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\rlastDroppedAt\"\xf4\x01\n" +
 	"\x12RecordApplyRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12\x1c\n" +
-	"\tchecksums\x18\x02 \x03(\x06R\tchecksums\x12%\n" +
-	"\x0econflict_count\x18\x03 \x01(\x04R\rconflictCount\x129\n" +
-	"\x16removal_conflict_count\x18\x04 \x01(\x04H\x00R\x14removalConflictCount\x88\x01\x01B\x19\n" +
-	"\x17_removal_conflict_count\"g\n" +
+	"\tchecksums\x18\x02 \x03(\x06R\tchecksums\x122\n" +
+	"\adropped\x18\x03 \x01(\v2\x18.twinkv.v1.AppliedExportR\adropped\x122\n" +
+	"\aremoved\x18\x04 \x01(\v2\x18.twinkv.v1.AppliedExportR\aremoved\x128\n" +
+	"\n" +
+	"work_lists\x18\x05 \x03(\v2\x19.twinkv.v1.WorkListCountsR\tworkLists\"\x89\x01\n" +
+	"\rAppliedExport\x12\x1f\n" +
+	"\vwrite_count\x18\x01 \x01(\x04R\n" +
+	"writeCount\x12%\n" +
+	"\x0eunlisted_count\x18\x02 \x01(\x04R\runlistedCount\x120\n" +
+	"\x14unlisted_write_count\x18\x03 \x01(\x04R\x12unlistedWriteCount\"\xfb\x01\n" +
+	"\x0eWorkListCounts\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\x12#\n" +
+	"\rapplied_count\x18\x03 \x01(\x04R\fappliedCount\x12'\n" +
+	"\x0fdiscarded_count\x18\x04 \x01(\x04R\x0ediscardedCount\x12(\n" +
+	"\x10open_write_count\x18\x05 \x01(\x04R\x0eopenWriteCount\x122\n" +
+	"\x15discarded_write_count\x18\x06 \x01(\x04R\x13discardedWriteCount\"j\n" +
+	"\x16RecordConflictsRequest\x128\n" +
+	"\n" +
+	"work_lists\x18\x01 \x03(\v2\x19.twinkv.v1.WorkListCountsR\tworkLists\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"g\n" +
 	"\x11AcceptLossRequest\x12*\n" +
 	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x0e\n" +
@@ -4696,7 +5081,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x03\x12\x1b\n" +
 	"\x17SHARD_CONDITION_LAGGING\x10\x04\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x05\x12\x1b\n" +
-	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xf8\f\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xcc\r\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +
@@ -4720,7 +5105,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x12ConfirmNoPromotion\x12$.twinkv.v1.ConfirmNoPromotionRequest\x1a\x1c.twinkv.v1.OperationResponse\x12V\n" +
 	"\x11RecordBackupEvent\x12#.twinkv.v1.RecordBackupEventRequest\x1a\x1c.twinkv.v1.OperationResponse\x12L\n" +
 	"\fRecordExport\x12\x1e.twinkv.v1.RecordExportRequest\x1a\x1c.twinkv.v1.OperationResponse\x12J\n" +
-	"\vRecordApply\x12\x1d.twinkv.v1.RecordApplyRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
+	"\vRecordApply\x12\x1d.twinkv.v1.RecordApplyRequest\x1a\x1c.twinkv.v1.OperationResponse\x12R\n" +
+	"\x0fRecordConflicts\x12!.twinkv.v1.RecordConflictsRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
 	"\n" +
 	"AcceptLoss\x12\x1c.twinkv.v1.AcceptLossRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
 	"\n" +
@@ -4743,7 +5129,7 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                  // 0: twinkv.v1.AuditAction
 	(ShardCondition)(0),               // 1: twinkv.v1.ShardCondition
@@ -4752,134 +5138,149 @@ var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(*Alarm)(nil),                     // 4: twinkv.v1.Alarm
 	(*PromotionStatus)(nil),           // 5: twinkv.v1.PromotionStatus
 	(*MissingWrites)(nil),             // 6: twinkv.v1.MissingWrites
-	(*LossAcceptance)(nil),            // 7: twinkv.v1.LossAcceptance
-	(*LinkStatus)(nil),                // 8: twinkv.v1.LinkStatus
-	(*CatchUpStatus)(nil),             // 9: twinkv.v1.CatchUpStatus
-	(*NodeStatus)(nil),                // 10: twinkv.v1.NodeStatus
-	(*ModeChange)(nil),                // 11: twinkv.v1.ModeChange
-	(*LaggingShard)(nil),              // 12: twinkv.v1.LaggingShard
-	(*Settings)(nil),                  // 13: twinkv.v1.Settings
-	(*GetHistoryRequest)(nil),         // 14: twinkv.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),        // 15: twinkv.v1.GetHistoryResponse
-	(*AuditEvent)(nil),                // 16: twinkv.v1.AuditEvent
-	(*ListShardsRequest)(nil),         // 17: twinkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 18: twinkv.v1.ListShardsResponse
-	(*ReplicaMembers)(nil),            // 19: twinkv.v1.ReplicaMembers
-	(*ShardStatus)(nil),               // 20: twinkv.v1.ShardStatus
-	(*OperationResponse)(nil),         // 21: twinkv.v1.OperationResponse
-	(*NodeSpec)(nil),                  // 22: twinkv.v1.NodeSpec
-	(*AddNodeRequest)(nil),            // 23: twinkv.v1.AddNodeRequest
-	(*DrainNodeRequest)(nil),          // 24: twinkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 25: twinkv.v1.RemoveNodeRequest
-	(*RetireNodesRequest)(nil),        // 26: twinkv.v1.RetireNodesRequest
-	(*PlaceShardsRequest)(nil),        // 27: twinkv.v1.PlaceShardsRequest
-	(*SetMaintenanceRequest)(nil),     // 28: twinkv.v1.SetMaintenanceRequest
-	(*ForceAsyncRequest)(nil),         // 29: twinkv.v1.ForceAsyncRequest
-	(*UpdateSettingsRequest)(nil),     // 30: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 31: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 32: twinkv.v1.RejoinRequest
-	(*RecordExportRequest)(nil),       // 33: twinkv.v1.RecordExportRequest
-	(*RecordApplyRequest)(nil),        // 34: twinkv.v1.RecordApplyRequest
-	(*AcceptLossRequest)(nil),         // 35: twinkv.v1.AcceptLossRequest
-	(*CheckPurgeRequest)(nil),         // 36: twinkv.v1.CheckPurgeRequest
-	(*ConfirmNoPromotionRequest)(nil), // 37: twinkv.v1.ConfirmNoPromotionRequest
-	(*TrustDiskRequest)(nil),          // 38: twinkv.v1.TrustDiskRequest
-	(*FinalizeUpgradeRequest)(nil),    // 39: twinkv.v1.FinalizeUpgradeRequest
-	(*RecordBackupEventRequest)(nil),  // 40: twinkv.v1.RecordBackupEventRequest
-	(*GetUsageRequest)(nil),           // 41: twinkv.v1.GetUsageRequest
-	(*Usage)(nil),                     // 42: twinkv.v1.Usage
-	(*RequestRate)(nil),               // 43: twinkv.v1.RequestRate
-	(*HotShard)(nil),                  // 44: twinkv.v1.HotShard
-	(*HotKey)(nil),                    // 45: twinkv.v1.HotKey
-	(*ShardSize)(nil),                 // 46: twinkv.v1.ShardSize
-	(*NodeUsage)(nil),                 // 47: twinkv.v1.NodeUsage
-	(*DiskUsage)(nil),                 // 48: twinkv.v1.DiskUsage
-	(*timestamppb.Timestamp)(nil),     // 49: google.protobuf.Timestamp
+	(*WriteCounts)(nil),               // 7: twinkv.v1.WriteCounts
+	(*LossAcceptance)(nil),            // 8: twinkv.v1.LossAcceptance
+	(*LinkStatus)(nil),                // 9: twinkv.v1.LinkStatus
+	(*CatchUpStatus)(nil),             // 10: twinkv.v1.CatchUpStatus
+	(*NodeStatus)(nil),                // 11: twinkv.v1.NodeStatus
+	(*ModeChange)(nil),                // 12: twinkv.v1.ModeChange
+	(*LaggingShard)(nil),              // 13: twinkv.v1.LaggingShard
+	(*Settings)(nil),                  // 14: twinkv.v1.Settings
+	(*GetHistoryRequest)(nil),         // 15: twinkv.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),        // 16: twinkv.v1.GetHistoryResponse
+	(*AuditEvent)(nil),                // 17: twinkv.v1.AuditEvent
+	(*ListShardsRequest)(nil),         // 18: twinkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 19: twinkv.v1.ListShardsResponse
+	(*ReplicaMembers)(nil),            // 20: twinkv.v1.ReplicaMembers
+	(*ShardStatus)(nil),               // 21: twinkv.v1.ShardStatus
+	(*OperationResponse)(nil),         // 22: twinkv.v1.OperationResponse
+	(*NodeSpec)(nil),                  // 23: twinkv.v1.NodeSpec
+	(*AddNodeRequest)(nil),            // 24: twinkv.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 25: twinkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 26: twinkv.v1.RemoveNodeRequest
+	(*RetireNodesRequest)(nil),        // 27: twinkv.v1.RetireNodesRequest
+	(*PlaceShardsRequest)(nil),        // 28: twinkv.v1.PlaceShardsRequest
+	(*SetMaintenanceRequest)(nil),     // 29: twinkv.v1.SetMaintenanceRequest
+	(*ForceAsyncRequest)(nil),         // 30: twinkv.v1.ForceAsyncRequest
+	(*UpdateSettingsRequest)(nil),     // 31: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 32: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 33: twinkv.v1.RejoinRequest
+	(*RecordExportRequest)(nil),       // 34: twinkv.v1.RecordExportRequest
+	(*RecordApplyRequest)(nil),        // 35: twinkv.v1.RecordApplyRequest
+	(*AppliedExport)(nil),             // 36: twinkv.v1.AppliedExport
+	(*WorkListCounts)(nil),            // 37: twinkv.v1.WorkListCounts
+	(*RecordConflictsRequest)(nil),    // 38: twinkv.v1.RecordConflictsRequest
+	(*AcceptLossRequest)(nil),         // 39: twinkv.v1.AcceptLossRequest
+	(*CheckPurgeRequest)(nil),         // 40: twinkv.v1.CheckPurgeRequest
+	(*ConfirmNoPromotionRequest)(nil), // 41: twinkv.v1.ConfirmNoPromotionRequest
+	(*TrustDiskRequest)(nil),          // 42: twinkv.v1.TrustDiskRequest
+	(*FinalizeUpgradeRequest)(nil),    // 43: twinkv.v1.FinalizeUpgradeRequest
+	(*RecordBackupEventRequest)(nil),  // 44: twinkv.v1.RecordBackupEventRequest
+	(*GetUsageRequest)(nil),           // 45: twinkv.v1.GetUsageRequest
+	(*Usage)(nil),                     // 46: twinkv.v1.Usage
+	(*RequestRate)(nil),               // 47: twinkv.v1.RequestRate
+	(*HotShard)(nil),                  // 48: twinkv.v1.HotShard
+	(*HotKey)(nil),                    // 49: twinkv.v1.HotKey
+	(*ShardSize)(nil),                 // 50: twinkv.v1.ShardSize
+	(*NodeUsage)(nil),                 // 51: twinkv.v1.NodeUsage
+	(*DiskUsage)(nil),                 // 52: twinkv.v1.DiskUsage
+	(*timestamppb.Timestamp)(nil),     // 53: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	49, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
-	12, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
-	10, // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
-	11, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
-	8,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
-	9,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
-	13, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
+	53, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	13, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
+	11, // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
+	12, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
+	9,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
+	10, // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
+	14, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	4,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
 	5,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
 	6,  // 9: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
-	49, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	49, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
-	7,  // 12: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
-	49, // 13: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
-	49, // 14: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
-	4,  // 15: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	49, // 16: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
-	16, // 17: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	49, // 18: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	0,  // 19: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
-	20, // 20: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
-	1,  // 21: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
-	19, // 22: twinkv.v1.ListShardsResponse.local_replicas:type_name -> twinkv.v1.ReplicaMembers
-	22, // 23: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
-	13, // 24: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	0,  // 25: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
-	44, // 26: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
-	45, // 27: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
-	46, // 28: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
-	47, // 29: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
-	43, // 30: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
-	43, // 31: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
-	43, // 32: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
-	48, // 33: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
-	2,  // 34: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	14, // 35: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	17, // 36: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	41, // 37: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
-	23, // 38: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	24, // 39: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	25, // 40: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	26, // 41: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	27, // 42: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	28, // 43: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	29, // 44: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
-	30, // 45: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	31, // 46: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	32, // 47: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	37, // 48: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	40, // 49: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	33, // 50: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
-	34, // 51: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
-	35, // 52: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
-	36, // 53: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
-	38, // 54: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	39, // 55: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
-	3,  // 56: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	15, // 57: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	18, // 58: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	42, // 59: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
-	21, // 60: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	21, // 61: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	21, // 62: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	21, // 63: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	21, // 64: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	21, // 65: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	21, // 66: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	21, // 67: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	21, // 68: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	21, // 69: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	21, // 70: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	21, // 71: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	21, // 72: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
-	21, // 73: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
-	21, // 74: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
-	21, // 75: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
-	21, // 76: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	21, // 77: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
-	56, // [56:78] is the sub-list for method output_type
-	34, // [34:56] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	53, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	53, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
+	8,  // 12: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
+	7,  // 13: twinkv.v1.MissingWrites.writes:type_name -> twinkv.v1.WriteCounts
+	53, // 14: twinkv.v1.MissingWrites.first_dropped_at:type_name -> google.protobuf.Timestamp
+	53, // 15: twinkv.v1.MissingWrites.last_dropped_at:type_name -> google.protobuf.Timestamp
+	53, // 16: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
+	53, // 17: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	4,  // 18: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
+	53, // 19: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	17, // 20: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
+	53, // 21: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	0,  // 22: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
+	21, // 23: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
+	1,  // 24: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
+	20, // 25: twinkv.v1.ListShardsResponse.local_replicas:type_name -> twinkv.v1.ReplicaMembers
+	23, // 26: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
+	14, // 27: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
+	53, // 28: twinkv.v1.RecordExportRequest.first_dropped_at:type_name -> google.protobuf.Timestamp
+	53, // 29: twinkv.v1.RecordExportRequest.last_dropped_at:type_name -> google.protobuf.Timestamp
+	36, // 30: twinkv.v1.RecordApplyRequest.dropped:type_name -> twinkv.v1.AppliedExport
+	36, // 31: twinkv.v1.RecordApplyRequest.removed:type_name -> twinkv.v1.AppliedExport
+	37, // 32: twinkv.v1.RecordApplyRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
+	37, // 33: twinkv.v1.RecordConflictsRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
+	0,  // 34: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
+	48, // 35: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	49, // 36: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	50, // 37: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	51, // 38: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	47, // 39: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	47, // 40: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	47, // 41: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	52, // 42: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	2,  // 43: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	15, // 44: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	18, // 45: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	45, // 46: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	24, // 47: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	25, // 48: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	26, // 49: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	27, // 50: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	28, // 51: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	29, // 52: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	30, // 53: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	31, // 54: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	32, // 55: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	33, // 56: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	41, // 57: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	44, // 58: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	34, // 59: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
+	35, // 60: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
+	38, // 61: twinkv.v1.Admin.RecordConflicts:input_type -> twinkv.v1.RecordConflictsRequest
+	39, // 62: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
+	40, // 63: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
+	42, // 64: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	43, // 65: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
+	3,  // 66: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	16, // 67: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	19, // 68: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	46, // 69: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	22, // 70: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	22, // 71: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	22, // 72: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	22, // 73: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	22, // 74: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	22, // 75: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	22, // 76: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	22, // 77: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	22, // 78: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	22, // 79: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	22, // 80: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	22, // 81: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	22, // 82: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
+	22, // 83: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
+	22, // 84: twinkv.v1.Admin.RecordConflicts:output_type -> twinkv.v1.OperationResponse
+	22, // 85: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
+	22, // 86: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
+	22, // 87: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	22, // 88: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
+	66, // [66:89] is the sub-list for method output_type
+	43, // [43:66] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }
@@ -4889,16 +5290,15 @@ func file_api_twinkv_v1_admin_proto_init() {
 	}
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[46].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	Admin_RecordBackupEvent_FullMethodName  = "/twinkv.v1.Admin/RecordBackupEvent"
 	Admin_RecordExport_FullMethodName       = "/twinkv.v1.Admin/RecordExport"
 	Admin_RecordApply_FullMethodName        = "/twinkv.v1.Admin/RecordApply"
+	Admin_RecordConflicts_FullMethodName    = "/twinkv.v1.Admin/RecordConflicts"
 	Admin_AcceptLoss_FullMethodName         = "/twinkv.v1.Admin/AcceptLoss"
 	Admin_CheckPurge_FullMethodName         = "/twinkv.v1.Admin/CheckPurge"
 	Admin_TrustDisk_FullMethodName          = "/twinkv.v1.Admin/TrustDisk"
@@ -83,6 +84,8 @@ type AdminClient interface {
 	RecordExport(ctx context.Context, in *RecordExportRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// RecordApply does so for a `dr reconcile apply` that has processed all of its files.
 	RecordApply(ctx context.Context, in *RecordApplyRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// RecordConflicts does so for a `dr conflicts resolve`.
+	RecordConflicts(ctx context.Context, in *RecordConflictsRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// AcceptLoss declares that the writes which are still missing will not be put back.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// CheckPurge changes nothing, and fails if a quarantined store may hold a missing write.
@@ -281,6 +284,16 @@ func (c *adminClient) RecordApply(ctx context.Context, in *RecordApplyRequest, o
 	return out, nil
 }
 
+func (c *adminClient) RecordConflicts(ctx context.Context, in *RecordConflictsRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_RecordConflicts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OperationResponse)
@@ -361,6 +374,8 @@ type AdminServer interface {
 	RecordExport(context.Context, *RecordExportRequest) (*OperationResponse, error)
 	// RecordApply does so for a `dr reconcile apply` that has processed all of its files.
 	RecordApply(context.Context, *RecordApplyRequest) (*OperationResponse, error)
+	// RecordConflicts does so for a `dr conflicts resolve`.
+	RecordConflicts(context.Context, *RecordConflictsRequest) (*OperationResponse, error)
 	// AcceptLoss declares that the writes which are still missing will not be put back.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*OperationResponse, error)
 	// CheckPurge changes nothing, and fails if a quarantined store may hold a missing write.
@@ -432,6 +447,9 @@ func (UnimplementedAdminServer) RecordExport(context.Context, *RecordExportReque
 }
 func (UnimplementedAdminServer) RecordApply(context.Context, *RecordApplyRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordApply not implemented")
+}
+func (UnimplementedAdminServer) RecordConflicts(context.Context, *RecordConflictsRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordConflicts not implemented")
 }
 func (UnimplementedAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
@@ -790,6 +808,24 @@ func _Admin_RecordApply_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RecordConflicts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordConflictsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecordConflicts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecordConflicts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecordConflicts(ctx, req.(*RecordConflictsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AcceptLossRequest)
 	if err := dec(in); err != nil {
@@ -940,6 +976,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordApply",
 			Handler:    _Admin_RecordApply_Handler,
+		},
+		{
+			MethodName: "RecordConflicts",
+			Handler:    _Admin_RecordConflicts_Handler,
 		},
 		{
 			MethodName: "AcceptLoss",

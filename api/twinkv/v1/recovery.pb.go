@@ -350,6 +350,9 @@ type PromotionReport struct {
 	// Only `dr report` sets the next two, from the current Status. writes_held is absent if no controller leader answers.
 	MissingWrites []*MissingWrites `protobuf:"bytes,220,rep,name=missing_writes,json=missingWrites,proto3" json:"missing_writes,omitempty"`
 	WritesHeld    *bool            `protobuf:"varint,221,opt,name=writes_held,json=writesHeld,proto3,oneof" json:"writes_held,omitempty"`
+	// Only `dr report` sets it: a leader's clock at the first write of the new generation, in whole seconds. Absent if there was
+	// none, or if a shard does not answer.
+	FirstWriteAt  *timestamppb.Timestamp `protobuf:"bytes,222,opt,name=first_write_at,json=firstWriteAt,proto3" json:"first_write_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +632,13 @@ func (x *PromotionReport) GetWritesHeld() bool {
 	return false
 }
 
+func (x *PromotionReport) GetFirstWriteAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstWriteAt
+	}
+	return nil
+}
+
 // StateIdRange includes both of its ends.
 type StateIdRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -698,7 +708,9 @@ type Removal struct {
 	ExportPath string `protobuf:"bytes,7,opt,name=export_path,json=exportPath,proto3" json:"export_path,omitempty"`
 	// The shards whose removed writes are exported after the other shards have started to serve. key_count and byte_count
 	// cover only about the first 8 MiB of each. A dry run counts everything, and lists none.
-	LargeShards   []uint32 `protobuf:"varint,20,rep,packed,name=large_shards,json=largeShards,proto3" json:"large_shards,omitempty"`
+	LargeShards []uint32 `protobuf:"varint,20,rep,packed,name=large_shards,json=largeShards,proto3" json:"large_shards,omitempty"`
+	// Identifies the last removed version of each shard. Zero in a report of cluster version 4.
+	Checksum      uint64 `protobuf:"fixed64,21,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +792,13 @@ func (x *Removal) GetLargeShards() []uint32 {
 		return x.LargeShards
 	}
 	return nil
+}
+
+func (x *Removal) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // Amendment is a correction of a PromotionReport.
@@ -1249,7 +1268,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xcd\v\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x90\f\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -1298,11 +1317,12 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x11skipped_state_ids\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\x0fskippedStateIds\x12@\n" +
 	"\x0emissing_writes\x18\xdc\x01 \x03(\v2\x18.twinkv.v1.MissingWritesR\rmissingWrites\x12%\n" +
 	"\vwrites_held\x18\xdd\x01 \x01(\bH\x00R\n" +
-	"writesHeld\x88\x01\x01B\x0e\n" +
+	"writesHeld\x88\x01\x01\x12A\n" +
+	"\x0efirst_write_at\x18\xde\x01 \x01(\v2\x1a.google.protobuf.TimestampR\ffirstWriteAtB\x0e\n" +
 	"\f_writes_held\"8\n" +
 	"\fStateIdRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xa2\x02\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xbe\x02\n" +
 	"\aRemoval\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12?\n" +
 	"\rsnapshot_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\x12\x1f\n" +
@@ -1313,7 +1333,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12\x1f\n" +
 	"\vexport_path\x18\a \x01(\tR\n" +
 	"exportPath\x12!\n" +
-	"\flarge_shards\x18\x14 \x03(\rR\vlargeShardsJ\x04\b\x06\x10\aR\x15protected_shard_count\"\x8c\x01\n" +
+	"\flarge_shards\x18\x14 \x03(\rR\vlargeShards\x12\x1a\n" +
+	"\bchecksum\x18\x15 \x01(\x06R\bchecksumJ\x04\b\x06\x10\aR\x15protected_shard_count\"\x8c\x01\n" +
 	"\tAmendment\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x16\n" +
@@ -1395,19 +1416,20 @@ var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
 	4,  // 8: twinkv.v1.PromotionReport.removal:type_name -> twinkv.v1.Removal
 	3,  // 9: twinkv.v1.PromotionReport.skipped_state_ids:type_name -> twinkv.v1.StateIdRange
 	11, // 10: twinkv.v1.PromotionReport.missing_writes:type_name -> twinkv.v1.MissingWrites
-	10, // 11: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
-	10, // 12: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
-	6,  // 13: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
-	6,  // 14: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
-	6,  // 15: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
-	7,  // 16: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	9,  // 17: twinkv.v1.ShardRecoveryReport.unproven:type_name -> twinkv.v1.UnprovenWrite
-	12, // 18: twinkv.v1.UnprovenWrite.transaction:type_name -> twinkv.v1.Transaction
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 11: twinkv.v1.PromotionReport.first_write_at:type_name -> google.protobuf.Timestamp
+	10, // 12: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
+	10, // 13: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
+	6,  // 14: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 15: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 16: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
+	7,  // 17: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	9,  // 18: twinkv.v1.ShardRecoveryReport.unproven:type_name -> twinkv.v1.UnprovenWrite
+	12, // 19: twinkv.v1.UnprovenWrite.transaction:type_name -> twinkv.v1.Transaction
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }

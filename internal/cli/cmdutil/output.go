@@ -161,6 +161,9 @@ func AddMissingWritesRows(t *Table, label string, list []*twinkvv1.MissingWrites
 			text += fmt.Sprintf(" (%d exported from the old disks)", count)
 		}
 		t.AddRow(label, text)
+		if count := missing.OpenConflictCount; count > 0 {
+			t.AddRow("Open conflicts"+label[len(strings.TrimSuffix(label, ":")):], count)
+		}
 		if acceptance := missing.Acceptance; acceptance != nil {
 			t.AddRow("", fmt.Sprintf("accepted at %s by %s: %s", FormatTimestamp(acceptance.Time), acceptance.Actor, acceptance.Reason))
 		}

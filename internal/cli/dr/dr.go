@@ -23,6 +23,7 @@ func NewCommand(globals *cmdutil.Globals) *cobra.Command {
 	command.AddCommand(
 		newAcceptLossCommand(globals),
 		newConfirmNoPromotionCommand(globals),
+		newConflictsCommand(globals),
 		newCoverageCommand(globals),
 		newFenceCommand(globals),
 		newForceAsyncCommand(globals),

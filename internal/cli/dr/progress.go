@@ -2,6 +2,7 @@ package dr
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 
@@ -10,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -23,21 +25,32 @@ func recordExport(globals *cmdutil.Globals, command *cobra.Command, request *twi
 	warnIfUnrecorded(command, err)
 }
 
-// recordApply must follow a run that has processed every transaction of the files at paths.
-func recordApply(globals *cmdutil.Globals, command *cobra.Command, paths []string, coverage *reconcile.ApplyCoverage, conflicts []reconcile.Conflict) {
-	request := coverage.DescribeApply(conflicts)
+// recordApply must follow a run that has processed every transaction of the files at paths. current is the status before that.
+func recordApply(
+	flags *coordinatorFlags, command *cobra.Command, paths []string, summary *reconcile.ApplySummary, plan *failoverpb.Plan, current *twinkvv1.Status,
+) error {
+	request := summary.DescribeRun(plan.Report, losses.FindPromotion(current, plan.Report.Generation-1))
+	if request == nil {
+		return nil
+	}
 	for _, path := range paths {
 		checksum, err := computeExportChecksum(path)
 		if err != nil {
-			warnIfUnrecorded(command, err)
-			return
+			return err
 		}
 		request.Checksums = append(request.Checksums, checksum)
 	}
-	_, err := cmdutil.CallAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+	list, _, err := flags.openWorkList(command)
+	if err == nil {
+		request.WorkLists, err = list.CountConflicts()
+	}
+	if err != nil {
+		return err
+	}
+	_, err = cmdutil.CallAdmin(flags.Globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 		return admin.RecordApply(ctx, request)
 	})
-	warnIfUnrecorded(command, err)
+	return err
 }
 
 func computeExportChecksum(path string) (uint64, error) {
@@ -63,9 +76,32 @@ func addProgressRows(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 		t.AddRow("Missing writes:", "unknown: no controller leader with a record of them answers")
 	}
 	cmdutil.AddMissingWritesRows(t, "Missing writes:", report.MissingWrites)
+	addTimelineRows(t, report)
 	if report.GetWritesHeld() {
 		t.AddRow("Client writes:", "held until 'twinkv dr resume-writes'")
 	} else if report.WritesHeld != nil && report.HoldWrites {
 		t.AddRow("Client writes:", "resumed")
+	}
+}
+
+// addTimelineRows prints the times of the promotion, and what has become of its dropped writes.
+func addTimelineRows(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
+	missing := losses.FindPromotion(&twinkvv1.Status{MissingWrites: report.MissingWrites}, report.Generation)
+	if writes := missing.GetWrites(); writes != nil {
+		t.AddRow("Dropped writes:", fmt.Sprintf("%d: %d restored, %d discarded, %d open", writes.Dropped, writes.Restored, writes.Discarded, writes.Open))
+	}
+	if missing.GetFirstDroppedAt() != nil {
+		t.AddRow("Dropped writes were made:", fmt.Sprintf("from %s to %s", cmdutil.FormatTimestamp(missing.FirstDroppedAt), cmdutil.FormatTimestamp(missing.LastDroppedAt)))
+	}
+	switch stoppedAt := report.Fence.GetPrimaryStoppedAt(); {
+	case stoppedAt != nil:
+		t.AddRow("Primary site failed:", "by "+cmdutil.FormatTimestamp(stoppedAt)+", according to the operator")
+	case missing.GetLastDroppedAt() != nil:
+		t.AddRow("Primary site failed:", "after its last write at "+cmdutil.FormatTimestamp(missing.LastDroppedAt))
+	default:
+		t.AddRow("Primary site failed:", "before the fence; the operator gave no time")
+	}
+	if report.FirstWriteAt != nil {
+		t.AddRow("First write:", cmdutil.FormatTimestamp(report.FirstWriteAt))
 	}
 }

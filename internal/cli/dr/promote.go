@@ -132,10 +132,11 @@ func newReportCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{Use: "report", Short: "Print the report of the last promotion, and which writes are still missing", Args: cobra.NoArgs}
 	flags := addCoordinatorFlags(command, globals)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		_, plan, err := flags.readPlan(command)
+		coordinator, plan, err := flags.readPlan(command)
 		if err != nil {
 			return err
 		}
+		plan.Report.FirstWriteAt = readFirstWriteTime(command, coordinator, plan)
 		current, _, _ := globals.FetchStatus(command.Context()) // The stored report needs no controller.
 		if current != nil && !current.Stale && current.Generation == plan.Report.Generation {
 			plan.Report.MissingWrites, plan.Report.WritesHeld = current.MissingWrites, new(current.Settings.GetWritesHeld())

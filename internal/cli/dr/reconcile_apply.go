@@ -13,6 +13,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -45,10 +46,13 @@ type applyResult struct {
 }
 
 type applyConflict struct {
-	Shard       base.ShardID     `json:"shard"`
-	Transaction base.Version     `json:"transaction"`
-	WriteCount  int              `json:"write_count"`
-	Reason      reconcile.Reason `json:"reason"`
+	Shard       base.ShardID `json:"shard"`
+	Transaction base.Version `json:"transaction"`
+	WriteCount  int          `json:"write_count"`
+	// ID is empty unless the work list has the conflict.
+	ID     string           `json:"id,omitempty"`
+	Kind   reconcile.Kind   `json:"kind"`
+	Reason reconcile.Reason `json:"reason"`
 	jsonapi.Key
 }
 
@@ -56,8 +60,8 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use: "apply FILE...", Short: "Put exported writes back, and list the conflicts",
 		Long: "Apply puts back the exports of 'dr promote --consistent' and 'dr reconcile', also while writes are held.\n" +
-			"A transaction is applied whole, in its shard's order, once, and only if its keys are unchanged since the\n" +
-			"promotion. It is safe to run again. The exit code is 5 if there are conflicts.",
+			"A transaction is applied whole, in its shard's order, once, and only if its keys have at most been added to since the\n" +
+			"promotion. The others wait for 'dr conflicts resolve', and the exit code is 5. It is safe to run again.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addCoordinatorFlags(command, globals)
@@ -92,9 +96,11 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err := recordEvent("started to apply exports"); err != nil {
 			return fmt.Errorf("record the start in the audit log: %w; nothing is applied", err)
 		}
-		coverage := reconcile.NewApplyCoverage(plan.Report)
+		current, _, _ := globals.FetchStatus(command.Context()) // Without it, the export of an earlier promotion waits.
+		options.IsLastPromotionSettled = losses.IsSettled(losses.FindPromotion(current, plan.Report.Generation))
+		options.ReportProgress = makeApplyProgressPrinter(command)
 		transactions := func(yield func(*reconcile.Transaction, error) bool) {
-			coverage.ObserveTransactions(index.IterateTransactions)(func(next *reconcile.Transaction, err error) bool {
+			index.IterateTransactions(func(next *reconcile.Transaction, err error) bool {
 				return yield(next, cmp.Or(err, command.Context().Err()))
 			})
 		}
@@ -127,7 +133,7 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err == nil && options.DryRun {
 			defer printNextSteps(command, makeStepAfterDryRun(command))
 		} else if err == nil {
-			recordApply(globals, command, paths, coverage, summary.Conflicts)
+			warnIfUnrecorded(command, recordApply(flags, command, paths, summary, plan, current))
 			defer makeCurrentStepsPrinter(globals)(command, paths)
 		}
 		if err == nil && len(summary.Conflicts) > 0 {
@@ -147,6 +153,19 @@ func (f *coordinatorFlags) readPlanOrOutline(command *cobra.Command) (*failover.
 	return coordinator, plan, explainRecoveryError(err)
 }
 
+// applyProgressInterval is the least time between two lines of progress.
+const applyProgressInterval = 2 * time.Second
+
+func makeApplyProgressPrinter(command *cobra.Command) func(finishedCount, totalCount int) {
+	printedAt := time.Now()
+	return func(finishedCount, totalCount int) {
+		if time.Since(printedAt) >= applyProgressInterval {
+			printedAt = time.Now()
+			command.PrintErrf("%d of %d transactions are done\n", finishedCount, totalCount)
+		}
+	}
+}
+
 func describeApplyOutcome(summary *reconcile.ApplySummary, err error) string {
 	outcome := "finished"
 	if err != nil {
@@ -160,6 +179,9 @@ func printApplySummary(globals *cmdutil.Globals, command *cobra.Command, summary
 	result := applyResult{isDryRun, summary.AppliedCount, summary.SkippedCount, []applyConflict{}, summary.HighestStateID}
 	for _, conflict := range summary.Conflicts {
 		listed := applyConflict{Shard: conflict.Shard, Transaction: conflict.Version, WriteCount: conflict.WriteCount, Reason: conflict.Reason}
+		if listed.Kind = conflict.Reason.GetKind(); conflict.ID != (reconcile.ConflictID{}) {
+			listed.ID = conflict.ID.String()
+		}
 		if conflict.Key != nil {
 			listed.Text, listed.Binary = jsonapi.EncodeBytes(conflict.Key)
 		}
@@ -167,15 +189,15 @@ func printApplySummary(globals *cmdutil.Globals, command *cobra.Command, summary
 	}
 	return globals.PrintResult(command, result, func(t *cmdutil.Table) {
 		t.AddRow(map[bool]string{false: "Transactions applied:", true: "Would apply:"}[isDryRun], result.AppliedCount)
-		t.AddRow("Passed by an earlier attempt:", result.SkippedCount)
+		t.AddRow("Already present or resolved:", result.SkippedCount)
 		t.AddRow("Highest state ID:", uint64(result.HighestStateID))
 		t.AddRow("Conflicts:", len(result.Conflicts))
 		if len(summary.Conflicts) > 0 {
 			t.AddRow()
-			t.AddRow("SHARD", "TRANSACTION", "WRITES", "REASON", "KEY")
+			t.AddRow("SHARD", "TRANSACTION", "WRITES", "KIND", "REASON", "KEY")
 		}
 		for _, conflict := range summary.Conflicts {
-			t.AddRow(conflict.Shard, conflict.Version, conflict.WriteCount, conflict.Reason, cmdutil.QuoteUnprintable(string(conflict.Key)))
+			t.AddRow(conflict.Shard, conflict.Version, conflict.WriteCount, conflict.Reason.GetKind(), conflict.Reason, cmdutil.QuoteUnprintable(string(conflict.Key)))
 		}
 	})
 }

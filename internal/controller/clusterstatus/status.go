@@ -11,6 +11,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -38,6 +39,7 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 	result.LaggingShards = lagging[:min(len(lagging), maxLaggingSampleCount)]
 	result.WaitingFor, result.Operation = in.WaitingFor, in.Operation
 	result.Promotion, result.PromotionReady, result.MissingWrites = in.Promotion, in.IsPromotionReady, in.MissingWrites
+	result.OpenConflictCount = losses.CountOpenConflicts(in.MissingWrites)
 	result.SyncProvable, result.AsyncBlocked, result.ArbiterHealth = in.IsSyncProvable, in.IsAsyncBlocked, in.ArbiterHealth
 	result.StatePropagationMs = convertToMilliseconds(in.PropagationTime)
 	result.Link = &twinkvv1.LinkStatus{ForegroundBytesPerSecond: in.ForegroundRate}

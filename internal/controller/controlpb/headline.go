@@ -60,7 +60,9 @@ func SetHeadline(status *twinkvv1.Status) {
 func addMissingWrites(status *twinkvv1.Status) {
 	open, isOtherwiseSafe := losses.ListOpen(status), status.Severity != SeverityCritical
 	if len(open) == 0 {
-		isAccepted := func(missing *twinkvv1.MissingWrites) bool { return losses.State(missing.State) == losses.StateAccepted }
+		isAccepted := func(missing *twinkvv1.MissingWrites) bool {
+			return losses.State(missing.State) == losses.StateAccepted || losses.State(missing.State) == losses.StateResolved
+		}
 		if isOtherwiseSafe && slices.ContainsFunc(status.MissingWrites, isAccepted) {
 			status.Headline = HeadlineSafeAfterLoss
 		}

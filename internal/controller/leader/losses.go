@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/audit"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/controller/losses/lossespb"
@@ -138,8 +140,20 @@ func (l *Leader) recordExport(request *twinkvv1.RecordExportRequest) (*controlpb
 
 func (l *Leader) recordApply(request *twinkvv1.RecordApplyRequest) (*controlpb.Change, string, error) {
 	next, err := l.observeLosses().AddApply(request)
+	missing := losses.FindPromotion(&twinkvv1.Status{MissingWrites: next.ListMissingWrites()}, request.Generation)
 	return l.planLossChange(next, err, fmt.Sprintf("put back the exported writes of the promotion to generation %d, with %s",
-		request.Generation, controlpb.FormatCount(request.ConflictCount+request.GetRemovalConflictCount(), "conflict")))
+		request.Generation, controlpb.FormatCount(missing.GetConflictCount(), "conflict")))
+}
+
+// recordConflicts always has an audit event.
+func (l *Leader) recordConflicts(request *twinkvv1.RecordConflictsRequest) (*controlpb.Change, string, error) {
+	_, detail, err := audit.PlanBackupEvent(&twinkvv1.RecordBackupEventRequest{Detail: request.Detail, Reconcile: true})
+	if err != nil {
+		return nil, "", err
+	}
+	next, err := l.observeLosses().SetWorkLists(request.WorkLists)
+	change, detail, err := l.planLossChange(next, err, detail)
+	return cmp.Or(change, &controlpb.Change{}), detail, err
 }
 
 // acceptLoss plans the first waiting operation.

@@ -60,6 +60,8 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 		return l.recordExport(request)
 	case *twinkvv1.RecordApplyRequest:
 		return l.recordApply(request)
+	case *twinkvv1.RecordConflictsRequest:
+		return l.recordConflicts(request)
 	case *twinkvv1.AcceptLossRequest:
 		return l.acceptLoss(request)
 	case *twinkvv1.CheckPurgeRequest:

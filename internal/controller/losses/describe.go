@@ -48,15 +48,23 @@ func describeEntry(entry *lossespb.Entry) *twinkvv1.MissingWrites {
 	described := &twinkvv1.MissingWrites{
 		Id: formatID(entry), Cause: getCauseName(entry.Cause), Generation: entry.Generation, Time: entry.Time,
 		State: string(state), Open: state.IsOpen(), HasUnappliedExport: isExportUnapplied(export), Acceptance: entry.Acceptance,
+		Writes: countWrites(entry), RemovalChecksum: entry.Removed.GetChecksum(),
 	}
 	if export != nil {
-		described.ExportedWriteCount, described.ConflictCount = new(export.Description.WriteCount), export.ConflictCount
+		description := export.Description
+		described.ExportedWriteCount, described.FirstDroppedAt, described.LastDroppedAt = new(description.WriteCount), description.FirstDroppedAt, description.LastDroppedAt
+	}
+	openCount := countOpenConflicts(entry)
+	if export.GetResult() != nil || entry.Removed.GetResult() != nil || entry.ListedCount > 0 {
+		described.ConflictCount = new(openCount + countUnlistedConflicts(entry))
+	}
+	if state.IsOpen() {
+		described.OpenConflictCount = uint32(openCount)
 	}
 	if isRemovalUnapplied(entry) {
 		described.UnappliedRemovalPath = entry.Removed.ExportPath
 	} else if entry.Removed != nil {
-		described.RemovalApplied = entry.Removed.GetConflictCount() == 0
-		described.ConflictCount = new(described.GetConflictCount() + entry.Removed.GetConflictCount())
+		described.RemovalApplied = entry.Removed.Result.UnlistedCount+openCount == 0
 	}
 	described.Summary = summarizeState(described)
 	return described
@@ -77,6 +85,8 @@ func summarizeState(missing *twinkvv1.MissingWrites) string {
 		return english.Plural(int(missing.GetConflictCount()), "transaction is", "transactions are") + " missing because of conflicts"
 	case StateApplied:
 		return "every dropped write has been put back"
+	case StateResolved:
+		return "every dropped write has been put back, or discarded by an operator"
 	case StateAccepted:
 		return "an operator has accepted the loss of the missing writes"
 	case StateNone:

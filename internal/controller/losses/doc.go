@@ -5,7 +5,7 @@
 // Its State is a function of them, with these guarantees (I13, I18):
 //
 //   - An entry is open from the change that permits its recovery. A promotion without an entry or a verdict is StateUnknown.
-//   - It closes only if an export of every replica and all removed writes were applied without a conflict, or if an
+//   - It closes only if an export of every replica and all removed writes were applied and each conflict is resolved, or if an
 //     operator accepts the loss.
 //   - It opens again if further writes may be missing, or if a disk returns of which only another copy was exported.
 //   - CheckPurge keeps every store that may hold a write of an open entry (I11).

@@ -43,7 +43,47 @@ func exportWith(modify func(*twinkvv1.RecordExportRequest)) transition {
 
 func applyFiles(conflictCount uint64, removalConflictCount *uint64, checksums ...uint64) transition {
 	return func(l Ledger) (Ledger, error) {
-		return l.AddApply(&twinkvv1.RecordApplyRequest{Generation: 2, Checksums: checksums, ConflictCount: conflictCount, RemovalConflictCount: removalConflictCount})
+		run := &twinkvv1.RecordApplyRequest{Generation: 2, Checksums: checksums, Dropped: &twinkvv1.AppliedExport{UnlistedCount: conflictCount}}
+		if removalConflictCount != nil {
+			run.Removed = &twinkvv1.AppliedExport{UnlistedCount: *removalConflictCount}
+		}
+		return l.AddApply(run)
+	}
+}
+
+// makeWorkLists has two writes in each transaction.
+func makeWorkLists(openCount, appliedCount, discardedCount uint64) []*twinkvv1.WorkListCounts {
+	return []*twinkvv1.WorkListCounts{{
+		Generation: 2, OpenCount: openCount, AppliedCount: appliedCount, DiscardedCount: discardedCount,
+		OpenWriteCount: 2 * openCount, DiscardedWriteCount: 2 * discardedCount,
+	}}
+}
+
+func applyWithConflicts(l Ledger) (Ledger, error) {
+	return l.AddApply(&twinkvv1.RecordApplyRequest{Generation: 2, Checksums: []uint64{exportChecksum}, WorkLists: makeWorkLists(2, 0, 0)})
+}
+
+func setWorkList(openCount, appliedCount, discardedCount uint64) transition {
+	return func(l Ledger) (Ledger, error) {
+		return l.SetWorkLists(makeWorkLists(openCount, appliedCount, discardedCount))
+	}
+}
+
+func TestWriteCounts(t *testing.T) {
+	transitions := []transition{promoteWithLoss, exportAll, applyWithConflicts, setWorkList(1, 0, 1), acceptLoss("")}
+	for index, expected := range []struct {
+		writes        *twinkvv1.WriteCounts
+		conflictCount uint32
+	}{
+		{nil, 0},
+		{&twinkvv1.WriteCounts{Dropped: 10, Open: 10}, 0},
+		{&twinkvv1.WriteCounts{Dropped: 10, Restored: 6, Open: 4}, 2},
+		{&twinkvv1.WriteCounts{Dropped: 10, Restored: 6, Discarded: 2, Open: 2}, 1},
+		{&twinkvv1.WriteCounts{Dropped: 10, Restored: 6, Discarded: 4}, 0},
+	} {
+		list := runTransitions(t, transitions[:index+1]...).ListMissingWrites()
+		require.True(t, proto.Equal(expected.writes, list[0].Writes), "index=%d, writes=%v", index, list[0].Writes)
+		require.Equal(t, expected.conflictCount, CountOpenConflicts(list))
 	}
 }
 
@@ -127,6 +167,13 @@ func TestStatesAndPurge(t *testing.T) {
 		"only removal is applied":  {"not-exported", []transition{promoteConsistently, applyFiles(0, new(uint64), 5)}},
 		"conflict of removal":      {"in-conflict", []transition{promoteConsistently, exportAll, applyFiles(0, new(uint64(1)), 5), applyExport}},
 		"both files":               {"applied", []transition{promoteConsistently, exportAll, applyFiles(0, new(uint64), 5, exportChecksum)}},
+		"apply before the verdict": {"applied", []transition{promoteTo(2, Verdict{}), applyFiles(0, new(uint64), 5), promoteConsistently, exportNothing}},
+		"open conflict":            {"in-conflict", []transition{promoteWithLoss, exportAll, applyWithConflicts, setWorkList(1, 1, 0)}},
+		"applied conflicts":        {"applied", []transition{promoteWithLoss, exportAll, applyWithConflicts, setWorkList(0, 2, 0)}},
+		"discarded conflict":       {"resolved", []transition{promoteWithLoss, exportAll, applyWithConflicts, setWorkList(0, 1, 1)}},
+		"shard loses a conflict":   {"in-conflict", []transition{promoteWithLoss, exportAll, applyWithConflicts, setWorkList(0, 1, 0)}},
+		"rerun after that loss":    {"applied", []transition{promoteWithLoss, exportAll, applyWithConflicts, setWorkList(0, 0, 0), applyExport}},
+		"dropped resolution":       {"in-conflict", []transition{promoteWithLoss, exportAll, applyWithConflicts, setWorkList(0, 2, 0), setWorkList(1, 1, 0)}},
 		"acceptance":               {"accepted", []transition{promoteWithLoss, exportAll, acceptLoss(""), exportAll, promoteWithLoss}},
 		"disks after acceptance":   {"exported", []transition{promoteWithLoss, acceptLoss(""), exportAll}},
 		"amended after acceptance": {"not-exported", []transition{promoteWithLoss, acceptLoss(""), amendVerdict}},

@@ -1,6 +1,7 @@
 package losses
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,6 +22,8 @@ type Verdict struct {
 	MayHaveDroppedWrites bool
 	// RemovalPath is the export of a consistent promotion that has removed writes, or "".
 	RemovalPath string
+	// RemovalChecksum and RemovedWriteCount are the checksum and the key count of its twinkvv1.Removal.
+	RemovalChecksum, RemovedWriteCount uint64
 }
 
 // getPromotion returns the entry of the promotion that started generation. If l has none, its verdict is unknown.
@@ -50,7 +53,7 @@ func (l Ledger) addUnknownPromotions(last uint32) Ledger {
 // SetVerdict updates the promotion that started generation. It ignores what an earlier call has superseded.
 func (l Ledger) SetVerdict(generation uint32, verdict Verdict) Ledger {
 	entry := l.getPromotion(generation)
-	addsRemoval := verdict.RemovalPath != "" && entry.Removed == nil
+	addsRemoval := verdict.RemovalPath != "" && entry.Removed.GetExportPath() == ""
 	if verdict.Revision <= entry.Revision && !addsRemoval && (entry.MayHaveDroppedWrites || !verdict.MayHaveDroppedWrites) {
 		return l
 	}
@@ -58,7 +61,9 @@ func (l Ledger) SetVerdict(generation uint32, verdict Verdict) Ledger {
 	entry.Revision, entry.Acceptance = max(entry.Revision, verdict.Revision), nil
 	entry.MayHaveDroppedWrites = entry.MayHaveDroppedWrites || verdict.MayHaveDroppedWrites
 	if addsRemoval {
-		entry.Removed = &lossespb.RemovedWrites{ExportPath: verdict.RemovalPath}
+		entry.Removed = &lossespb.RemovedWrites{
+			ExportPath: verdict.RemovalPath, Checksum: verdict.RemovalChecksum, WriteCount: verdict.RemovedWriteCount, Result: entry.Removed.GetResult(),
+		}
 	}
 	return l.putEntry(entry)
 }
@@ -95,7 +100,7 @@ func (l Ledger) AddExport(description *twinkvv1.RecordExportRequest) (Ledger, er
 			return l, nil
 		}
 		if export.Description.Checksum == description.Checksum {
-			added.ConflictCount, hasNewLines = export.ConflictCount, false
+			added.Result, hasNewLines = export.Result, false
 		}
 	}
 	if hasNewLines {
@@ -123,21 +128,26 @@ func (l Ledger) AddApply(run *twinkvv1.RecordApplyRequest) (Ledger, error) {
 	for _, checksum := range run.Checksums {
 		totalChecksum += checksum
 	}
+	isWholeRun := entry.Removed == nil || run.Removed != nil
 	for _, export := range entry.Exports {
-		if checksum := export.Description.Checksum; checksum == totalChecksum || slices.Contains(run.Checksums, checksum) {
-			export.ConflictCount = updateConflictCount(export.ConflictCount, run.ConflictCount)
+		if checksum := export.Description.Checksum; checksum != totalChecksum && !slices.Contains(run.Checksums, checksum) {
+			continue
+		}
+		if export.Result = updateResult(export.Result, cmp.Or(run.Dropped, &twinkvv1.AppliedExport{})); isWholeRun {
+			entry.ListedCount = 0 // The run has listed each conflict again that the shards had lost.
 		}
 	}
-	if entry.Removed != nil && run.RemovalConflictCount != nil {
-		entry.Removed.ConflictCount = updateConflictCount(entry.Removed.ConflictCount, *run.RemovalConflictCount)
+	if run.Removed != nil {
+		entry.Removed = cmp.Or(entry.Removed, &lossespb.RemovedWrites{}) // The run can precede the verdict.
+		entry.Removed.Result = updateResult(entry.Removed.Result, run.Removed)
 	}
-	return l.putEntry(entry), nil
+	return l.putEntry(entry).SetWorkLists(run.WorkLists)
 }
 
-// updateConflictCount keeps a count of zero. If a later recovery drops those writes again, its own entry is open.
-func updateConflictCount(previous *uint64, latest uint64) *uint64 {
-	if previous != nil && *previous == 0 {
+// updateResult keeps one without an unlisted conflict. If a later recovery drops those writes again, its own entry is open.
+func updateResult(previous, latest *twinkvv1.AppliedExport) *twinkvv1.AppliedExport {
+	if previous != nil && previous.UnlistedCount == 0 {
 		return previous
 	}
-	return &latest
+	return latest
 }

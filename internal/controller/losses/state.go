@@ -21,13 +21,17 @@ const (
 	StateExported       State = "exported"
 	StateInConflict     State = "in-conflict"
 	StateApplied        State = "applied"
-	StateAccepted       State = "accepted"
+	// StateResolved means that each dropped write is back, or has been discarded in a conflict.
+	StateResolved State = "resolved"
+	StateAccepted State = "accepted"
 	// StateNone means that the recovery has dropped no acknowledged write.
 	StateNone State = "none"
 )
 
 // IsOpen reports whether acknowledged writes may be missing whose loss nobody has accepted.
-func (s State) IsOpen() bool { return s != StateApplied && s != StateAccepted && s != StateNone }
+func (s State) IsOpen() bool {
+	return s != StateApplied && s != StateResolved && s != StateAccepted && s != StateNone
+}
 
 // LacksExport reports whether an export from further disks could have further writes.
 func (s State) LacksExport() bool {
@@ -55,8 +59,10 @@ func computeProgress(entry *lossespb.Entry) State {
 		return StatePartlyExported
 	case isExportUnapplied(export), isRemovalUnapplied(entry):
 		return StateExported
-	case export.GetConflictCount()+entry.Removed.GetConflictCount() > 0:
+	case countUnlistedConflicts(entry)+countOpenConflicts(entry) > 0:
 		return StateInConflict
+	case entry.WorkList.GetDiscardedCount() > 0:
+		return StateResolved
 	case export.GetDescription().GetChecksum() != 0, entry.Removed != nil:
 		return StateApplied
 	default:
@@ -65,11 +71,11 @@ func computeProgress(entry *lossespb.Entry) State {
 }
 
 func isExportUnapplied(export *lossespb.Export) bool {
-	return export.GetDescription().GetChecksum() != 0 && export.ConflictCount == nil
+	return export.GetDescription().GetChecksum() != 0 && export.Result == nil
 }
 
 func isRemovalUnapplied(entry *lossespb.Entry) bool {
-	return entry.Removed != nil && entry.Removed.ConflictCount == nil
+	return entry.Removed != nil && entry.Removed.Result == nil
 }
 
 // isExportComplete reports whether export has every write that the promotion of entry has dropped.
@@ -104,7 +110,7 @@ func makeExportOrder(entry *lossespb.Entry) func(a, b *lossespb.Export) int {
 			compareFlags(isExportComplete(entry, a), isExportComplete(entry, b)),
 			cmp.Compare(a.Description.WriteCount, b.Description.WriteCount),
 			compareFlags(isExportUnapplied(b), isExportUnapplied(a)),
-			cmp.Compare(b.GetConflictCount(), a.GetConflictCount()))
+			cmp.Compare(b.Result.GetUnlistedCount(), a.Result.GetUnlistedCount()))
 	}
 }
 

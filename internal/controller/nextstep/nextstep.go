@@ -15,12 +15,13 @@ type Action string
 
 // The actions.
 const (
-	DryRun       Action = "dr promote --dry-run"
-	Export       Action = "dr reconcile"
-	Apply        Action = "dr reconcile apply"
-	ResumeWrites Action = "dr resume-writes"
-	Rejoin       Action = "dr rejoin"
-	AcceptLoss   Action = "dr accept-loss"
+	DryRun        Action = "dr promote --dry-run"
+	Export        Action = "dr reconcile"
+	Apply         Action = "dr reconcile apply"
+	ResumeWrites  Action = "dr resume-writes"
+	Rejoin        Action = "dr rejoin"
+	ListConflicts Action = "dr conflicts list"
+	AcceptLoss    Action = "dr accept-loss"
 )
 
 // Step is a command that the operator can run next.
@@ -61,8 +62,10 @@ func ListSteps(status *twinkvv1.Status) []Step {
 func ListStepsFor(status *twinkvv1.Status, missing *twinkvv1.MissingWrites) []Step {
 	steps, serviceSteps := listRestoringSteps(status, missing), listServiceSteps(status)
 	switch {
+	case len(steps) == 0 && missing.OpenConflictCount > 0:
+		return append(serviceSteps, Step{ListConflicts, "decide each open conflict", missing})
 	case len(steps) == 0 && missing.GetConflictCount() > 0:
-		return append(serviceSteps, Step{AcceptLoss, "once the application has resolved the listed conflicts, record that", missing})
+		return append(serviceSteps, Step{AcceptLoss, "if no further export or apply can put the listed transactions back, accept their loss", missing})
 	case len(steps) == 0:
 		return append(serviceSteps, Step{AcceptLoss, "once the application has accounted for the writes that " + missing.Id + " may have dropped, accept their loss", missing})
 	case steps[len(steps)-1].Action == Apply: // Nothing is gained by postponing it.

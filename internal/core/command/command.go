@@ -133,6 +133,14 @@ const (
 	StatusJobMalformed
 	// StatusInterrupted means that a cluster version below 5 has left only the first parts of a reapplied transaction.
 	StatusInterrupted
+	// StatusDependent means that a Reapplication builds on a write of one that had a conflict, and nothing was written.
+	StatusDependent
+	// StatusUnproven is the Reapplication.WithheldStatus of a transaction that may have failed, or may lack writes.
+	StatusUnproven
+	// StatusDiscarded means that an operator has discarded the transaction of a Reapplication, and nothing was written.
+	StatusDiscarded
+	// StatusConflictUnknown means that the work list lacks the transaction of a resolution, and nothing was written.
+	StatusConflictUnknown
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64
@@ -163,6 +171,8 @@ const (
 	QueryCreateSnapshot
 	// QueryFindSnapshot finds the last snapshot that was taken at or before Snapshot.UnixMilli.
 	QueryFindSnapshot
+	// QueryWorkList is a QueryScan of the records of reapply.WorkItem. ValidateQuery refuses it from a client.
+	QueryWorkList
 )
 
 // The limits of one page of a scan. A page ends with the item that reaches MaxPageSize bytes.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 )
 
@@ -32,6 +34,25 @@ func (a *Addition) ComputeSum(current int64) (int64, Status) {
 	default:
 		return sum, StatusApplied
 	}
+}
+
+// GetBounds returns nil for a bound that every sum meets.
+func (a *Addition) GetBounds() (minimum, maximum *int64) {
+	if a.Min != math.MinInt64 {
+		minimum = new(a.Min)
+	}
+	if a.Max != math.MaxInt64 {
+		maximum = new(a.Max)
+	}
+	return minimum, maximum
+}
+
+// SumOrigin proves that a key has only been added to since some write. Only a shard that was promoted under version.V5 or
+// later stores it. The zero value proves nothing.
+type SumOrigin struct {
+	// Version is that of the value that the first of those additions read or, with WasAbsent, of that addition.
+	Version   base.Version
+	WasAbsent bool
 }
 
 // ParseCounter accepts an optional sign and decimal digits, of at most maxCounterTextSize bytes together.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -40,6 +41,13 @@ type ExportedWrite struct {
 	// IsAbsent is set, with IsCondition, if Key is known to have been absent. A value with a ttl that the shard still has
 	// had then expired, and is removed with the transaction.
 	IsAbsent bool
+	// Delta, unless it is nil, is the addition that produced Value.
+	Delta *Addition
+	// IsCommutative is set if the transaction only adds to Key, has no condition on it, and leaves it without a ttl. Delta can
+	// then follow other additions, in any order.
+	IsCommutative bool
+	// SumOrigin is that of a removed value, which has no Delta. The additions of an earlier export can then still follow it.
+	SumOrigin SumOrigin
 	// IsRewritten is set in a dry run if an earlier transaction with the same LastDiverged would have written Key.
 	IsRewritten bool
 	// PreviewedVersion is, in a dry run, the version that the earlier transactions would have given Key, or zero.
@@ -71,10 +79,46 @@ const (
 	ReapplyTransaction ReapplyAction = iota
 	// ReapplyQuery needs only Generation. The result has the version of the last decided transaction. Its status is
 	// StatusShardChanged after a client's command since that generation, else StatusInterrupted or StatusApplicable.
+	// Replayed means that a later promotion has removed some of those transactions again.
 	ReapplyQuery
 	// ReapplyRelease is a ReapplyQuery that first ends StatusInterrupted, so that clients may write.
 	ReapplyRelease
+	// ReapplyForce resolves the open conflict of the transaction by executing it like a new command without conditions.
+	ReapplyForce
+	// ReapplyDiscard resolves that conflict without a write. It needs only the fields of GetID, and Resolution.
+	ReapplyDiscard
 )
+
+// TransactionID identifies an exported transaction within its shard, also in the exports of later promotions.
+type TransactionID struct {
+	Generation base.Generation
+	Version    base.Version
+	// IsMerged distinguishes a merged transaction from the last one that it includes.
+	IsMerged bool
+}
+
+// MaxResolutionTextSize bounds each string of a Resolution, in bytes.
+const MaxResolutionTextSize = 1024
+
+// Resolution is an operator's decision on a conflict.
+type Resolution struct {
+	Actor, Reason string
+	UnixMilli     int64
+}
+
+// AppendTo appends the input of ReadResolution.
+func (r *Resolution) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(buffer, r.Actor), r.Reason), r.UnixMilli)
+}
+
+// ReadResolution returns a value that aliases no input.
+func ReadResolution(reader *codec.Reader) Resolution {
+	r := Resolution{Actor: string(reader.ReadBytes()), Reason: string(reader.ReadBytes()), UnixMilli: int64(reader.ReadUvarint())}
+	if max(len(r.Actor), len(r.Reason)) > MaxResolutionTextSize {
+		reader.Fail()
+	}
+	return r
+}
 
 // Reapplication puts one exported transaction back, with its original versions and request IDs, unless it has a conflict.
 // Package reapply has the contract. The descriptor of a JobReapplication is one without Writes and Requests, and each
@@ -88,10 +132,14 @@ type Reapplication struct {
 	// Previous, unless zero, is the Version of the preceding transaction of the export. If the shard has not decided that,
 	// it has been deleted from the file, and becomes a conflict.
 	Previous base.Version
-	// IsDryRun changes no key, request ID or position. It must be set unless Action is ReapplyTransaction.
+	// IsDryRun changes no key, request ID or position. It must be set for ReapplyQuery and ReapplyRelease.
 	IsDryRun bool
 	// IsTentative makes a conflict change nothing either, so that the sender can divide the transaction.
 	IsTentative bool
+	// WithheldStatus, unless zero, adds an undecided transaction to the work list with that conflict, and leaves it undecided.
+	WithheldStatus Status
+	// Resolution belongs to ReapplyForce and ReapplyDiscard.
+	Resolution Resolution
 	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
 	FirstWriteIndex int
 	Writes          []ExportedWrite
@@ -105,6 +153,14 @@ type Reapplication struct {
 type ReapplicationRules struct {
 	// Generation is the one that acknowledged the writes.
 	Generation base.Generation
+	// OriginalGeneration and OriginalVersion, unless they are zero, identify the transaction in the export of an earlier
+	// promotion. Generation has only put it back.
+	OriginalGeneration base.Generation
+	OriginalVersion    base.Version
+	// IsCommand is set if the transaction is exactly one command of a client.
+	IsCommand bool
+	// IsRejection is set if the transaction has no write, and Generation may have rejected its request.
+	IsRejection bool
 	// IsUnconditional is set if the client's command had no condition and no addition. Its writes then depend on no
 	// other write, and no retry of it can have been rejected.
 	IsUnconditional bool
@@ -125,17 +181,32 @@ type ReapplicationRules struct {
 	Epoch base.Epoch
 }
 
+// GetID returns the identity of the transaction.
+func (r *Reapplication) GetID() TransactionID {
+	return TransactionID{cmp.Or(r.OriginalGeneration, r.Generation), cmp.Or(r.OriginalVersion, r.Version), r.IsMerged}
+}
+
+// IsResolution reports whether r has a Resolution.
+func (r *Reapplication) IsResolution() bool {
+	return r.Action == ReapplyForce || r.Action == ReapplyDiscard
+}
+
+// IsDecision reports whether r can advance the position of its Generation.
+func (r *Reapplication) IsDecision() bool {
+	return r.Action == ReapplyTransaction && !r.IsDryRun && r.WithheldStatus == 0
+}
+
 // IsReapplication reports whether the encoded command in data has a Reapplication and no Stamp.
 func IsReapplication(data []byte) bool {
 	return len(data) > 0 && (data[0] == reapplicationFormat || isLegacyReapplicationFormat(data[0]))
 }
 
-func (r *Reapplication) listVersions() [6]*base.Version {
-	return [...]*base.Version{&r.Version, &r.After, &r.Previous, &r.ComparedAt, &r.FirstDiverged, &r.LastDiverged}
+func (r *Reapplication) listVersions() [7]*base.Version {
+	return [...]*base.Version{&r.Version, &r.After, &r.Previous, &r.ComparedAt, &r.FirstDiverged, &r.LastDiverged, &r.OriginalVersion}
 }
 
-func (r *Reapplication) listFlags() [6]*bool {
-	return [...]*bool{&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard}
+func (r *Reapplication) listFlags() [8]*bool {
+	return [...]*bool{&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard, &r.IsCommand, &r.IsRejection}
 }
 
 // AppendReapplication appends the encoding of a Command that has only r. It ignores r.Legacy.
@@ -146,14 +217,17 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 			flags |= 1 << bit
 		}
 	}
-	buffer = codec.AppendUvarint(append(buffer, reapplicationFormat, byte(r.Action), flags), r.Generation)
+	buffer = codec.AppendUvarint(append(buffer, reapplicationFormat, byte(r.Action), flags, byte(r.WithheldStatus)), r.Generation)
+	if buffer = codec.AppendUvarint(buffer, r.OriginalGeneration); r.IsResolution() {
+		buffer = r.Resolution.AppendTo(buffer)
+	}
 	for _, version := range r.listVersions() {
 		buffer = codec.AppendUvarint(buffer, *version)
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Epoch), r.FirstWriteIndex), len(r.Writes))
 	for index := range r.Writes {
 		write := &r.Writes[index]
-		if buffer = codec.AppendBool(write.appendTo(buffer), write.IsUpdate); r.IsDryRun {
+		if buffer = write.appendDependencies(write.appendTo(buffer)); r.IsDryRun {
 			buffer = codec.AppendUvarint(codec.AppendBool(buffer, write.IsRewritten), write.PreviewedVersion)
 		}
 	}
@@ -165,19 +239,25 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	if format != reapplicationFormat {
 		return readLegacyReapplication(reader, format)
 	}
-	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyRelease)))}
-	flags := reader.ReadBounded(1<<len(r.listFlags()) - 1)
+	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyDiscard)))}
+	flags := reader.ReadUint8()
 	for bit, flag := range r.listFlags() {
 		*flag = flags&(1<<bit) != 0
 	}
-	r.Generation = base.Generation(reader.ReadBounded(math.MaxUint32))
+	r.WithheldStatus, r.Generation = Status(reader.ReadUint8()), base.Generation(reader.ReadBounded(math.MaxUint32))
+	if r.OriginalGeneration = base.Generation(reader.ReadBounded(math.MaxUint32)); r.IsResolution() {
+		r.Resolution = ReadResolution(reader)
+	}
+	if r.WithheldStatus == StatusApplied || r.WithheldStatus == StatusApplicable {
+		reader.Fail()
+	}
 	for _, version := range r.listVersions() {
 		*version = base.Version(reader.ReadUvarint())
 	}
 	r.Epoch, r.FirstWriteIndex = base.ReadEpoch(reader), int(reader.ReadBounded(math.MaxInt32))
 	for range readExportedWriteCount(reader) {
 		write := readExportedWrite(reader, r.Version)
-		if write.IsUpdate = reader.ReadBool(); r.IsDryRun {
+		if write.readDependencies(reader); r.IsDryRun {
 			write.IsRewritten, write.PreviewedVersion = reader.ReadBool(), base.Version(reader.ReadUvarint())
 		}
 		r.Writes = append(r.Writes, write)
@@ -198,6 +278,47 @@ func (w *ExportedWrite) appendTo(buffer []byte) []byte {
 		kind = writeCondition
 	}
 	return codec.AppendUvarint(appendWriteKind(codec.AppendBytes(codec.AppendBytes(buffer, w.Key), w.Value), kind, w.Expiry), w.Version)
+}
+
+// The bits of the byte that follows the result of ExportedWrite.appendTo.
+const (
+	updateBit = 1 << iota
+	deltaBit
+	commutativeBit
+	sumOriginBit
+)
+
+// appendDependencies appends IsUpdate, Delta, IsCommutative and SumOrigin.
+func (w *ExportedWrite) appendDependencies(buffer []byte) []byte {
+	var flags byte
+	if w.IsUpdate {
+		flags = updateBit
+	}
+	if w.Delta == nil && w.SumOrigin.Version != 0 {
+		return codec.AppendBool(codec.AppendUvarint(append(buffer, flags|sumOriginBit), w.SumOrigin.Version), w.SumOrigin.WasAbsent)
+	}
+	if w.Delta == nil {
+		return append(buffer, flags)
+	}
+	if w.IsCommutative {
+		flags |= commutativeBit
+	}
+	buffer = codec.AppendUint64(append(buffer, flags|deltaBit), uint64(w.Delta.Amount))
+	return codec.AppendUint64(codec.AppendUint64(buffer, uint64(w.Delta.Min)), uint64(w.Delta.Max))
+}
+
+func (w *ExportedWrite) readDependencies(reader *codec.Reader) {
+	flags := reader.ReadBounded(updateBit | deltaBit | commutativeBit | sumOriginBit)
+	w.IsUpdate, w.IsCommutative = flags&updateBit != 0, flags&commutativeBit != 0
+	if flags&deltaBit != 0 {
+		w.Delta = &Addition{Amount: int64(reader.ReadUint64()), Min: int64(reader.ReadUint64()), Max: int64(reader.ReadUint64())}
+	}
+	if flags&sumOriginBit != 0 {
+		w.SumOrigin = SumOrigin{base.Version(reader.ReadBounded(math.MaxInt64)), reader.ReadBool()}
+	}
+	if w.Delta == nil && w.IsCommutative || w.Delta != nil && (w.Delete || w.IsCondition) {
+		reader.Fail()
+	}
 }
 
 func readExportedWrite(reader *codec.Reader, maxVersion base.Version) ExportedWrite {
@@ -225,6 +346,53 @@ func readExportedRequests(reader *codec.Reader) []RequestRecord {
 // HasExpiry reports whether one of r.Writes has an Expiry.
 func (r *Reapplication) HasExpiry() bool {
 	return slices.ContainsFunc(r.Writes, func(write ExportedWrite) bool { return write.Expiry.IsSet() })
+}
+
+// HasDelta reports whether one of r.Writes has a Delta.
+func (r *Reapplication) HasDelta() bool {
+	return slices.ContainsFunc(r.Writes, func(write ExportedWrite) bool { return write.Delta != nil })
+}
+
+// RebasedSum is the new value of a counter whose ExportedWrite.Delta was added to another value than in the old site. That
+// write has the version of its log entry.
+type RebasedSum struct {
+	WriteIndex int
+	Sum        int64
+}
+
+// EncodeRebasedSums returns the Result.Counters of an applied Reapplication.
+func EncodeRebasedSums(sums []RebasedSum) Counters {
+	var values []int64
+	for _, rebased := range sums {
+		values = append(values, int64(rebased.WriteIndex), rebased.Sum)
+	}
+	return MakeCounters(values...)
+}
+
+// ComputeInstalledForm returns r as the entry with version has applied it. sums is a result of EncodeRebasedSums.
+func (r *Reapplication) ComputeInstalledForm(sums Counters, version base.Version) *Reapplication {
+	if sums == "" && r.Action != ReapplyForce {
+		return r
+	}
+	installed := *r
+	installed.Writes = slices.Clone(r.Writes)
+	for pair := range slices.Chunk(sums.ListValues(), 2) {
+		installed.Writes[pair[0]].SetCounter(pair[1])
+		installed.Writes[pair[0]].Version = version
+	}
+	if r.Action != ReapplyForce {
+		return &installed
+	}
+	// The writes of a restore or a revert return as a client's, which decide the retry of no other request.
+	installed.Version, installed.Writes = version, slices.DeleteFunc(installed.Writes, func(write ExportedWrite) bool { return write.IsCondition })
+	installed.Requests = slices.DeleteFunc(slices.Clone(r.Requests), func(request RequestRecord) bool { return IsRewindRequestID(request.RequestID) })
+	for index := range installed.Writes {
+		installed.Writes[index].Version, installed.Writes[index].SumOrigin = version, SumOrigin{}
+	}
+	for index := range installed.Requests {
+		installed.Requests[index].Result.Version = version
+	}
+	return &installed
 }
 
 // CountWrites returns the number of r.Writes without IsCondition.

@@ -1112,9 +1112,9 @@ func (x *Reapply) GetCommands() []*ShardCommand {
 type ShardCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// An encoded command.Reapplication. If it is empty, the result has the page of keys that follows list_after.
-	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	ListAfter     []byte `protobuf:"bytes,3,opt,name=list_after,json=listAfter,proto3" json:"list_after,omitempty"`
+	// An encoded command.Reapplication. If it is empty, the result has the page of read.
+	Data          []byte     `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Read          *ShardRead `protobuf:"bytes,4,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,11 +1163,89 @@ func (x *ShardCommand) GetData() []byte {
 	return nil
 }
 
-func (x *ShardCommand) GetListAfter() []byte {
+func (x *ShardCommand) GetRead() *ShardRead {
 	if x != nil {
-		return x.ListAfter
+		return x.Read
 	}
 	return nil
+}
+
+// ShardRead is a command.Query of the current state.
+type ShardRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	After []byte                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The result has only this many bytes of each value.
+	MaxValueSize  uint32 `protobuf:"varint,5,opt,name=max_value_size,json=maxValueSize,proto3" json:"max_value_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRead) Reset() {
+	*x = ShardRead{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRead) ProtoMessage() {}
+
+func (x *ShardRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
+func (*ShardRead) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ShardRead) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *ShardRead) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ShardRead) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ShardRead) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ShardRead) GetMaxValueSize() uint32 {
+	if x != nil {
+		return x.MaxValueSize
+	}
+	return 0
 }
 
 type ReapplyResult struct {
@@ -1181,7 +1259,7 @@ type ReapplyResult struct {
 
 func (x *ReapplyResult) Reset() {
 	*x = ReapplyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1271,7 @@ func (x *ReapplyResult) String() string {
 func (*ReapplyResult) ProtoMessage() {}
 
 func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1284,7 @@ func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReapplyResult.ProtoReflect.Descriptor instead.
 func (*ReapplyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReapplyResult) GetResults() []*CommandResult {
@@ -1233,13 +1311,14 @@ type CommandResult struct {
 	Version         uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	Keys            []*ListedKey           `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
 	HasMore         bool                   `protobuf:"varint,7,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Counters        []byte                 `protobuf:"bytes,8,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1330,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1343,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1316,17 +1395,25 @@ func (x *CommandResult) GetHasMore() bool {
 	return false
 }
 
+func (x *CommandResult) GetCounters() []byte {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
 type ListedKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListedKey) Reset() {
 	*x = ListedKey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1425,7 @@ func (x *ListedKey) String() string {
 func (*ListedKey) ProtoMessage() {}
 
 func (x *ListedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1438,7 @@ func (x *ListedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedKey.ProtoReflect.Descriptor instead.
 func (*ListedKey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListedKey) GetKey() []byte {
@@ -1368,6 +1455,13 @@ func (x *ListedKey) GetVersion() uint64 {
 	return 0
 }
 
+func (x *ListedKey) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless zero, the result has only the newest snapshot up to this epoch.
@@ -1380,7 +1474,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1486,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1499,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Survey) GetMaxSnapshotEpoch() uint64 {
@@ -1438,7 +1532,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1544,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1557,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SurveyResult) GetSnapshot() string {
@@ -1512,7 +1606,7 @@ type EmptyReplica struct {
 
 func (x *EmptyReplica) Reset() {
 	*x = EmptyReplica{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1618,7 @@ func (x *EmptyReplica) String() string {
 func (*EmptyReplica) ProtoMessage() {}
 
 func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1631,7 @@ func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyReplica.ProtoReflect.Descriptor instead.
 func (*EmptyReplica) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EmptyReplica) GetShard() uint32 {
@@ -1578,7 +1672,7 @@ type ReplicaEpochs struct {
 
 func (x *ReplicaEpochs) Reset() {
 	*x = ReplicaEpochs{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1684,7 @@ func (x *ReplicaEpochs) String() string {
 func (*ReplicaEpochs) ProtoMessage() {}
 
 func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1697,7 @@ func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
 func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaEpochs) GetShard() uint32 {
@@ -1724,7 +1818,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1830,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1843,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -2000,7 +2094,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2106,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2119,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -2080,7 +2174,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2186,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2199,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -2159,7 +2253,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2265,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2278,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -2234,7 +2328,7 @@ type RetainedSnapshots struct {
 
 func (x *RetainedSnapshots) Reset() {
 	*x = RetainedSnapshots{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2340,7 @@ func (x *RetainedSnapshots) String() string {
 func (*RetainedSnapshots) ProtoMessage() {}
 
 func (x *RetainedSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2353,7 @@ func (x *RetainedSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedSnapshots.ProtoReflect.Descriptor instead.
 func (*RetainedSnapshots) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RetainedSnapshots) GetFirst() []uint64 {
@@ -2296,7 +2390,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2402,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2415,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -2397,7 +2491,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2503,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2516,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{25}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -2499,7 +2593,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2605,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2618,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{26}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -2634,16 +2728,21 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12\x18\n" +
 	"\alayouts\x18\x03 \x01(\fR\alayouts\"D\n" +
 	"\aReapply\x129\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"W\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"n\n" +
 	"\fShardCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
-	"\n" +
-	"list_after\x18\x03 \x01(\fR\tlistAfter\"h\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12.\n" +
+	"\x04read\x18\x04 \x01(\v2\x1a.twinkv.recovery.ShardReadR\x04readJ\x04\b\x03\x10\x04\"\x83\x01\n" +
+	"\tShardRead\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12$\n" +
+	"\x0emax_value_size\x18\x05 \x01(\rR\fmaxValueSize\"h\n" +
 	"\rReapplyResult\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.twinkv.recovery.CommandResultR\aresults\x12\x1d\n" +
 	"\n" +
-	"led_shards\x18\x02 \x03(\rR\tledShards\"\xe7\x01\n" +
+	"led_shards\x18\x02 \x03(\rR\tledShards\"\x83\x02\n" +
 	"\rCommandResult\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12\x1a\n" +
@@ -2651,10 +2750,12 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x10failed_condition\x18\x04 \x01(\rR\x0ffailedCondition\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12.\n" +
 	"\x04keys\x18\x06 \x03(\v2\x1a.twinkv.recovery.ListedKeyR\x04keys\x12\x19\n" +
-	"\bhas_more\x18\a \x01(\bR\ahasMore\"7\n" +
+	"\bhas_more\x18\a \x01(\bR\ahasMore\x12\x1a\n" +
+	"\bcounters\x18\b \x01(\fR\bcounters\"M\n" +
 	"\tListedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"h\n" +
 	"\x06Survey\x12,\n" +
 	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\x12$\n" +
 	"\x0easync_state_id\x18\x04 \x01(\x04R\fasyncStateIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xf2\x01\n" +
@@ -2785,7 +2886,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*RequestPart)(nil),                // 1: twinkv.recovery.RequestPart
@@ -2799,98 +2900,100 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*KnownLayouts)(nil),               // 9: twinkv.recovery.KnownLayouts
 	(*Reapply)(nil),                    // 10: twinkv.recovery.Reapply
 	(*ShardCommand)(nil),               // 11: twinkv.recovery.ShardCommand
-	(*ReapplyResult)(nil),              // 12: twinkv.recovery.ReapplyResult
-	(*CommandResult)(nil),              // 13: twinkv.recovery.CommandResult
-	(*ListedKey)(nil),                  // 14: twinkv.recovery.ListedKey
-	(*Survey)(nil),                     // 15: twinkv.recovery.Survey
-	(*SurveyResult)(nil),               // 16: twinkv.recovery.SurveyResult
-	(*EmptyReplica)(nil),               // 17: twinkv.recovery.EmptyReplica
-	(*ReplicaEpochs)(nil),              // 18: twinkv.recovery.ReplicaEpochs
-	(*NodeState)(nil),                  // 19: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 20: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 21: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 22: twinkv.recovery.Plan
-	(*RetainedSnapshots)(nil),          // 23: twinkv.recovery.RetainedSnapshots
-	(*Choices)(nil),                    // 24: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 25: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 26: twinkv.recovery.ClientState
-	nil,                                // 27: twinkv.recovery.UnerasedReplicas.SerialsEntry
-	(*v1.Fence)(nil),                   // 28: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 29: twinkv.control.PromotionRecord
-	(*ReadChanges)(nil),                // 30: twinkv.recovery.ReadChanges
-	(*ReadRemovedWrites)(nil),          // 31: twinkv.recovery.ReadRemovedWrites
-	(*SecondVoters)(nil),               // 32: twinkv.recovery.SecondVoters
-	(*controlpb.Witness)(nil),          // 33: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 34: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 35: twinkv.recovery.ChangePage
-	(*RemovedWrites)(nil),              // 36: twinkv.recovery.RemovedWrites
-	(*v1.NodeSpec)(nil),                // 37: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 38: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 39: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 40: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 41: twinkv.recovery.Undo
+	(*ShardRead)(nil),                  // 12: twinkv.recovery.ShardRead
+	(*ReapplyResult)(nil),              // 13: twinkv.recovery.ReapplyResult
+	(*CommandResult)(nil),              // 14: twinkv.recovery.CommandResult
+	(*ListedKey)(nil),                  // 15: twinkv.recovery.ListedKey
+	(*Survey)(nil),                     // 16: twinkv.recovery.Survey
+	(*SurveyResult)(nil),               // 17: twinkv.recovery.SurveyResult
+	(*EmptyReplica)(nil),               // 18: twinkv.recovery.EmptyReplica
+	(*ReplicaEpochs)(nil),              // 19: twinkv.recovery.ReplicaEpochs
+	(*NodeState)(nil),                  // 20: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 21: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 22: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 23: twinkv.recovery.Plan
+	(*RetainedSnapshots)(nil),          // 24: twinkv.recovery.RetainedSnapshots
+	(*Choices)(nil),                    // 25: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 26: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 27: twinkv.recovery.ClientState
+	nil,                                // 28: twinkv.recovery.UnerasedReplicas.SerialsEntry
+	(*v1.Fence)(nil),                   // 29: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 30: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 31: twinkv.recovery.ReadChanges
+	(*ReadRemovedWrites)(nil),          // 32: twinkv.recovery.ReadRemovedWrites
+	(*SecondVoters)(nil),               // 33: twinkv.recovery.SecondVoters
+	(*controlpb.Witness)(nil),          // 34: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 35: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 36: twinkv.recovery.ChangePage
+	(*RemovedWrites)(nil),              // 37: twinkv.recovery.RemovedWrites
+	(*v1.NodeSpec)(nil),                // 38: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 39: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 40: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 41: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 42: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	28, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	29, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	2,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	21, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	21, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	22, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	22, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	5,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	24, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	29, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	25, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	30, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	4,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	3,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
-	15, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	30, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	31, // 11: twinkv.recovery.Request.read_removed_writes:type_name -> twinkv.recovery.ReadRemovedWrites
+	16, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
+	31, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	32, // 11: twinkv.recovery.Request.read_removed_writes:type_name -> twinkv.recovery.ReadRemovedWrites
 	10, // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
-	29, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
-	32, // 15: twinkv.recovery.Request.second_voters:type_name -> twinkv.recovery.SecondVoters
-	33, // 16: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	28, // 17: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	34, // 18: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	19, // 19: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	21, // 20: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	16, // 21: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	35, // 22: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	36, // 23: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
-	12, // 24: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	30, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
+	33, // 15: twinkv.recovery.Request.second_voters:type_name -> twinkv.recovery.SecondVoters
+	34, // 16: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	29, // 17: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	35, // 18: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	20, // 19: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	22, // 20: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	17, // 21: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	36, // 22: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	37, // 23: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
+	13, // 24: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	6,  // 25: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
 	9,  // 26: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
 	8,  // 27: twinkv.recovery.Response.unerased:type_name -> twinkv.recovery.UnerasedReplicas
-	29, // 28: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
-	27, // 29: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
+	30, // 28: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
+	28, // 29: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
 	11, // 30: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
-	13, // 31: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	14, // 32: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	18, // 33: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	17, // 34: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	37, // 35: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	20, // 36: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	28, // 37: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	38, // 38: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	39, // 39: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	33, // 40: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	3,  // 41: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	29, // 42: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	34, // 43: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	34, // 44: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	38, // 45: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	24, // 46: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	40, // 47: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	23, // 48: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
-	41, // 49: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	28, // 50: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	26, // 51: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	3,  // 52: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 53: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	7,  // 54: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	54, // [54:55] is the sub-list for method output_type
-	53, // [53:54] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	12, // 31: twinkv.recovery.ShardCommand.read:type_name -> twinkv.recovery.ShardRead
+	14, // 32: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	15, // 33: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	19, // 34: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	18, // 35: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
+	38, // 36: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	21, // 37: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	29, // 38: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	39, // 39: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	40, // 40: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	34, // 41: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	3,  // 42: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	30, // 43: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	35, // 44: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	35, // 45: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	39, // 46: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	25, // 47: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	41, // 48: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	24, // 49: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
+	42, // 50: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	29, // 51: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	27, // 52: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 53: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 54: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 55: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	55, // [55:56] is the sub-list for method output_type
+	54, // [54:55] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2918,14 +3021,14 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_ForwardRecord)(nil),
 		(*Request_SecondVoters)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,9 +35,9 @@ type Reply struct {
 // ErrNoPromotion reports that no reachable node took part in the promotion of the newest generation.
 var ErrNoPromotion = errors.New("no reachable node holds a promotion report for the current generation")
 
-// MakeKeyQuery returns the read that a command without data stands for.
-func MakeKeyQuery(next *ShardCommand) command.Query {
-	return command.Query{Kind: command.QueryScan, After: next.ListAfter, Limit: command.MaxPageItemCount}
+// MakeQuery returns the query that r stands for. r may be nil.
+func (r *ShardRead) MakeQuery() command.Query {
+	return command.Query{Kind: command.QueryKind(r.GetKind()), Key: r.GetKey(), After: r.GetAfter(), Limit: int(r.GetLimit())}
 }
 
 // MaxRemovalPageSize bounds a page of removed writes, and so the time and the memory of one request.

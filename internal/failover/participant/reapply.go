@@ -26,7 +26,7 @@ func (p *Participant) reapplyCommands(
 
 func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeState) error {
 	if len(next.Data) == 0 {
-		return command.ValidateQuery(new(failoverpb.MakeKeyQuery(next)))
+		return validateRead(next.Read.MakeQuery())
 	}
 	var decoded command.Command
 	if command.GetJobOperation(next.Data) == 0 || command.HasStamp(next.Data) {
@@ -41,6 +41,20 @@ func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeS
 		return nil
 	default:
 		return fmt.Errorf("job operation=%d and kind=%d, expected the begin, a part or the commit of a reapplication", job.Operation, job.Kind)
+	}
+}
+
+func validateRead(query command.Query) error {
+	switch query.Kind {
+	case command.QueryGet, command.QueryScan:
+		return command.ValidateQuery(&query)
+	case command.QueryWorkList:
+		if query.Limit < 1 || query.Limit > command.MaxPageItemCount {
+			return fmt.Errorf("limit=%d, expected 1 to %d", query.Limit, command.MaxPageItemCount)
+		}
+		return nil
+	default:
+		return fmt.Errorf("query kind=%d, expected a get, a scan or the work list; use the twinkv binary of the nodes", query.Kind)
 	}
 }
 

@@ -236,6 +236,7 @@ func recordRemovals(report *twinkvv1.PromotionReport, removals []*shardRemoval, 
 		removal.choice.FirstRemoved = base.Version(removal.versions.First)
 	}
 	report.Shards = slices.DeleteFunc(shards, func(affected *twinkvv1.AffectedShard) bool { return affected == nil })
+	report.Removal.Checksum = verdict.ComputeRemovalChecksum(report)
 	report.PossiblyMissingStateIds = verdict.UniteSets(report.PossiblyMissingStateIds, stateIDs)
 	report.Summary = verdict.SummarizeReport(report)
 }

@@ -18,6 +18,8 @@ import (
 const (
 	maxReapplyCount = 1000
 	maxReapplySize  = 1 << 20
+	// readSizeDivisor lets the pages of one response be larger than a request.
+	readSizeDivisor = 32
 )
 
 // maxImmediatePollCount is the number of polls of a running job after which each further one waits for a retry. A poll is a log
@@ -34,6 +36,9 @@ type Queue struct {
 	Results   []command.Result
 	pollCount int
 	isStopped bool
+	// read, unless it is nil, replaces the only command, and page receives its result.
+	read *Read
+	page *command.Page
 }
 
 func (q *Queue) isFinished() bool {
@@ -56,7 +61,14 @@ func (q *Queue) addResult(result *failoverpb.CommandResult) error {
 		q.isStopped = status == command.StatusOutOfOrder || status == command.StatusJobUnknown || status == command.StatusJobMalformed
 		q.Results = append(q.Results, command.Result{
 			Status: status, Replayed: result.Replayed, FailedCondition: int(result.FailedCondition), Version: base.Version(result.Version),
+			Counters: command.Counters(result.Counters),
 		})
+		if q.page != nil {
+			q.page.HasMore = result.HasMore
+			for _, listed := range result.Keys {
+				q.page.Items = append(q.page.Items, command.Item{Key: listed.Key, Value: listed.Value, Version: base.Version(listed.Version)})
+			}
+		}
 	}
 	return nil
 }
@@ -83,42 +95,25 @@ func New(c *failover.Coordinator, generation uint32, waitForRetry func(failureCo
 // AreWritesHeld reports the newest setting in the last probe and in any answer since.
 func (r *Reapplier) AreWritesHeld() bool { return r.view.Settings.WritesHeld }
 
-// RunQueues executes queues, which are of different shards.
+// RunQueues executes queues. Those with Commands are of different shards. After a round without progress it asks the nodes
+// again which shards they lead.
 func (r *Reapplier) RunQueues(queues []*Queue) error {
-	pending := slices.DeleteFunc(slices.Clone(queues), (*Queue).isFinished)
-	for len(pending) > 0 {
-		if err := r.visitLeaders(func(node failover.NodeResponse) (bool, error) { return r.sendQueues(node, pending) }); err != nil {
-			return fmt.Errorf("no leader accepts the transactions of %d shards, such as shard=%d: %w", len(pending), pending[0].Shard, err)
-		}
-		pending = slices.DeleteFunc(pending, (*Queue).isFinished)
-	}
-	return nil
-}
-
-// errNoLeader is the cause of a round without progress in which no request failed.
-var errNoLeader = errors.New("no reachable node leads the shard")
-
-// visitLeaders calls visit for each node in rounds, until a call reports progress. After a round without progress it
-// asks the nodes again which shards they lead.
-func (r *Reapplier) visitLeaders(visit func(failover.NodeResponse) (hasProgress bool, err error)) error {
-	for failureCount := 0; ; r.leaders = nil {
-		var cause error
-		isCached, hasProgress := r.leaders != nil, false
-		if !isCached {
-			r.leaders, cause = r.sendCommands(r.view.ListIntact(0, 1), nil)
-		}
-		for _, node := range r.leaders {
-			hasNodeProgress, err := visit(node)
-			hasProgress, cause = hasProgress || hasNodeProgress, cmp.Or(err, cause)
-		}
-		if hasProgress {
+	pending := slices.Clone(queues)
+	for failureCount := 0; ; {
+		if pending = slices.DeleteFunc(pending, (*Queue).isFinished); len(pending) == 0 {
 			return nil
 		}
-		if isCached {
+		isCached := r.leaders != nil
+		hasProgress, err := r.runRound(pending)
+		if hasProgress {
+			failureCount = 0
+			continue
+		}
+		if r.leaders = nil; isCached {
 			continue
 		}
 		if failureCount++; !r.waitForRetry(failureCount) {
-			return cmp.Or(cause, errNoLeader)
+			return fmt.Errorf("no leader accepts the requests of %d shards, such as shard=%d: %w", len(pending), pending[0].Shard, cmp.Or(err, errNoLeader))
 		}
 		view, err := r.coordinator.ProbeCluster()
 		if err != nil {
@@ -126,6 +121,56 @@ func (r *Reapplier) visitLeaders(visit func(failover.NodeResponse) (hasProgress 
 		}
 		r.view = view
 	}
+}
+
+// errNoLeader is the cause of a round without progress in which no request failed.
+var errNoLeader = errors.New("no reachable node leads the shard")
+
+// nodeRun is the work of one node in a round.
+type nodeRun struct {
+	node   failover.NodeResponse
+	queues []*Queue
+	// lastAnswers is the last result of sendCommands that is not empty.
+	lastAnswers []failover.NodeResponse
+	hasProgress bool
+	err         error
+}
+
+// runRound sends each queue to the nodes that claim to lead its shard, one after the other.
+func (r *Reapplier) runRound(queues []*Queue) (hasProgress bool, err error) {
+	if r.leaders == nil {
+		r.leaders, err = r.sendCommands(r.view.ListIntact(0, 1), nil)
+		r.observeStates(r.leaders)
+	}
+	runs, repeatedRuns := make([]nodeRun, len(r.leaders)), make([]nodeRun, len(r.leaders))
+	for _, queue := range queues {
+		selected := runs
+		for index, node := range r.leaders {
+			if leadsShard(node, queue.Shard) {
+				selected[index].node, selected[index].queues = node, append(selected[index].queues, queue)
+				selected = repeatedRuns
+			}
+		}
+	}
+	var tasks []func()
+	for index := range runs {
+		tasks = append(tasks, func() { r.sendQueues(&runs[index]) })
+	}
+	if r.coordinator.RunConcurrently != nil {
+		r.coordinator.RunConcurrently(tasks)
+		tasks = nil
+	}
+	for index := range repeatedRuns {
+		tasks = append(tasks, func() { r.sendQueues(&repeatedRuns[index]) })
+	}
+	for _, task := range tasks {
+		task()
+	}
+	for _, run := range slices.Concat(runs, repeatedRuns) {
+		r.observeStates(run.lastAnswers)
+		hasProgress, err = hasProgress || run.hasProgress, cmp.Or(run.err, err)
+	}
+	return hasProgress, err
 }
 
 // leadsShard takes an element of Reapplier.leaders.
@@ -136,7 +181,10 @@ func leadsShard(node failover.NodeResponse, shard base.ShardID) bool {
 
 func (r *Reapplier) sendCommands(nodes []failover.NodeResponse, commands []*failoverpb.ShardCommand) ([]failover.NodeResponse, error) {
 	step := &failoverpb.Request_Reapply{Reapply: &failoverpb.Reapply{Commands: commands}}
-	answered, err := r.coordinator.RunStep(r.view, nodes, &failoverpb.Request{Generation: r.generation, Step: step})
+	return r.coordinator.RunStep(r.view, nodes, &failoverpb.Request{Generation: r.generation, Step: step})
+}
+
+func (r *Reapplier) observeStates(answered []failover.NodeResponse) {
 	for _, node := range answered {
 		r.highestStateID = max(r.highestStateID, base.StateID(node.State.ActiveStateId))
 		isNewer := r.view.AreSettingsNewer(base.Generation(r.generation), node.State.Membership.GetSettingsVersion())
@@ -144,26 +192,25 @@ func (r *Reapplier) sendCommands(nodes []failover.NodeResponse, commands []*fail
 			r.view.Settings.WritesHeld = false
 		}
 	}
-	return answered, err
 }
 
 // GetHighestStateID returns an upper bound of the state IDs under which the commands so far were acknowledged.
 func (r *Reapplier) GetHighestStateID() base.StateID { return r.highestStateID }
 
-// sendQueues sends node the commands of the shards that it leads, for as long as it accepts any.
-func (r *Reapplier) sendQueues(node failover.NodeResponse, queues []*Queue) (hasProgress bool, err error) {
-	led := slices.DeleteFunc(slices.Clone(queues), func(queue *Queue) bool { return !leadsShard(node, queue.Shard) })
-	for commands, owners := selectCommands(led); len(commands) > 0; commands, owners = selectCommands(led) {
-		answered, err := r.sendCommands([]failover.NodeResponse{node}, commands)
-		if err != nil {
-			return hasProgress, err
+// sendQueues sends commands for as long as the node accepts any. It changes only run and its queues.
+func (r *Reapplier) sendQueues(run *nodeRun) {
+	for commands, owners := selectCommands(run.queues); len(commands) > 0; commands, owners = selectCommands(run.queues) {
+		answered, err := r.sendCommands([]failover.NodeResponse{run.node}, commands)
+		if run.err = err; err != nil {
+			return
 		}
-		if count, err := addResults(owners, answered[0].Reapplied.GetResults()); count == 0 {
-			return hasProgress, err
+		var count int
+		run.lastAnswers = answered
+		if count, run.err = addResults(owners, answered[0].Reapplied.GetResults()); count == 0 {
+			return
 		}
-		hasProgress = true
+		run.hasProgress = true
 	}
-	return hasProgress, nil
 }
 
 // MakeJobID returns an ID that no other job has.
@@ -180,6 +227,8 @@ type Progress struct {
 	HasClientCommand bool
 	// IsInterrupted stands for command.StatusInterrupted.
 	IsInterrupted bool
+	// IsUndone is set if a later promotion has removed some of those transactions again.
+	IsUndone bool
 }
 
 // ReadProgress returns one element for each of shards.
@@ -205,7 +254,7 @@ func (r *Reapplier) runAction(action command.ReapplyAction, shards []base.ShardI
 	progress := make([]Progress, len(shards))
 	for index, queue := range queues {
 		result := queue.Results[0]
-		progress[index] = Progress{result.Version, result.Status == command.StatusShardChanged, result.Status == command.StatusInterrupted}
+		progress[index] = Progress{result.Version, result.Status == command.StatusShardChanged, result.Status == command.StatusInterrupted, result.Replayed}
 	}
 	return progress, nil
 }
@@ -220,26 +269,38 @@ func (r *Reapplier) ReadPosition(shard base.ShardID) (base.Version, error) {
 }
 
 // ListKeys returns the page of the keys of shard that follows the key after, with their versions and without values.
-func (r *Reapplier) ListKeys(shard base.ShardID, after []byte) (page command.Page, err error) {
-	err = r.visitLeaders(func(node failover.NodeResponse) (bool, error) {
-		if !leadsShard(node, shard) {
-			return false, nil
-		}
-		answered, err := r.sendCommands([]failover.NodeResponse{node}, []*failoverpb.ShardCommand{{Shard: uint32(shard), ListAfter: after}})
-		if err != nil {
-			return false, err
-		}
-		results := answered[0].Reapplied.GetResults()
-		if count, err := addResults([]*Queue{{Shard: shard}}, results); count == 0 {
-			return false, err
-		}
-		page = command.Page{HasMore: results[0].HasMore}
-		for _, listed := range results[0].Keys {
-			page.Items = append(page.Items, command.Item{Key: listed.Key, Version: base.Version(listed.Version)})
-		}
-		return true, nil
-	})
-	return page, err
+func (r *Reapplier) ListKeys(shard base.ShardID, after []byte) (command.Page, error) {
+	pages, err := r.ReadPages([]Read{{Shard: shard, Query: command.Query{Kind: command.QueryScan, After: after, Limit: command.MaxPageItemCount}}})
+	return pages[0], err
+}
+
+// Read is a linearizable query of one shard.
+type Read struct {
+	Shard base.ShardID
+	Query command.Query
+	// MaxValueSize truncates each value of the page.
+	MaxValueSize int
+	// ExpectedSize is about that of the page. It bounds the memory of the leader and of the response.
+	ExpectedSize int
+}
+
+// ReadPages returns one element for each of reads, also with an error.
+func (r *Reapplier) ReadPages(reads []Read) ([]command.Page, error) {
+	queues, pages := make([]*Queue, len(reads)), make([]command.Page, len(reads))
+	for index := range reads {
+		queues[index] = &Queue{Shard: reads[index].Shard, Commands: [][]byte{nil}, read: &reads[index], page: &pages[index]}
+	}
+	return pages, r.RunQueues(queues)
+}
+
+// makeCommand returns the element of Commands at index, and the size that it adds to a request.
+func (q *Queue) makeCommand(index int) (_ *failoverpb.ShardCommand, size int) {
+	if q.read == nil {
+		return &failoverpb.ShardCommand{Shard: uint32(q.Shard), Data: q.Commands[index]}, len(q.Commands[index])
+	}
+	query := &q.read.Query
+	read := &failoverpb.ShardRead{Kind: uint32(query.Kind), Key: query.Key, After: query.After, Limit: uint32(query.Limit), MaxValueSize: uint32(q.read.MaxValueSize)}
+	return &failoverpb.ShardCommand{Shard: uint32(q.Shard), Read: read}, len(query.Key) + q.read.ExpectedSize/readSizeDivisor
 }
 
 // selectCommands returns the commands of the next request, and the queue of each.
@@ -247,13 +308,13 @@ func selectCommands(queues []*Queue) (commands []*failoverpb.ShardCommand, owner
 	size := 0
 	for _, queue := range queues {
 		for index := len(queue.Results); index < len(queue.Commands) && !queue.isStopped; index++ {
-			data := queue.Commands[index]
-			size += len(data)
+			next, nextSize := queue.makeCommand(index)
+			size += nextSize
 			if len(commands) == maxReapplyCount || len(commands) > 0 && size > maxReapplySize {
 				return commands, owners
 			}
-			commands = append(commands, &failoverpb.ShardCommand{Shard: uint32(queue.Shard), Data: data})
-			if owners = append(owners, queue); command.GetJobOperation(data) == command.JobCommit {
+			commands = append(commands, next)
+			if owners = append(owners, queue); command.GetJobOperation(next.Data) == command.JobCommit {
 				break // The next command must wait for the end of the job.
 			}
 		}

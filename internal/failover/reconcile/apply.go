@@ -17,6 +17,11 @@ type ApplyOptions struct {
 	DryRun bool
 	// IgnoreMissingConditions applies the transactions that would fail with ErrConditionsMissing.
 	IgnoreMissingConditions bool
+	// IsLastPromotionSettled states that the exports of the last promotion are applied, or that their loss is accepted. Until then
+	// they may have a write or a rejection that contradicts the export of the promotion before.
+	IsLastPromotionSettled bool
+	// ReportProgress, unless it is nil, is called with the number of transactions that have a result, and that of all.
+	ReportProgress func(finishedCount, totalCount int)
 	// WaitForRetry is the argument of failover.Coordinator.NewReapplier.
 	WaitForRetry func(failureCount int) bool
 	// PartSize, unless it is zero, makes each larger transaction a job with parts of that size.
@@ -25,11 +30,13 @@ type ApplyOptions struct {
 
 // ApplySummary is the result of ApplyTransactions.
 type ApplySummary struct {
-	// AppliedCount counts transactions. SkippedCount counts those that an earlier attempt or an import had passed.
+	// AppliedCount counts transactions. SkippedCount counts those that an earlier attempt, a retry, a resolution or an
+	// import had passed.
 	AppliedCount, SkippedCount int
 	Conflicts                  []Conflict
 	// HighestStateID is the result of reapplier.Reapplier.GetHighestStateID.
 	HighestStateID base.StateID
+	coverage       applyCoverage
 }
 
 // ApplyTransactions puts the exported transactions of the promotion of plan, or of the one before, back. Whenever it ends,
@@ -48,6 +55,7 @@ func ApplyTransactions(
 	if err != nil {
 		return summary, err
 	}
+	promoted.isSettled = options.IsLastPromotionSettled
 	transactions = setPartSize(mergeEqualVersions(promoted.classifyTransactions(transactions)), options.PartSize)
 	outlines, err := outlineExports(transactions, reapplier, promoted)
 	if err != nil {
@@ -59,8 +67,15 @@ func ApplyTransactions(
 		}
 	}
 	window := applyWindow{reapplier: reapplier, summary: summary, isDryRun: options.DryRun, removalPath: plan.Report.Removal.GetExportPath()}
+	if options.ReportProgress != nil {
+		totalCount := outlines.countTransactions()
+		window.reportProgress = func() {
+			options.ReportProgress(summary.AppliedCount+summary.SkippedCount+len(summary.Conflicts), totalCount)
+		}
+	}
 	for transaction, err := range transactions {
 		if err == nil {
+			summary.coverage.addTransaction(transaction)
 			err = window.addTransaction(transaction, outlines[transaction.Shard])
 		}
 		if err != nil {

@@ -1,57 +1,57 @@
 package reconcile
 
 import (
+	"cmp"
+	"slices"
+
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
-// ApplyCoverage observes the transactions of an apply, to tell whether they include all that the last promotion removed.
-type ApplyCoverage struct {
-	// lastGeneration was started by the last promotion, and generation by that of the transactions.
-	lastGeneration, generation base.Generation
-	// removedVersions has the last removed transaction of each shard, and coveredShards those in which it was observed.
-	removedVersions map[base.ShardID]base.Version
-	coveredShards   map[base.ShardID]bool
+// applyCoverage describes the transactions of a run, to tell whether they include all that their promotion removed.
+type applyCoverage struct {
+	// generation was started by that promotion. It is zero without a transaction.
+	generation base.Generation
+	// removalChecksum is twinkvv1.Removal.Checksum for the removed transactions. lastSummand is its part for lastShard.
+	removalChecksum, lastSummand uint64
+	lastShard                    base.ShardID
+	removedWriteCount            int
 }
 
-// NewApplyCoverage takes the report of the last promotion.
-func NewApplyCoverage(report *twinkvv1.PromotionReport) *ApplyCoverage {
-	generation := base.Generation(report.Generation)
-	c := &ApplyCoverage{generation, generation, map[base.ShardID]base.Version{}, map[base.ShardID]bool{}}
-	for _, affected := range report.Shards {
-		if affected.RemovedVersions != nil {
-			c.removedVersions[base.ShardID(affected.Shard)] = base.Version(affected.RemovedVersions.Last)
+// addTransaction takes the elements of a TransactionSequence.
+func (c *applyCoverage) addTransaction(t *Transaction) {
+	if c.generation = t.Generation + 1; !t.IsRemoved {
+		return
+	}
+	if t.Shard == c.lastShard {
+		c.removalChecksum -= c.lastSummand
+	}
+	c.lastShard, c.lastSummand = t.Shard, verdict.HashRemovedShard(uint32(t.Shard), uint64(t.Version))
+	c.removalChecksum, c.removedWriteCount = c.removalChecksum+c.lastSummand, c.removedWriteCount+t.WriteCount
+}
+
+// DescribeRun returns the record of a finished run, without its checksums and work lists. It returns nil if the run must be
+// repeated after the exports of a later promotion. report is that of the last promotion, and previous describes the one before or is nil.
+func (s *ApplySummary) DescribeRun(report *twinkvv1.PromotionReport, previous *twinkvv1.MissingWrites) *twinkvv1.RecordApplyRequest {
+	if slices.ContainsFunc(s.Conflicts, func(conflict Conflict) bool { return conflict.Reason == ReasonLaterPromotion }) {
+		return nil
+	}
+	request := &twinkvv1.RecordApplyRequest{Generation: cmp.Or(uint32(s.coverage.generation), report.Generation), Dropped: &twinkvv1.AppliedExport{}}
+	expectedChecksum := previous.GetRemovalChecksum()
+	if request.Generation == report.Generation {
+		expectedChecksum = cmp.Or(report.Removal.GetChecksum(), verdict.ComputeRemovalChecksum(report))
+	}
+	if expectedChecksum != 0 && s.coverage.removalChecksum == expectedChecksum {
+		request.Removed = &twinkvv1.AppliedExport{WriteCount: uint64(s.coverage.removedWriteCount)}
+	}
+	for _, conflict := range s.Conflicts {
+		result := request.Dropped
+		if conflict.IsRemoved && request.Removed != nil {
+			result = request.Removed
 		}
-	}
-	return c
-}
-
-// ObserveTransactions returns a sequence with the elements of transactions.
-func (c *ApplyCoverage) ObserveTransactions(transactions TransactionSequence) TransactionSequence {
-	return func(yield func(*Transaction, error) bool) {
-		transactions(func(next *Transaction, err error) bool {
-			if err == nil && next.Generation != 0 {
-				c.generation = next.Generation + 1
-			}
-			if err == nil && !next.IsUnproven && c.removedVersions[next.Shard] == next.Version {
-				c.coveredShards[next.Shard] = true
-			}
-			return yield(next, err)
-		})
-	}
-}
-
-// DescribeApply returns the record of a finished run with conflicts, without its checksums.
-func (c *ApplyCoverage) DescribeApply(conflicts []Conflict) *twinkvv1.RecordApplyRequest {
-	request := &twinkvv1.RecordApplyRequest{Generation: uint32(c.generation), ConflictCount: uint64(len(conflicts))}
-	if c.generation != c.lastGeneration || len(c.coveredShards) < max(len(c.removedVersions), 1) {
-		return request
-	}
-	request.RemovalConflictCount = new(uint64)
-	for _, conflict := range conflicts {
-		if conflict.Version <= c.removedVersions[conflict.Shard] {
-			*request.RemovalConflictCount++
-			request.ConflictCount--
+		if conflict.ID == (ConflictID{}) {
+			result.UnlistedCount, result.UnlistedWriteCount = result.UnlistedCount+1, result.UnlistedWriteCount+uint64(conflict.WriteCount)
 		}
 	}
 	return request

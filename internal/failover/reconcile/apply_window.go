@@ -28,6 +28,8 @@ type applyWindow struct {
 	isDryRun  bool
 	// removalPath is where the last promotion stored the writes that it removed.
 	removalPath string
+	// reportProgress, unless it is nil, follows each window.
+	reportProgress func()
 
 	groups []*shardGroup
 	size   int
@@ -65,6 +67,8 @@ func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) err
 	switch {
 	case outline == nil:
 		return fmt.Errorf("shard=%d has been added to an export during the run", t.Shard)
+	case t.IsRejection && (t.isRetained || t.withheldReason != ""):
+		return nil
 	case t.isRetained:
 		w.summary.SkippedCount++
 		return nil
@@ -80,7 +84,7 @@ func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) err
 		t.After = 0
 	}
 	// The dry run of a withheld transaction tells whether an earlier run has applied it.
-	group.lastVersion, t.IsDryRun = t.Version, w.isDryRun || t.withheldReason != ""
+	group.lastVersion, t.IsDryRun = t.Version, w.isDryRun || t.withheldReason != "" && t.WithheldStatus == 0
 	outline.reverts.setRules(t)
 	if end := outline.findRevertEnd(t); end != 0 {
 		return w.addRevertMember(group, t, end)
@@ -101,16 +105,16 @@ func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle
 			return ErrCommandsLost
 		}
 	}
-	if !t.IsDryRun { // A shard that has lost the previous transaction must not pass its position.
+	if t.IsDecision() { // A shard that has lost the previous transaction must not pass its position.
 		t.After = max(t.After, group.decidedVersion)
 	}
-	if !t.IsDryRun && !t.IsTentative {
+	if t.IsDecision() && !t.IsTentative {
 		group.decidedVersion = t.Version
 	}
 	switch {
 	case t.fitsOneCommand():
 		return w.queueReapplication(group, t, t.Reapplication, checkResult)
-	case t.IsDryRun || t.Version <= group.outline.progress.Position:
+	case t.IsDryRun || !t.IsResolution() && t.Version <= group.outline.progress.Position:
 		return w.queueDryRuns(group, t, checkResult)
 	default:
 		return w.queueJob(group, t, checkResult)
@@ -119,10 +123,12 @@ func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle
 
 // queueReapplication takes the whole of t, or a part of its dry run.
 func (w *applyWindow) queueReapplication(group *shardGroup, t *Transaction, next command.Reapplication, handle resultHandler) error {
-	if next.IsDryRun { // No check reads a value, so the log need not store them. A ttl would start the shard's expiry clock.
+	if next.IsDryRun { // No check reads another value, so the log need not store them. A ttl would start the shard's expiry clock.
 		next.Writes = slices.Clone(next.Writes)
 		for index := range next.Writes {
-			next.Writes[index].Value, next.Writes[index].Expiry = nil, command.Expiry{}
+			if write := &next.Writes[index]; !write.IsCommutative {
+				write.Value, write.Expiry = nil, command.Expiry{}
+			}
 		}
 	}
 	if w.isDryRun && t.withheldReason == "" {
@@ -205,6 +211,9 @@ func (w *applyWindow) sendCommands() error {
 	err := w.reapplier.RunQueues(queues)
 	for _, group := range w.groups {
 		err = cmp.Or(err, group.handleResults())
+	}
+	if w.reportProgress != nil {
+		w.reportProgress()
 	}
 	w.groups, w.size = slices.Delete(w.groups, 0, max(len(w.groups)-1, 0)), 0
 	return err

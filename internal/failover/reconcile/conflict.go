@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -55,7 +56,46 @@ const (
 	// ReasonProgressLost means that a salvage may have dropped the shard's record of an earlier run, which may have applied
 	// the transaction. It also stands for one of which a cluster version below 5 has left the first parts.
 	ReasonProgressLost Reason = "progress_lost"
+	// ReasonOutOfBounds means that an addition would now take its counter beyond its bounds.
+	ReasonOutOfBounds Reason = "out_of_bounds"
 )
+
+// Kind groups the Reasons that call for the same action.
+type Kind string
+
+// The kinds.
+const (
+	// KindChanged: compare the dropped and the current values.
+	KindChanged Kind = "changed"
+	// KindOutOfBounds: fund the counter, or discard the transaction.
+	KindOutOfBounds Kind = "out_of_bounds"
+	// KindRetried: the client has got another result, which normally stands.
+	KindRetried Kind = "retried"
+	// KindDependent: decide as for the earlier conflict of the key.
+	KindDependent Kind = "dependent"
+	// KindUncertain: look the transaction up in the application's records.
+	KindUncertain Kind = "uncertain"
+	// KindPostponed is not on the work list: export or apply again.
+	KindPostponed Kind = "postponed"
+)
+
+// GetKind returns the Kind of r.
+func (r Reason) GetKind() Kind {
+	switch r {
+	case ReasonKeyChanged, ReasonKeyInCondition, ReasonKeyRestored, ReasonKeyDiverged, ReasonRestoreDropped:
+		return KindChanged
+	case ReasonOutOfBounds:
+		return KindOutOfBounds
+	case ReasonRequestRepeated:
+		return KindRetried
+	case ReasonEarlierConflict:
+		return KindDependent
+	case ReasonExportOutdated, ReasonShardUnavailable, ReasonLaterPromotion, ReasonEarlierExport:
+		return KindPostponed
+	default:
+		return KindUncertain
+	}
+}
 
 var reasonsByStatus = map[command.Status]Reason{
 	command.StatusConditionFailed:   ReasonKeyChanged,
@@ -69,6 +109,11 @@ var reasonsByStatus = map[command.Status]Reason{
 	command.StatusRejectionsUnknown: ReasonPossiblyRejected,
 	command.StatusShardChanged:      ReasonWritesNotHeld,
 	command.StatusProgressLost:      ReasonProgressLost,
+	command.StatusDependent:         ReasonEarlierConflict,
+	command.StatusUnproven:          ReasonUnproven,
+	command.StatusOutOfBounds:       ReasonOutOfBounds,
+	command.StatusOverflow:          ReasonOutOfBounds,
+	command.StatusNotInteger:        ReasonKeyChanged,
 }
 
 // Conflict describes a Transaction that is not applied.
@@ -79,10 +124,17 @@ type Conflict struct {
 	Reason     Reason
 	// Key is the first one with that reason, or nil.
 	Key []byte
+	// ID is zero unless the work list has the transaction.
+	ID ConflictID
+	// IsRemoved is that field of the Transaction.
+	IsRemoved bool
 }
 
-// reasonsWithKey are those whose command.Result has the index of a write.
-var reasonsWithKey = []Reason{ReasonKeyChanged, ReasonKeyRestored, ReasonKeyInCondition, ReasonPossiblyDeleted, ReasonKeyDiverged}
+// statusesWithKey are those whose command.Result has the index of a write.
+var statusesWithKey = []command.Status{
+	command.StatusConditionFailed, command.StatusSuperseded, command.StatusKeyInCondition, command.StatusDeletesUnknown, command.StatusDiverged,
+	command.StatusDependent, command.StatusOutOfBounds, command.StatusOverflow, command.StatusNotInteger,
+}
 
 func isConflict(status command.Status) bool {
 	return status != command.StatusApplied && status != command.StatusApplicable
@@ -90,15 +142,30 @@ func isConflict(status command.Status) bool {
 
 // earlierConflicts describes the conflicts of one shard in this run. The shard does not know those of a dry run.
 type earlierConflicts struct {
-	// keyHashes has their written keys.
-	keyHashes map[uint64]bool
+	// hasOnlyDeltas has an element for the hash of each of their written keys.
+	hasOnlyDeltas map[uint64]bool
+	// counters is used only by a dry run.
+	counters previewedCounters
 	// hasRewindWrite is set if one had a write of a restore or a revert.
 	hasRewindWrite bool
 }
 
 // addResult counts t, or lists its conflict and adds that to earlier.
 func (s *ApplySummary) addResult(t *Transaction, result command.Result, earlier *earlierConflicts) error {
-	switch conflict, err := earlier.describeConflict(t, result); {
+	if t.IsRejection {
+		return nil
+	}
+	if result.Status == command.StatusDiscarded {
+		s.SkippedCount++
+		return earlier.addTransaction(t)
+	}
+	conflict, err := earlier.describeConflict(t, result)
+	if conflict == nil && err == nil && result.Status == command.StatusApplicable && !result.Replayed {
+		if result = earlier.counters.applyTransaction(t, result); isConflict(result.Status) {
+			conflict, err = earlier.describeConflict(t, result)
+		}
+	}
+	switch {
 	case err != nil:
 		return err
 	case conflict == nil && result.Replayed:
@@ -106,6 +173,9 @@ func (s *ApplySummary) addResult(t *Transaction, result command.Result, earlier 
 	case conflict == nil:
 		s.AppliedCount++
 	default:
+		if conflict.IsRemoved = t.IsRemoved; isConflict(result.Status) && result.Version != 0 {
+			conflict.ID = ConflictID{t.Shard, t.GetID()}
+		}
 		if s.Conflicts = append(s.Conflicts, *conflict); t.withheldReason == "" || result.Replayed {
 			return earlier.addTransaction(t)
 		}
@@ -115,7 +185,7 @@ func (s *ApplySummary) addResult(t *Transaction, result command.Result, earlier 
 
 // describeConflict returns nil if t, which has result, is present or would be applied.
 func (e *earlierConflicts) describeConflict(t *Transaction, result command.Result) (*Conflict, error) {
-	isWithheld, hasEarlier := t.withheldReason != "" && !result.Replayed, len(e.keyHashes) > 0 || e.hasRewindWrite
+	isWithheld, hasEarlier := t.withheldReason != "" && !result.Replayed, len(e.hasOnlyDeltas) > 0 || e.hasRewindWrite
 	if result.Status == command.StatusApplied || result.Status == command.StatusApplicable && !isWithheld && !hasEarlier {
 		return nil, nil
 	}
@@ -143,16 +213,18 @@ func (e *earlierConflicts) describeConflict(t *Transaction, result command.Resul
 func (e *earlierConflicts) describeKeys(t *Transaction, result command.Result) (*Conflict, error) {
 	conflict, writeIndex := &Conflict{Shard: t.Shard, Version: t.Version, Reason: reasonsByStatus[result.Status]}, 0
 	hasEarlierKey := false
-	for piece, err := range t.iteratePieces {
+	for piece, err := range t.IteratePieces {
 		if err != nil {
 			return conflict, err
 		}
 		conflict.WriteCount += piece.CountWrites()
 		for index := 0; index < len(piece.Writes) && !hasEarlierKey; index, writeIndex = index+1, writeIndex+1 {
-			if key := piece.Writes[index].Key; e.keyHashes[xxhash.Sum64(key)] {
-				conflict.Reason, conflict.Key, hasEarlierKey = ReasonEarlierConflict, key, true
-			} else if writeIndex == result.FailedCondition && slices.Contains(reasonsWithKey, conflict.Reason) {
-				conflict.Key = key
+			write := &piece.Writes[index]
+			hasOnlyDeltas, isBlocked := e.hasOnlyDeltas[xxhash.Sum64(write.Key)]
+			if isBlocked && (!hasOnlyDeltas || !write.IsCommutative || !t.IsCommand || t.LastDiverged != 0) {
+				conflict.Reason, conflict.Key, hasEarlierKey = ReasonEarlierConflict, bytes.Clone(write.Key), true
+			} else if writeIndex == result.FailedCondition && slices.Contains(statusesWithKey, result.Status) {
+				conflict.Key = bytes.Clone(write.Key)
 			}
 		}
 	}
@@ -160,17 +232,19 @@ func (e *earlierConflicts) describeKeys(t *Transaction, result command.Result) (
 }
 
 func (e *earlierConflicts) addTransaction(t *Transaction) error {
-	if e.keyHashes == nil {
-		e.keyHashes = map[uint64]bool{}
+	if e.hasOnlyDeltas == nil {
+		e.hasOnlyDeltas = map[uint64]bool{}
 	}
 	e.hasRewindWrite = e.hasRewindWrite || (&command.Reapplication{Requests: t.listRewindRequests()}).HasRewindWrite()
-	for piece, err := range t.iteratePieces {
+	for piece, err := range t.IteratePieces {
 		if err != nil {
 			return err
 		}
 		for index := range piece.Writes {
 			if write := &piece.Writes[index]; !write.IsCondition {
-				e.keyHashes[xxhash.Sum64(write.Key)] = true
+				hash := xxhash.Sum64(write.Key)
+				hadOnlyDeltas, isKnown := e.hasOnlyDeltas[hash]
+				e.hasOnlyDeltas[hash] = write.Delta != nil && (hadOnlyDeltas || !isKnown)
 			}
 		}
 	}

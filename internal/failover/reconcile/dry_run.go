@@ -1,6 +1,8 @@
 package reconcile
 
 import (
+	"maps"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -30,4 +32,38 @@ func (k previewedKeys) markWrites(next *command.Reapplication) {
 			write.Delete, write.IsUpdate, write.IsRewritten = false, false, earlier.isRewritten
 		}
 	}
+}
+
+// previewedCounters has, by the hash of its key, each integer that the earlier transactions of a dry run would have written.
+type previewedCounters map[uint64]int64
+
+// applyTransaction takes the result of a dry run without a conflict. It returns that result after adding the writes of t, or
+// else the failure of an addition.
+func (c *previewedCounters) applyTransaction(t *Transaction, result command.Result) command.Result {
+	storedValues, written := result.Counters.ListValues(), map[uint64]int64{}
+	for index := range t.Writes {
+		write, hash := &t.Writes[index], xxhash.Sum64(t.Writes[index].Key)
+		value, isInteger := command.ParseCounter(write.Value)
+		if write.IsCommutative && len(storedValues) > 0 {
+			current, isWritten := written[hash]
+			if earlier, isPreviewed := (*c)[hash]; !isWritten && isPreviewed {
+				current = earlier
+			} else if !isWritten {
+				current = storedValues[0]
+			}
+			sum, status := write.Delta.ComputeSum(current)
+			if status != command.StatusApplied {
+				return command.Result{Status: status, FailedCondition: index}
+			}
+			value, storedValues = sum, storedValues[1:]
+		}
+		if isInteger || write.Delete {
+			written[hash] = value
+		}
+	}
+	if *c == nil {
+		*c = previewedCounters{}
+	}
+	maps.Copy(*c, written)
+	return result
 }

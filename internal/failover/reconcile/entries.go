@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -129,6 +130,8 @@ func (r openReplica) replayEntry(entry *raft.Entry) error {
 				r.partial = &PartialShardError{r.shard, computeVersion(r.cursor.EntryID), ErrCommitUnproven}
 			}
 			err = r.exportEntry(entry, effect)
+		} else if err == nil && r.listsRejections && r.partial == nil && r.pending == nil {
+			err = r.exportRejection(entry)
 		}
 		if err != nil {
 			return err
@@ -192,8 +195,9 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	switch reapplied := decoded.Reapplication; {
 	case effect.Installed != nil:
 		return t.exportInstalledPart(effect.Installed, template)
-	case reapplied != nil && !reapplied.IsDryRun:
-		part := pendingTransaction{version: reapplied.Version, start: t.cursor, id: entry.GetID(), writes: listReappliedWrites(reapplied, template)}
+	case reapplied != nil && (reapplied.IsRejection || !reapplied.IsDecision() && reapplied.Action != command.ReapplyForce):
+	case reapplied != nil:
+		part := pendingTransaction{version: reapplied.Version, start: t.cursor, id: entry.GetID(), writes: listReappliedWrites(reapplied, effect.Sums, template)}
 		return t.addPending(part, reapplied.Legacy == nil || reapplied.Legacy.RemainingPartCount == 0)
 	case endIndex >= 0:
 		writes = []Write{makeRequestWrite(new(command.MakeRewindEnd(decoded.Imports[endIndex].Rewind, template.Transaction)), template)}
@@ -219,6 +223,24 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	return t.emitWrites(writes, entry.GetID())
 }
 
+// exportRejection emits the request ID of an entry without an effect. That may also be the replay of a success, which then
+// takes precedence.
+func (t *shardTask) exportRejection(entry *raft.Entry) error {
+	var decoded command.Command
+	err := command.DecodeCommand(entry.Data, &decoded)
+	if err == nil && decoded.ReplayOnly != nil {
+		err = command.DecodeCommand(decoded.ReplayOnly.Command, &decoded)
+	}
+	if err != nil || len(decoded.RequestID) == 0 {
+		return err
+	}
+	version := computeVersion(entry.GetID())
+	return t.emitWrite(Write{
+		ExportedWrite: command.ExportedWrite{Version: version}, RequestID: decoded.RequestID, Rules: command.ReapplicationRules{IsRejection: true},
+		Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
+	}, entry.GetID())
+}
+
 func (t *shardTask) emitWrites(writes []Write, end raft.EntryID) error {
 	for _, write := range writes {
 		if err := t.emitWrite(write, end); err != nil {
@@ -230,14 +252,18 @@ func (t *shardTask) emitWrites(writes []Write, end raft.EntryID) error {
 
 // listClientWrites replaces each addition by the put of its sum, if template.Counters has that.
 func listClientWrites(decoded *command.Command, template Write) (writes []Write) {
-	hasAddition := slices.ContainsFunc(decoded.Writes, func(write command.Write) bool { return write.Add != nil })
-	template.Version, template.Rules.IsUnconditional = template.Transaction, len(decoded.Conditions) == 0 && !hasAddition
+	template.Version, template.Rules.IsUnconditional = template.Transaction, len(decoded.Conditions) == 0 && decoded.CountAdditions() == 0
+	template.Rules.IsCommand = !command.IsRewindRequestID(decoded.RequestID)
 	sums, requiredKeys := template.Counters.ListValues(), map[string]bool{}
 	for _, condition := range decoded.Conditions {
 		requiredKeys[string(condition.Key)] = condition.Version != 0
 	}
 	for _, write := range decoded.Writes {
-		template.Write, template.Addition, template.IsUpdate = write, write.Add, requiredKeys[string(write.Key)]
+		template.Write, template.Delta, template.IsUpdate = write, write.Add, requiredKeys[string(write.Key)]
+		_, hasCondition := requiredKeys[string(write.Key)]
+		template.IsCommutative = write.Add != nil && !hasCondition && !slices.ContainsFunc(decoded.Writes, func(other command.Write) bool {
+			return (other.Add == nil || other.Expiry.IsSet()) && bytes.Equal(other.Key, write.Key)
+		})
 		if write.Add != nil && len(sums) > 0 {
 			template.SetCounter(sums[0])
 			template.IsUpdate = template.IsUpdate || sums[0] != write.Add.Amount // An absent counter is zero.
@@ -245,7 +271,7 @@ func listClientWrites(decoded *command.Command, template Write) (writes []Write)
 		}
 		writes = append(writes, template)
 	}
-	template.RequestID, template.Addition, template.IsCondition = nil, nil, true
+	template.RequestID, template.Delta, template.IsCommutative, template.IsCondition = nil, nil, false, true
 	for _, condition := range decoded.ListUnwrittenConditions() {
 		template.Write, template.IsUpdate, template.IsAbsent = command.Write{Key: condition.Key}, condition.Version != 0, condition.Version == 0
 		writes = append(writes, template)

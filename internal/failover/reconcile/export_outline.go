@@ -8,6 +8,8 @@ import (
 // exportOutline is what a run knows about the exports of one shard before it changes any.
 type exportOutline struct {
 	shard base.ShardID
+	// transactionCount omits rejections.
+	transactionCount int
 	// needsProgress is set if a transaction is large, or concerns an earlier release or promotion. Only then are progress,
 	// and otherProgress for the exports of the other of the last two promotions, read from the shard.
 	needsProgress           bool
@@ -16,6 +18,8 @@ type exportOutline struct {
 	conditions              missingConditions
 	// isOnlyUncommitted is set if promotion.mayRepeatEarlierExport is, and the report does not list the shard.
 	isOnlyUncommitted bool
+	// laterRemovedVersion is, for the export of the promotion before the last, the last version that the last one has removed.
+	laterRemovedVersion base.Version
 }
 
 // exportOutlines is indexed by shard. The element of a shard without a transaction is nil.
@@ -43,10 +47,16 @@ func outlineExports(transactions TransactionSequence, reapplier *reapplier.Reapp
 }
 
 func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) error {
+	if !t.IsRejection {
+		o.transactionCount++
+	}
 	if t.isRetained || t.withheldReason != "" && t.withheldReason != ReasonLaterPromotion {
 		return nil
 	}
 	isEarlierExport := t.Generation != promoted.endedGeneration
+	if isEarlierExport {
+		o.laterRemovedVersion = base.Version(promoted.affectedShards[t.Shard].GetRemovedVersions().GetLast())
+	}
 	if t.withheldReason == "" {
 		o.conditions.addTransaction(t, isEarlierExport)
 	}
@@ -55,6 +65,15 @@ func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) erro
 	err := o.reverts.addTransaction(t)
 	o.needsProgress = o.needsProgress || len(o.reverts.ranges) > 0
 	return err
+}
+
+func (outlines exportOutlines) countTransactions() (count int) {
+	for _, outline := range outlines {
+		if outline != nil {
+			count += outline.transactionCount
+		}
+	}
+	return count
 }
 
 func (outlines exportOutlines) readProgress(reapplier *reapplier.Reapplier, generation, otherGeneration base.Generation) error {

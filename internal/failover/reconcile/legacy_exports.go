@@ -36,6 +36,8 @@ func (o *exportOutline) reviseWithheldReason(t *Transaction) {
 		t.withheldReason = ""
 	} else if t.withheldReason == "" && o.isOnlyUncommitted && o.otherProgress.Position != 0 {
 		t.withheldReason = ReasonEarlierExport
+	} else if t.withheldReason == "" && o.progress.IsUndone && o.otherProgress.Position < o.laterRemovedVersion {
+		t.withheldReason, t.After = ReasonLaterPromotion, 0 // It may build on the transactions in the export of that removal.
 	}
 }
 
@@ -96,7 +98,8 @@ func combineTransactions(members []*Transaction) *Transaction {
 		combined.IsRefused, combined.ComparedAt = combined.IsRefused || member.IsRefused, max(combined.ComparedAt, member.ComparedAt)
 		combined.FirstDiverged, combined.LastDiverged = cmp.Or(combined.FirstDiverged, member.FirstDiverged), max(combined.LastDiverged, member.LastDiverged)
 	}
-	combined.NeedsUnchangedShard = true
+	combined.NeedsUnchangedShard, combined.IsCommand, combined.IsRejection = true, false, false
+	combined.OriginalGeneration, combined.OriginalVersion = 0, 0
 	return combined
 }
 

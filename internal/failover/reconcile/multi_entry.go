@@ -93,12 +93,17 @@ func listReappliedJobWrites(installed *kv.InstalledPart, template Write) ([]Writ
 	reapplied, headerError := command.DecodeReapplication([]byte(installed.Job.Descriptor))
 	part, partError := command.DecodeReapplication(installed.Data)
 	reapplied.Writes, reapplied.Requests = part.Writes, part.Requests
-	return listReappliedWrites(reapplied, template), errors.Join(headerError, partError)
+	return listReappliedWrites(reapplied, "", template), errors.Join(headerError, partError)
 }
 
-// listReappliedWrites keeps the versions and request IDs of a transaction that two promotions in a row have dropped.
-func listReappliedWrites(reapplied *command.Reapplication, template Write) (writes []Write) {
-	template.Rules.IsMerged = reapplied.IsMerged
+// listReappliedWrites keeps the versions and request IDs of a transaction that two promotions in a row have dropped. sums are
+// those of its entry.
+func listReappliedWrites(reapplied *command.Reapplication, sums command.Counters, template Write) (writes []Write) {
+	if id := reapplied.GetID(); id.Generation != 0 {
+		template.Rules.OriginalGeneration, template.Rules.OriginalVersion = id.Generation, id.Version
+	}
+	reapplied = reapplied.ComputeInstalledForm(sums, template.Transaction)
+	template.Rules.IsMerged, template.Rules.IsCommand = reapplied.IsMerged, reapplied.IsCommand
 	template.LacksConditions = reapplied.Legacy != nil && !reapplied.Legacy.HasVersion4 && !reapplied.IsUnconditional
 	for _, template.ExportedWrite = range reapplied.Writes {
 		template.IsUpdate = !reapplied.IsUnconditional // The entry lacks the versions that the conditions required.

@@ -6,6 +6,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
@@ -21,6 +22,8 @@ type promotion struct {
 	lacksShards bool
 	// mayRepeatEarlierExport is the result of that function.
 	mayRepeatEarlierExport bool
+	// isSettled is ApplyOptions.IsLastPromotionSettled.
+	isSettled bool
 }
 
 func describePromotion(plan *failoverpb.Plan) (*promotion, error) {
@@ -77,15 +80,18 @@ func (p *promotion) classifyTransaction(t *Transaction) {
 		t.withheldReason = ReasonUnproven
 	case t.FollowsRestore || firstVersion != 0 && t.Version >= firstVersion:
 		t.withheldReason = ReasonRestoreDropped
-	case !isLastExport && (affected != nil || p.lacksShards):
+	case !isLastExport && (affected != nil && !p.isSettled || p.lacksShards):
 		t.withheldReason = ReasonLaterPromotion
-	case t.Version > removedVersion:
+	case isLastExport && t.Version > removedVersion:
 		t.After = max(t.After, removedVersion)
 	}
 	if t.withheldReason != "" {
-		t.After = 0
+		t.After, t.WithheldStatus = 0, withheldStatuses[t.withheldReason]
 	}
 }
+
+// withheldStatuses has the reasons that put a withheld transaction on the work list. A later run can apply the others.
+var withheldStatuses = map[Reason]command.Status{ReasonUnproven: command.StatusUnproven, ReasonRestoreDropped: command.StatusRefused}
 
 // isVersionRetained reports whether the shard has resumed, after the export, from a log that holds version.
 func isVersionRetained(affected *twinkvv1.AffectedShard, version base.Version) bool {

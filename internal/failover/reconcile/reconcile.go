@@ -29,7 +29,7 @@ import (
 // Write is one dropped write or condition or, without a key, one request ID. Its slices are valid only during the call that it is
 // passed to.
 type Write struct {
-	// ExportedWrite has Add only if IsUnproven is set and the sum is unknown.
+	// ExportedWrite has Add, which then equals Delta, only if IsUnproven is set and the sum is unknown.
 	command.ExportedWrite
 	Shard base.ShardID
 	// Transaction is the same for consecutive writes that must be put back together, and at least their Version.
@@ -51,8 +51,6 @@ type Write struct {
 	// Fingerprint is that of the command with RequestID, and Counters are those of its result.
 	Fingerprint uint64
 	Counters    command.Counters
-	// Addition, unless it is nil, produced Value.
-	Addition *command.Addition
 	// Time is the old leader's clock, in whole seconds. It is zero with IsMerged.
 	Time time.Time
 	// Committed is set if a store knew that the write had committed. Otherwise it may or may not have.
@@ -67,6 +65,8 @@ type Summary struct {
 	// shard whose writes are missing or unproven.
 	Unreadable             []error
 	WriteCount, ShardCount int
+	// FirstTime and LastTime are the range of Write.Time in the written keys, or zero.
+	FirstTime, LastTime time.Time
 	// UncoveredShards are those in the report for which a majority of the voters is in no store.
 	UncoveredShards []base.ShardID
 	// PartlyReadShards are the other ones in the report with a replica in no store. A forced recovery of which the promoted
@@ -141,7 +141,8 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		task := &shardTask{
 			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
 			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()), firstVersion: firstVersions[shard],
-			resumedAt: resumptions[shard].End, hasVersion4: version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) >= version.V4,
+			listsRejections: plan.Report.Generation > 2 && affectedShards[shard] != nil,
+			resumedAt:       resumptions[shard].End, hasVersion4: version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) >= version.V4,
 		}
 		if choices[shard] != nil {
 			task.retained = choices[shard].Log
@@ -175,6 +176,12 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 
 func (s *Summary) addTask(task *shardTask, isReported bool) {
 	s.WriteCount += task.writeCount
+	if !task.firstTime.IsZero() && (s.FirstTime.IsZero() || task.firstTime.Before(s.FirstTime)) {
+		s.FirstTime = task.firstTime
+	}
+	if task.lastTime.After(s.LastTime) {
+		s.LastTime = task.lastTime
+	}
 	if task.writeCount > 0 {
 		s.ShardCount++
 	}

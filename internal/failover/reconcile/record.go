@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -29,6 +31,9 @@ func RecordExport(coordinator *failover.Coordinator, plan *failoverpb.Plan, summ
 	var amendment *twinkvv1.Amendment
 	description := &twinkvv1.RecordExportRequest{
 		Generation: plan.Report.Generation, WriteCount: uint64(summary.WriteCount), Complete: isExportComplete(plan, summary),
+	}
+	if !summary.FirstTime.IsZero() {
+		description.FirstDroppedAt, description.LastDroppedAt = timestamppb.New(summary.FirstTime), timestamppb.New(summary.LastTime)
 	}
 	for _, store := range slices.Sorted(slices.Values(summary.ExportedStores)) {
 		if fingerprint, wasRead := summary.fingerprints[store]; wasRead {

@@ -105,7 +105,7 @@ func listRewindMarkers(t *Transaction) ([]rewindMarker, error) {
 		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.kind, b.kind))
 	}
 	slices.SortStableFunc(markers, compareMarkers)
-	for piece, err := range t.iteratePieces {
+	for piece, err := range t.IteratePieces {
 		if err != nil {
 			return nil, err
 		}

@@ -1,9 +1,11 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -74,6 +76,10 @@ type shardTask struct {
 	removedVersion base.Version
 	// firstVersion is the element of failover.ListFirstVersions.
 	firstVersion base.Version
+	// listsRejections is set if the export of the previous promotion may still need the dropped rejections.
+	listsRejections bool
+	// firstTime and lastTime are the range of Write.Time in the written keys, or zero.
+	firstTime, lastTime time.Time
 	// resumedAt is Write.ResumedAt.
 	resumedAt base.Version
 	// hasVersion4 is set if the cluster had that version at the promotion, so that the history lists conditions.
@@ -374,6 +380,7 @@ func (t *shardTask) emitWrite(write Write, id raft.EntryID) error {
 	write.Rules.FirstDiverged, write.Rules.LastDiverged = t.getDivergedVersions()
 	if len(write.Key) > 0 && !write.IsCondition {
 		t.writeCount++
+		t.firstTime, t.lastTime = cmp.Or(t.firstTime, write.Time), cmp.Or(write.Time, t.lastTime)
 		t.hasCommittedWrite = t.hasCommittedWrite || write.Committed
 	}
 	t.outputError = t.emit(&write)

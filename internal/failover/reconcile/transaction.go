@@ -22,6 +22,10 @@ type Transaction struct {
 	// IsUnproven, FollowsRestore, LacksConditions and ResumedAt are the fields of Write.
 	IsUnproven, FollowsRestore, LacksConditions bool
 	ResumedAt                                   base.Version
+	// IsRemoved is set if a consistent promotion has exported the transaction.
+	IsRemoved bool
+	// WriteCount omits conditions, and includes Pieces.
+	WriteCount int
 	// isRetained is set if the shard has resumed from a log with the transaction.
 	isRetained bool
 	// withheldReason, unless it is empty, says why no run may apply the transaction now.
@@ -38,8 +42,8 @@ type PieceSequence = iter.Seq2[*command.Reapplication, error]
 // repeatedly.
 type TransactionSequence = iter.Seq2[*Transaction, error]
 
-// iteratePieces is a PieceSequence.
-func (t *Transaction) iteratePieces(yield func(*command.Reapplication, error) bool) {
+// IteratePieces is a PieceSequence.
+func (t *Transaction) IteratePieces(yield func(*command.Reapplication, error) bool) {
 	if t.Pieces == nil {
 		yield(&t.Reapplication, nil)
 	} else {
@@ -71,7 +75,7 @@ func setPartSize(transactions TransactionSequence, partSize int) TransactionSequ
 
 // fitsOneCommand reports whether t is within the limits of one command.
 func (t *Transaction) fitsOneCommand() bool {
-	if t.partSize != 0 && t.estimateResidentSize() > t.partSize {
+	if t.partSize != 0 && !t.IsCommand && !t.HasDelta() && t.estimateResidentSize() > t.partSize {
 		return false
 	}
 	return t.Pieces == nil && max(t.CountWrites(), len(t.Requests)) <= command.MaxOperationCount && len(t.Writes) <= command.MaxExportedWriteCount &&
@@ -93,7 +97,7 @@ func (t *Transaction) estimateResidentSize() int {
 // makeHeader returns t without its contents.
 func (t *Transaction) makeHeader() command.Reapplication {
 	header := t.Reapplication
-	header.Writes, header.Requests = nil, nil
+	header.Writes, header.Requests, header.IsCommand = nil, nil, false
 	return header
 }
 
@@ -124,7 +128,7 @@ func (t *Transaction) visitParts(visit func(part command.Reapplication, isLast b
 		partSize += max(size, minPartItemSize)
 		return err
 	}
-	for piece, err := range t.iteratePieces {
+	for piece, err := range t.IteratePieces {
 		for index := 0; err == nil && index < len(piece.Writes); index++ {
 			err = reserveSize(len(piece.Writes[index].Key) + len(piece.Writes[index].Value))
 			part.Writes = append(part.Writes, piece.Writes[index])
@@ -170,7 +174,18 @@ func mergeTransactions(first, second Transaction) *Transaction {
 	} else if second.withheldReason != "" || reflect.DeepEqual(first, second) { // Twice its size may not fit one command.
 		return &first
 	}
+	isCommand := func(t *Transaction) bool { return t.IsCommand || t.HasDelta() }
+	if isCommand(&first) && isCommand(&second) { // Its deltas must not be repeated.
+		if !first.IsCommand {
+			first, second = second, first
+		}
+		first.Previous = min(first.Previous, second.Previous)
+		return &first
+	}
+	first.Writes, second.Writes = removeDeltas(first.Writes), removeDeltas(second.Writes) // The other one includes their sums.
 	merged := first
+	merged.IsRemoved, merged.WriteCount = first.IsRemoved || second.IsRemoved, max(first.WriteCount, second.WriteCount)
+	merged.IsCommand, merged.IsRejection = false, first.IsRejection && second.IsRejection
 	merged.IsUnconditional = first.IsUnconditional && second.IsUnconditional
 	// Only an export of the same kind has the same client transactions.
 	if merged.LacksConditions = first.LacksConditions || second.LacksConditions; first.IsMerged == second.IsMerged {
@@ -186,10 +201,18 @@ func mergeTransactions(first, second Transaction) *Transaction {
 	return &merged
 }
 
+func removeDeltas(writes []command.ExportedWrite) []command.ExportedWrite {
+	writes = slices.Clone(writes)
+	for index := range writes {
+		writes[index].Delta, writes[index].IsCommutative = nil, false
+	}
+	return writes
+}
+
 func concatenatePieces(transactions ...*Transaction) PieceSequence {
 	return func(yield func(*command.Reapplication, error) bool) {
 		for _, transaction := range transactions {
-			for piece, err := range transaction.iteratePieces {
+			for piece, err := range transaction.IteratePieces {
 				if !yield(piece, err) || err != nil {
 					return
 				}

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"bytes"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -8,6 +10,7 @@ import (
 
 // reapplyResponder collects the responses to the commands of one call of ReapplyCommands.
 type reapplyResponder struct {
+	commands     []*failoverpb.ShardCommand
 	result       *failoverpb.ReapplyResult
 	pendingCount int
 	done         func(*failoverpb.ReapplyResult)
@@ -22,7 +25,7 @@ func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done fu
 			result.LedShards = append(result.LedShards, uint32(r.shard))
 		}
 	}
-	responder := &reapplyResponder{result: result, pendingCount: len(commands) + 1, done: done}
+	responder := &reapplyResponder{commands: commands, result: result, pendingCount: len(commands) + 1, done: done}
 	refusals := map[uint32]*failoverpb.CommandResult{}
 	for index, next := range commands {
 		if refusal := refusals[next.Shard]; refusal != nil {
@@ -31,7 +34,7 @@ func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done fu
 		}
 		request := command.Request{Shard: base.ShardID(next.Shard), Command: next.Data, Tag: uint64(index), Responder: responder}
 		if len(next.Data) == 0 {
-			request.Command, request.Query = nil, failoverpb.MakeKeyQuery(next)
+			request.Command, request.Query = nil, next.Read.MakeQuery()
 		}
 		p.SubmitRequests(request)
 		refusals[next.Shard] = result.Results[index] // Only a refusal is answered at once.
@@ -44,10 +47,11 @@ func (r *reapplyResponder) Respond(index uint64, response *command.Response) {
 	result := &failoverpb.CommandResult{
 		Code: uint32(response.Code), Status: uint32(response.Result.Status), Replayed: response.Result.Replayed,
 		FailedCondition: uint32(response.Result.FailedCondition), Version: uint64(response.Result.Version),
-		HasMore: response.Page.HasMore,
+		HasMore: response.Page.HasMore, Counters: []byte(response.Result.Counters),
 	}
 	for _, item := range response.Page.Items {
-		result.Keys = append(result.Keys, &failoverpb.ListedKey{Key: item.Key, Version: uint64(item.Version)})
+		value := bytes.Clone(item.Value[:min(len(item.Value), int(r.commands[index].Read.GetMaxValueSize()))]) // The rest is freed.
+		result.Keys = append(result.Keys, &failoverpb.ListedKey{Key: bytes.Clone(item.Key), Version: uint64(item.Version), Value: value})
 	}
 	r.result.Results[index] = result
 	r.finishStep()

@@ -62,7 +62,7 @@ func TestIndexSortsTransactionsOfAllFiles(t *testing.T) {
 	var expected []reconcile.Transaction
 	for index := range transactionCount {
 		shard, version := base.ShardID(index*shardCount/transactionCount), base.Version(index+1)
-		expected = append(expected, reconcile.Transaction{Shard: shard, Reapplication: command.Reapplication{Version: version, ReapplicationRules: testRules}})
+		expected = append(expected, reconcile.Transaction{Shard: shard, Reapplication: command.Reapplication{Version: version, ReapplicationRules: testRules}, IsRemoved: true})
 	}
 	for seed := range uint64(20) {
 		var files []string
@@ -99,7 +99,7 @@ func TestTruncationAfterValidationIsReported(t *testing.T) {
 func TestRemovalSurvivesRoundTrip(t *testing.T) {
 	transactions, err := readTransactions(1, encodeTestExport(t))
 	require.NoError(t, err)
-	require.Equal(t, []reconcile.Transaction{{Reapplication: testRemoval}}, transactions)
+	require.Equal(t, []reconcile.Transaction{{Reapplication: testRemoval, IsRemoved: true, WriteCount: testRemoval.CountWrites()}}, transactions)
 }
 
 func TestTruncatedTransactionIsRefused(t *testing.T) {
@@ -120,6 +120,8 @@ func TestErrorNamesInvalidField(t *testing.T) {
 		{`"key":"a"`, `"key":""`, "key size=0"},
 		{`"delete":false`, `"delete":true`, "a delete with a value"},
 		{`"request_id":"first"`, `"request_id":""`, "request ID size=0"},
+		{`"delete":false`, `"min":0`, "need add"},
+		{`"delete":false`, `"original_generation":1`, "original_generation=1"},
 		{`"committed"`, `"commit"`, "commit"},
 	} {
 		_, err := readTransactions(1, strings.Replace(encodeTestExport(t), edit.old, edit.replacement, 1))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/go-json-experiment/json"
 
@@ -63,6 +64,9 @@ func (r *reader) parseLines() (*reconcile.Transaction, error) {
 	for missingCount := next.LineCount - 1; ; missingCount = cmp.Or(missingCount, next.LineCount) - 1 {
 		if err := next.addContents(&transaction.Reapplication, len(r.index.runsByShard)); err != nil {
 			return nil, err
+		}
+		if next.Key.Text != nil || next.Key.Binary != nil {
+			transaction.WriteCount++
 		}
 		if size += next.estimateSize(); size > maxResidentSize {
 			transaction.ReplaceContents(r.iteratePieces(offset, r.size-offset))
@@ -124,10 +128,18 @@ func (r *reader) checkLine(l *line) error {
 	case l.Version == 0 || l.Version > l.Transaction || l.Transaction >= versionLimit:
 		return fmt.Errorf("version=%d and transaction=%d, expected 0 < version <= transaction < %d",
 			l.Version, l.Transaction, versionLimit)
+	case l.SumAfter > l.Version:
+		return fmt.Errorf("sum_after=%d, expected at most version=%d", l.SumAfter, l.Version)
 	case l.Previous >= l.Transaction:
 		return fmt.Errorf("previous=%d, expected below transaction=%d", l.Previous, l.Transaction)
 	case l.Epoch >= base.MaxEpoch:
 		return fmt.Errorf("epoch=%d, expected below %d", l.Epoch, base.MaxEpoch)
+	case l.OriginalGeneration >= l.Generation:
+		return fmt.Errorf("original_generation=%d, expected below generation=%d", l.OriginalGeneration, l.Generation)
+	case l.Add == nil && (l.Commutative || l.Min != nil || l.Max != nil), l.Add != nil && l.Delete:
+		return errors.New("min, max and commutative need add, which excludes delete")
+	case l.Rejected && (l.Key.Text != nil || l.Key.Binary != nil):
+		return errors.New("rejected=true, expected no key")
 	case l.LineCount < 1:
 		return fmt.Errorf("line_count=%d, expected at least 1", l.LineCount)
 	default:
@@ -143,12 +155,13 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 		Version: l.Transaction, After: l.After, Previous: l.Previous,
 		ReapplicationRules: command.ReapplicationRules{
 			Generation: l.Generation, IsUnconditional: l.Unconditional, IsMerged: l.Merged, ComparedAt: l.ComparedAt,
-			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged, Epoch: l.Epoch,
+			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged, Epoch: l.Epoch, IsCommand: l.Command, IsRejection: l.Rejected,
+			OriginalGeneration: l.OriginalGeneration, OriginalVersion: l.OriginalTransaction,
 		},
 	}
 	return &reconcile.Transaction{
 		Shard: l.Shard, Reapplication: header, IsUnproven: l.Unproven || lacksDeletes, FollowsRestore: l.FollowsRestore, ResumedAt: l.ResumedAt,
-		LacksConditions: !l.ListsConditions && !l.Unconditional,
+		LacksConditions: !l.ListsConditions && !l.Unconditional, IsRemoved: !l.Committed && l.Time.IsZero(),
 	}
 }
 
@@ -174,6 +187,11 @@ func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err
 	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version, IsUpdate: l.Update}
 	write.Expiry = command.Expiry{TTL: l.TTL, ExpiresAt: command.MakeExpiry(0, l.ExpiresAt).ExpiresAt}
 	write.Key, err = jsonapi.DecodeBytes("key", l.Key.Text, l.Key.Binary)
+	write.SumOrigin = command.SumOrigin{Version: l.SumAfter, WasAbsent: l.SumOfAbsentKey}
+	if l.Add != nil {
+		write.Delta = &command.Addition{Amount: *l.Add, Min: *cmp.Or(l.Min, new(int64(math.MinInt64))), Max: *cmp.Or(l.Max, new(int64(math.MaxInt64)))}
+		write.IsCommutative = l.Commutative
+	}
 	hasUnknownSum := l.Unproven && l.Add != nil
 	if err == nil && (hasValue || !l.Delete && !hasUnknownSum) {
 		write.Value, err = jsonapi.DecodeBytes("value", l.Value.Text, l.Value.Binary)

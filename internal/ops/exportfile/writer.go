@@ -49,8 +49,14 @@ type line struct {
 	// ExpiresAt and TTL are the fields of the write's command.Expiry.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	TTL       int64     `json:"ttl_ms,omitzero"`
-	// Add is the amount that produced the value, for an operator who resolves a conflict.
-	Add *int64 `json:"add,omitempty"`
+	// Add is the amount that produced the value. Min and Max are its bounds, if it had any and the line has Command.
+	Add         *int64 `json:"add,omitempty"`
+	Min         *int64 `json:"min,omitempty"`
+	Max         *int64 `json:"max,omitempty"`
+	Commutative bool   `json:"commutative,omitzero"`
+	// SumAfter and SumOfAbsentKey are the fields of the write's command.SumOrigin.
+	SumAfter       base.Version `json:"sum_after,omitzero"`
+	SumOfAbsentKey bool         `json:"sum_of_absent_key,omitzero"`
 	// Update is command.ExportedWrite.IsUpdate.
 	Update bool `json:"update,omitzero"`
 	// A piece is LineCount consecutive lines with the same Shard and Transaction. A transaction is consecutive pieces,
@@ -66,17 +72,21 @@ type line struct {
 
 // transactionRules are the same on all lines of a transaction. They are fields of reconcile.Write.
 type transactionRules struct {
-	Unproven        bool         `json:"unproven,omitzero"`
-	Merged          bool         `json:"merged,omitzero"`
-	FollowsRestore  bool         `json:"follows_restore,omitzero"`
-	Unconditional   bool         `json:"unconditional,omitzero"`
-	ListsConditions bool         `json:"lists_conditions,omitzero"`
-	After           base.Version `json:"after,omitzero"`
-	ResumedAt       base.Version `json:"resumed_at,omitzero"`
-	ComparedAt      base.Version `json:"compared_at,omitzero"`
-	FirstDiverged   base.Version `json:"first_diverged,omitzero"`
-	LastDiverged    base.Version `json:"last_diverged,omitzero"`
-	Epoch           base.Epoch   `json:"epoch,omitzero,string"`
+	Unproven            bool            `json:"unproven,omitzero"`
+	Merged              bool            `json:"merged,omitzero"`
+	FollowsRestore      bool            `json:"follows_restore,omitzero"`
+	Unconditional       bool            `json:"unconditional,omitzero"`
+	ListsConditions     bool            `json:"lists_conditions,omitzero"`
+	After               base.Version    `json:"after,omitzero"`
+	ResumedAt           base.Version    `json:"resumed_at,omitzero"`
+	ComparedAt          base.Version    `json:"compared_at,omitzero"`
+	FirstDiverged       base.Version    `json:"first_diverged,omitzero"`
+	LastDiverged        base.Version    `json:"last_diverged,omitzero"`
+	Epoch               base.Epoch      `json:"epoch,omitzero,string"`
+	Command             bool            `json:"command,omitzero"`
+	Rejected            bool            `json:"rejected,omitzero"`
+	OriginalGeneration  base.Generation `json:"original_generation,omitzero"`
+	OriginalTransaction base.Version    `json:"original_transaction,omitzero"`
 }
 
 const (
@@ -107,6 +117,7 @@ func makeLine(write *command.ExportedWrite) line {
 		return result
 	}
 	result.Key.Text, result.Key.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Key))
+	result.SumAfter, result.SumOfAbsentKey = write.SumOrigin.Version, write.SumOrigin.WasAbsent
 	if !write.Delete && write.Add == nil {
 		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Value))
 	}
@@ -147,11 +158,13 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 		Unconditional: write.Rules.IsUnconditional, After: write.After, ResumedAt: write.ResumedAt,
 		ListsConditions: !write.LacksConditions && !write.Rules.IsUnconditional,
 		ComparedAt:      write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
-		Epoch: write.Rules.Epoch,
+		Epoch: write.Rules.Epoch, Command: write.Rules.IsCommand, Rejected: write.Rules.IsRejection,
+		OriginalGeneration: write.Rules.OriginalGeneration, OriginalTransaction: write.Rules.OriginalVersion,
 	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
-	if write.Addition != nil {
-		next.Add = new(write.Addition.Amount)
+	if delta := write.Delta; delta != nil {
+		next.Add, next.Commutative = new(delta.Amount), write.IsCommutative
+		next.Min, next.Max = delta.GetBounds()
 	}
 	return w.addLines(write.Shard, write.Transaction, next)
 }

@@ -26,6 +26,13 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 		operator = failoverpb.FormatOperator(operator, endpoints.TLS().Certificates[0].Leaf.Subject.CommonName)
 	}
 	coordinator := &failover.Coordinator{Caller: grpcCaller{ctx, endpoints}, Operator: operator, GetWallTime: time.Now}
+	coordinator.RunConcurrently = func(tasks []func()) {
+		var group sync.WaitGroup
+		for _, task := range tasks {
+			group.Go(task)
+		}
+		group.Wait()
+	}
 	coordinator.CallArbiter = func(address string, request *arbiterpb.Request) (*arbiterpb.State, error) {
 		return arbiterrpc.SendRequest(ctx, endpoints, address, request)
 	}

@@ -68,6 +68,8 @@ func DescribeLoss(record *controlpb.PromotionRecord) losses.Verdict {
 		Revision:             1 + uint32(len(ListAmendedStateIDs(record))) + record.ResumedShardCount,
 		MayHaveDroppedWrites: len(ListMissingStateIDs(record)) > 0 || HasAttestedDisks(record.Report),
 		RemovalPath:          record.Report.Removal.GetExportPath(),
+		RemovalChecksum:      record.Report.Removal.GetChecksum(),
+		RemovedWriteCount:    record.Report.Removal.GetKeyCount(),
 	}
 }
 

@@ -143,6 +143,10 @@ func (s *Service) RecordApply(ctx context.Context, request *twinkvv1.RecordApply
 	return s.forwardOperation(ctx, request)
 }
 
+func (s *Service) RecordConflicts(ctx context.Context, request *twinkvv1.RecordConflictsRequest) (*outcome, error) {
+	return s.forwardOperation(ctx, request)
+}
+
 func (s *Service) AcceptLoss(ctx context.Context, request *twinkvv1.AcceptLossRequest) (*outcome, error) {
 	return s.forwardOperation(ctx, request)
 }

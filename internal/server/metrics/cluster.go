@@ -50,6 +50,7 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output <- prometheus.MustNewConstMetric(verdicts, prometheus.GaugeValue, 1, getVerdictLabel(status))
 
 	emitOpenRecoveries(output, status)
+	output.emitGauge("cluster_open_conflicts", "Dropped transactions that await `dr conflicts resolve`.", float64(status.OpenConflictCount))
 
 	alarmCounts := map[string]int{"": 0} // The metric exists even without an alarm.
 	for _, raised := range status.Alarms {

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -135,7 +136,8 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if len(b.command.RequestID) == 0 {
 		return b.executeCommand(handle, version)
 	}
-	result, err := b.executeRequest(handle, command.ComputeFingerprint(data), version)
+	fingerprint := command.ComputeFingerprint(data)
+	result, err := b.executeRequest(handle, fingerprint, version)
 	if err == nil && result.Status == command.StatusPartlyReverted {
 		if isExempt, err := b.isCommandExempt(handle); isExempt || err != nil {
 			return result, err
@@ -143,6 +145,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	}
 	if err == nil && result.Status != command.StatusApplied {
 		err = b.recordRejection(handle)
+	}
+	if err == nil && handle.reapplyState != nil {
+		b.recordPossibleRetry(handle, fingerprint, &result)
 	}
 	return result, err
 }
@@ -154,6 +159,9 @@ func (b *Batch) startClientCommand(handle *shardHandle, entry *raft.Entry) (isHe
 	}
 	if err := b.startTombstones(handle, entry); err != nil {
 		return false, err
+	}
+	if ended := computeEndedGeneration(entry.Term); ended != computeEndedGeneration(handle.clock.lastTerm) {
+		handle.updateReapplyState(func(state *reapply.State) { state.MarkFirstWrite(ended, entry.Time) })
 	}
 	b.advanceClock(handle, entry)
 	return false, nil
@@ -202,7 +210,7 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, nil
 		}
 	}
-	result, err := b.evaluateAdditions(handle)
+	result, err := b.evaluateAdditions(handle, version)
 	if err != nil || result.Status != command.StatusApplied {
 		return result, err
 	}
@@ -214,7 +222,8 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 		return command.Result{}, err
 	}
 	for index := range b.command.Writes {
-		if err := b.writeExpiringKey(handle, &b.command.Writes[index], version, b.expiries[index]); err != nil {
+		header := schema.Value{Version: version, Expiry: b.expiries[index], SumOrigin: b.sumOrigins[index]}
+		if err := b.writeKeyWithHeader(handle, &b.command.Writes[index], header); err != nil {
 			return command.Result{}, err
 		}
 	}

@@ -31,10 +31,11 @@ type Batch struct {
 	key, value []byte
 	expiryKey  []byte
 	part       []byte
-	// expiries is parallel to command.Writes.
-	expiries []schema.Expiry
-	record   engine.Record
-	prefetch prefetchState
+	// expiries and sumOrigins are parallel to command.Writes.
+	expiries   []schema.Expiry
+	sumOrigins []command.SumOrigin
+	record     engine.Record
+	prefetch   prefetchState
 }
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.

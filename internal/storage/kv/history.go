@@ -197,22 +197,23 @@ func (b *Batch) needsHistory(handle *shardHandle) bool {
 
 // writeKey performs one write of the entry that is being applied, and records its history.
 func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base.Version) error {
-	return b.writeExpiringKey(handle, write, version, handle.clock.expiry.computeDeadline(write.Expiry, b.command.Stamp))
+	return b.writeKeyWithHeader(handle, write, schema.Value{Version: version, Expiry: handle.clock.expiry.computeDeadline(write.Expiry, b.command.Stamp)})
 }
 
-// writeExpiringKey is writeKey with expiry instead of write.Expiry.
-func (b *Batch) writeExpiringKey(handle *shardHandle, write *command.Write, version base.Version, expiry schema.Expiry) error {
-	if err := b.recordHistory(handle, write, version); errors.Is(err, ErrCorrupt) {
+// writeKeyWithHeader is writeKey with the version, the expiry and the sum origin of header.
+func (b *Batch) writeKeyWithHeader(handle *shardHandle, write *command.Write, header schema.Value) error {
+	if err := b.recordHistory(handle, write, header.Version); errors.Is(err, ErrCorrupt) {
 		// The write replaces the unreadable value, so only the snapshots that contain that value are lost.
 		handle.dropSnapshotsThrough(b.epoch)
 	} else if err != nil {
 		return err
 	}
 	if write.Delete {
-		version = 0
+		header.Version = 0
 		b.recordDeleteForRewinds(handle, write.Key)
 	}
-	b.storeValue(handle, write.Key, schema.Value{Version: version, Epoch: b.epoch, Expiry: expiry, Body: write.Value})
+	header.Epoch, header.Body = b.epoch, write.Value
+	b.storeValue(handle, write.Key, header)
 	return nil
 }
 

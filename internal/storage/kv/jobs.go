@@ -51,7 +51,7 @@ func (b *Batch) applyJobCommand(handle *shardHandle, c *command.JobCommand) (res
 	job, _ := handle.jobs.FindJob(c.ID)
 	if job.IsRunning() {
 		b.epoch, b.command.Stamp = job.Commit.Epoch, job.Commit.Stamp
-	} else if job.Kind == command.JobRewind && job.Phase == staging.PhaseStaging && c.Operation == command.JobCommit {
+	} else if job.Phase == staging.PhaseStaging && c.Operation == command.JobCommit && isClientJob(&job) {
 		if isHeld, err := b.startClientCommand(handle, &b.entry); isHeld || err != nil {
 			return command.Result{Status: command.StatusWritesHeld}, err
 		}

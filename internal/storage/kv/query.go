@@ -50,6 +50,8 @@ func (p pastReader) runQuery(query *command.Query) (command.Page, error) {
 		return command.Page{Items: []command.Item{p.record.makeItem(nil, value)}}, nil
 	case command.QueryScan:
 		return p.scanPage(query)
+	case command.QueryWorkList:
+		return p.scanWorkList(query)
 	default:
 		return command.Page{}, fmt.Errorf("%w: query kind=%d is unknown", command.ErrInvalid, query.Kind)
 	}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -46,8 +47,14 @@ func (b *Batch) applyReapplication(handle *shardHandle, exported *command.Reappl
 	if exported.Legacy != nil {
 		return b.replayReapplication(handle, exported, b.entry.Term)
 	}
+	if exported.Action == command.ReapplyForce {
+		if isHeld, err := b.startClientCommand(handle, &b.entry); isHeld || err != nil {
+			return command.Result{Status: command.StatusWritesHeld}, err
+		}
+	}
+	b.expiries = b.expiries[:0]                  // The effect of the entry has only its sums.
 	result.Status = command.StatusDeletesUnknown // A shard keeps no evidence for an earlier generation.
-	err = (&reapplyShard{b, handle, b.entry.Term}).runTransaction(exported, func(transaction *reapply.Transaction) (err error) {
+	err = (&reapplyShard{b, handle, b.entry.Term}).runTransaction(exported, b.entry.Index, func(transaction *reapply.Transaction) (err error) {
 		if exported.Action == command.ReapplyRelease {
 			if err := b.releaseLegacyHold(handle, exported.Generation); err != nil {
 				return err
@@ -78,10 +85,11 @@ type reapplyShard struct {
 
 // runTransaction calls run, unless the generation of header is not one of the last two that ended. It keeps the changes of
 // the reapply.State only if run succeeds. The first call after an upgrade converts the progress of those generations.
-func (s *reapplyShard) runTransaction(header *command.Reapplication, run func(*reapply.Transaction) error) error {
+// index is that of the entry with s.term.
+func (s *reapplyShard) runTransaction(header *command.Reapplication, index base.LogIndex, run func(*reapply.Transaction) error) error {
 	clock, state := &s.handle.clock, s.handle.copyReapplyState()
 	context := reapply.Context{
-		LastGeneration: computeEndedGeneration(s.term), Epoch: s.batch.epoch,
+		LastGeneration: computeEndedGeneration(s.term), Epoch: s.batch.epoch, Version: base.ComputeVersion(s.term, index),
 		HasExpiredRequests: clock.hasExpiredPeriod(), HasExpiringKeys: clock.expiry.isStarted(),
 	}
 	if clock.lastTerm != 0 {
@@ -116,7 +124,10 @@ func (r *requestRecord) convertToReapplyRecord() reapply.Record {
 
 func (s *reapplyShard) StoreRecord(id []byte, record reapply.Record) {
 	result := command.Result{Status: command.StatusApplied, Version: record.Transaction}
-	stored := requestRecord{fingerprint: record.Payload, result: result, epoch: s.batch.epoch}
+	stored := requestRecord{fingerprint: record.Payload, result: result}
+	if !record.IsPermanent {
+		stored.epoch = s.batch.epoch
+	}
 	s.batch.writes.Set(s.makeRecordKey(id), stored.appendTo(nil), nil)
 }
 
@@ -126,9 +137,17 @@ func (s *reapplyShard) ReadVersion(key []byte) (base.Version, error) {
 	return s.batch.readVersion(s.handle, key)
 }
 
-func (s *reapplyShard) FindRequest(requestID []byte) (command.Result, bool, error) {
+func (s *reapplyShard) ReadValue(key []byte) (schema.Value, error) {
+	stored, err := s.batch.readData(s.handle, key)
+	if err != nil || len(stored) == 0 {
+		return schema.Value{}, err
+	}
+	return schema.DecodeValue(s.batch.key, stored)
+}
+
+func (s *reapplyShard) FindRequest(requestID []byte) (command.RequestRecord, bool, error) {
 	record, isFound, err := s.batch.findRequest(s.handle, requestID, xxhash.Sum64(requestID))
-	return record.result, isFound, err
+	return command.RequestRecord{Fingerprint: record.fingerprint, Result: record.result}, isFound, err
 }
 
 var tombstoneKindsByEvent = [...]tombstoneKind{
@@ -181,18 +200,36 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch b
 			s.batch.reappliedReverts = append(s.batch.reappliedReverts, request.DecodeRevertEnd())
 		}
 	}
+	if part.Action == command.ReapplyForce {
+		if err := s.recordForcedDeletes(part); err != nil {
+			return err
+		}
+	}
 	return s.storeContents(part, requests)
+}
+
+func (s *reapplyShard) recordForcedDeletes(part *command.Reapplication) error {
+	var deletes []command.Write
+	for index := range part.Writes {
+		if part.Writes[index].Delete {
+			deletes = append(deletes, part.Writes[index].Write)
+		}
+	}
+	return s.batch.recordTombstones(s.handle, s.handle.getCurrentTombstones(deletedKey), deletes)
 }
 
 // storeContents cannot fail if the keys of part have just been read.
 func (s *reapplyShard) storeContents(part *command.Reapplication, requests reappliedRequests) error {
 	for index := range part.Writes {
-		if err := s.performWrite(&part.Writes[index]); err != nil {
+		if err := s.performWrite(&part.Writes[index], part.Action); err != nil {
 			return err
 		}
 	}
 	isVersion2 := part.Legacy != nil && part.Generation == 0
-	if part.CountWrites() == 0 && len(part.Requests) > 0 && !isVersion2 && s.batch.epoch != 0 {
+	hasOldVersion := slices.ContainsFunc(part.Writes, func(write command.ExportedWrite) bool {
+		return !write.IsCondition && (write.Delta == nil || write.Version <= part.Version)
+	})
+	if !hasOldVersion && len(part.Requests) > 0 && !isVersion2 && s.batch.epoch != 0 {
 		// The old version tells a unitBuilder that no restore has imported these request IDs.
 		s.batch.recordVersion(s.handle, part.Version)
 		s.handle.listed = listedCommand{version: part.Version}
@@ -206,7 +243,21 @@ func (s *reapplyShard) storeContents(part *command.Reapplication, requests reapp
 	return nil
 }
 
-func (s *reapplyShard) performWrite(write *command.ExportedWrite) error {
+func (s *reapplyShard) performWrite(write *command.ExportedWrite, action command.ReapplyAction) error {
+	if write.Delta != nil && !write.Expiry.IsSet() {
+		current, err := s.batch.readHeader(s.handle, write.Key)
+		if err != nil {
+			return err
+		}
+		header := schema.Value{Version: write.Version, SumOrigin: current.ComputeSumOrigin(write.Version)}
+		if action == command.ReapplyForce {
+			header.Expiry = current.Expiry
+		}
+		return s.batch.writeKeyWithHeader(s.handle, &write.Write, header)
+	}
+	if write.SumOrigin.Version != 0 && !write.IsCondition && !write.Expiry.IsSet() {
+		return s.batch.writeKeyWithHeader(s.handle, &write.Write, schema.Value{Version: write.Version, SumOrigin: write.SumOrigin})
+	}
 	if !write.IsCondition {
 		return s.batch.writeKey(s.handle, &write.Write, write.Version)
 	}

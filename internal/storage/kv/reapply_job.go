@@ -25,13 +25,26 @@ func decodeReapplyStep(job *staging.Job, data []byte) (reapplyStep, error) {
 	header, headerError := command.DecodeReapplication([]byte(job.Descriptor))
 	part, partError := command.DecodeReapplication(data)
 	verdict, verdictError := reapply.DecodeVerdict([]byte(job.State))
+	if headerError == nil && (header.IsCommand || header.IsResolution() && part.HasDelta()) { // A job keeps no sums between its steps.
+		headerError = errors.New("a job has the command of a client, which fits one entry")
+	}
 	return reapplyStep{header, part, verdict}, errors.Join(headerError, partError, verdictError)
+}
+
+// isClientJob reports whether job changes keys like a client's command.
+func isClientJob(job *staging.Job) bool {
+	if job.Kind != command.JobReapplication {
+		return job.Kind == command.JobRewind
+	}
+	header, _ := command.DecodeReapplication([]byte(job.Descriptor)) // The validation rejects a malformed one.
+	return header.Action == command.ReapplyForce
 }
 
 func (h reapplyHandler) runStep(job *staging.Job, step reapplyStep, run func(*reapply.Transaction) error) error {
 	h.batch.prefetchPartKeys(h.handle, len(step.part.Writes), func(index int) []byte { return step.part.Writes[index].Key })
-	return (&reapplyShard{h.batch, h.handle, job.Commit.Term}).runTransaction(step.header, func(transaction *reapply.Transaction) error {
+	return (&reapplyShard{h.batch, h.handle, job.Commit.Term}).runTransaction(step.header, job.Commit.Index, func(transaction *reapply.Transaction) error {
 		transaction.Verdict = step.verdict
+		transaction.PartIndex = job.Cursor
 		return run(transaction)
 	})
 }

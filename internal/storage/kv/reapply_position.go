@@ -19,7 +19,7 @@ func (s *Store) ReadReappliedPosition(shard base.ShardID, generation base.Genera
 	defer image.Close()
 	tracker := positionTracker{generation: generation}
 	if progress := image.record.copyReapplyState().FindProgress(generation); progress != nil {
-		tracker.position = progress.Position
+		tracker.position = progress.GetInstalledPosition()
 	} else if tracker.position, err = image.readLegacyPosition(generation); err != nil {
 		return 0, err
 	}
@@ -78,7 +78,7 @@ func (t *positionTracker) addTransaction(header *command.Reapplication, generati
 	if header.Legacy != nil {
 		position = computeWholePosition(position, header.Legacy.RemainingPartCount)
 	}
-	if !header.IsDryRun && header.After <= t.position && generation == t.generation {
+	if header.IsDecision() && header.After <= t.position && generation == t.generation {
 		t.position = max(t.position, position)
 	}
 }

@@ -146,7 +146,7 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	expiry := r.image.record.clock.expiry.describeExpiry(value.Expiry)
 	piece.Writes = append(piece.Writes, command.ExportedWrite{
 		Write:   command.Write{Key: item.key, Value: value.Body, Delete: value.Version == 0, Expiry: expiry},
-		Version: cmp.Or(value.Version, item.version),
+		Version: cmp.Or(value.Version, item.version), SumOrigin: value.SumOrigin,
 	})
 	if value.Version != 0 {
 		page.replacedEpochs = append(page.replacedEpochs, value.replacedEpoch)

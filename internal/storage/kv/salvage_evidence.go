@@ -131,7 +131,7 @@ func (m *merger) performProvenWrites(decoded *command.Command, writes []command.
 		} else if m.mayHaveDeadline(write.Key) {
 			unknown, m.mayExpire[string(write.Key)] = recordloss.Merge(unknown, written), true
 		}
-		if err := m.batch.writeExpiringKey(m.handle, write, version, expiry); err != nil {
+		if err := m.batch.writeKeyWithHeader(m.handle, write, schema.Value{Version: version, Expiry: expiry}); err != nil {
 			return nil, err
 		}
 	}

@@ -84,6 +84,9 @@ func (m *merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
 		if decoded.Job != nil {
 			inputs = append(inputs, listStagedKeys(decoded.Job)...)
 		}
+		if decoded.Reapplication != nil {
+			inputs = append(inputs, listWorkItem(decoded.Reapplication))
+		}
 		if decoded.Reapplication != nil || decoded.IsExpiration || decoded.CountAdditions() > 0 {
 			inputs = append(inputs, writtenKeys...)
 		}

@@ -36,9 +36,11 @@ const (
 	rejectedRequest
 	// conditionKey is a key on which an applied command had a condition, without writing it.
 	conditionKey
+	// possibleRetry has its own records; see reapply_retries.go.
+	possibleRetry
 )
 
-var tombstoneKinds = [...]tombstoneKind{deletedKey, rejectedRequest, conditionKey}
+var tombstoneKinds = [...]tombstoneKind{deletedKey, rejectedRequest, conditionKey, possibleRetry}
 
 // tombstoneSet names the tombstones of one kind in the generation that follows promotionCount promotions.
 type tombstoneSet struct {
@@ -77,14 +79,14 @@ func (b *Batch) applyPromotionMarker(handle *shardHandle, term base.Term) {
 	_, hasRunningJob := handle.jobs.FindRunningJob() // Its validation must find what it would have found at its commit.
 	if b.command.StartsProgress {
 		handle.reapplyState = handle.copyReapplyState()
-		handle.reapplyState.StartProgress(base.Generation(promotionCount))
+		handle.reapplyState.StartProgress(base.Generation(promotionCount), handle.clock.period+periodCount)
 	}
 	for _, kind := range tombstoneKinds {
 		if promotionCount > 2 && !hasRunningJob {
 			oldest, previous := tombstoneSet{kind, 0}, tombstoneSet{kind, promotionCount - 1}
 			b.writes.DeleteRange(oldest.appendHeaderKey(nil, handle), previous.appendHeaderKey(nil, handle))
 		}
-		if kind != conditionKey || b.command.TracksConditions {
+		if (kind != conditionKey || b.command.TracksConditions) && (kind != possibleRetry || b.command.StartsProgress) {
 			b.storeTombstoneHeader(handle, tombstoneSet{kind, promotionCount}, 0)
 		}
 	}
@@ -208,8 +210,8 @@ func (b *Batch) listNewConditionKeys(handle *shardHandle, set tombstoneSet, cond
 	return keys, nil
 }
 
-// recordRejection records that b.command, which has a request ID, wrote nothing. A successful retry needs no tombstone,
-// because it changes the keys of the exported transaction.
+// recordRejection records that b.command, which has a request ID, wrote nothing. A successful retry needs no tombstone
+// here, because it changes the keys of the exported transaction.
 func (b *Batch) recordRejection(handle *shardHandle) error {
 	set := handle.getCurrentTombstones(rejectedRequest)
 	isReserved, err := b.reserveTombstones(handle, set, uint64(max(len(b.command.Writes), 1)))

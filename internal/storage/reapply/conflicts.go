@@ -1,12 +1,15 @@
 package reapply
 
 import (
+	"cmp"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
 // conflictRules are in the order of their precedence. Each takes one part of a transaction, and only reads.
 var conflictRules = [...]func(*Transaction, *command.Reapplication) (conflict, error){
+	(*Transaction).checkDiscarded,
 	(*Transaction).checkLostRecords,
 	(*Transaction).checkEarlierConflicts,
 	(*Transaction).checkRequests,
@@ -17,14 +20,18 @@ var conflictRules = [...]func(*Transaction, *command.Reapplication) (conflict, e
 	(*Transaction).checkRejectedWrites,
 	(*Transaction).checkRewind,
 	(*Transaction).checkOverlaps,
+	(*Transaction).checkDeltas,
 }
 
 // historyRuleCount is the number of the first conflictRules that also apply to a transaction which is already present.
-const historyRuleCount = 2
+const historyRuleCount = 3
 
 // findConflict is the only validation of a transaction, small or large, real or in a dry run. It returns the first of conflictRules
 // that part violates, if any.
 func (t *Transaction) findConflict(part *command.Reapplication) (found conflict, ruleIndex int, err error) {
+	if t.header.IsRejection {
+		return conflict{}, 0, nil
+	}
 	for ruleIndex, check := range conflictRules {
 		if found, err := check(t, part); found.isSet() || err != nil {
 			return found, ruleIndex, err
@@ -59,12 +66,36 @@ func (t *Transaction) findClientEvent(event Event, subject []byte) (Evidence, er
 	return t.shard.FindEvent(t.header.Generation, event, subject)
 }
 
+// checkDiscarded finds a transaction that an operator has discarded before the shard decided it.
+func (t *Transaction) checkDiscarded(*command.Reapplication) (conflict, error) {
+	return conflict{status: selectStatus(t.item.State == ItemDiscarded, command.StatusDiscarded)}, nil
+}
+
 func (t *Transaction) checkLostRecords(*command.Reapplication) (conflict, error) {
 	return conflict{status: selectStatus(t.progress.LostRecords != 0, command.StatusProgressLost)}, nil
 }
 
 // checkEarlierConflicts finds a key whose exported value builds on a write that was not installed.
 func (t *Transaction) checkEarlierConflicts(part *command.Reapplication) (conflict, error) {
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		earlier, err := t.loadKeyConflict(write.Key)
+		isIndependent := earlier.transaction == 0 || earlier.hasOnlyDeltas && t.isCommutative(write)
+		return selectStatus(!isIndependent, command.StatusDependent), err
+	})
+}
+
+// loadKeyConflict includes the conflicts of the export that has the undone transactions of this one.
+func (t *Transaction) loadKeyConflict(key []byte) (keyConflict, error) {
+	own, err := t.records.loadKeyConflict(key)
+	if err != nil || t.progress.UndonePosition == 0 || own.transaction != 0 && !own.hasOnlyDeltas {
+		return own, err
+	}
+	removed, err := t.selectRecords(t.header.Generation + 1).loadKeyConflict(key)
+	return cmp.Or(removed, own), err
+}
+
+// findVersion3Conflict returns the decision on a transaction for which only its keys have records.
+func (t *Transaction) findVersion3Conflict(part *command.Reapplication) (conflict, error) {
 	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
 		earlier, err := t.records.loadKeyConflict(write.Key)
 		return selectStatus(earlier.transaction <= t.header.Version, earlier.status), err
@@ -73,14 +104,20 @@ func (t *Transaction) checkEarlierConflicts(part *command.Reapplication) (confli
 
 // checkRequests finds a request that a client has retried since the promotion.
 func (t *Transaction) checkRequests(part *command.Reapplication) (conflict, error) {
-	for index := 0; index < len(part.Requests) && t.hasClientCommand(); index++ {
+	if t.retries.HasRejection {
+		return conflict{status: command.StatusRequestIDReused}, nil
+	}
+	for index := 0; index < len(part.Requests) && (t.hasClientCommand() || t.isEarlierExport()); index++ {
 		request := &part.Requests[index]
 		first, isRemembered, err := t.shard.FindRequest(request.RequestID)
 		if err != nil {
 			return conflict{}, err
 		}
 		// A retry since the promotion has a higher version. Any other success is the old site's, and was retained or put back.
-		isOriginal := first.Status == command.StatusApplied && first.Version != 0 && first.Version <= request.Result.Version
+		isOriginal := first.Result.Status == command.StatusApplied && first.Result.Version != 0 && first.Result.Version <= request.Result.Version
+		if isFound, err := t.findLaterMark(request.RequestID, markLaterRejection); isFound || err != nil {
+			return conflict{status: command.StatusRequestIDReused}, err
+		}
 		rejection, err := t.findClientEvent(RequestRejected, request.RequestID)
 		if isRemembered && !isOriginal || rejection == EventFound || err != nil {
 			return conflict{status: command.StatusRequestIDReused}, err
@@ -102,6 +139,8 @@ func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
 			return 0, err
 		case current == 0:
 			return t.checkAbsentKey(write, retainedAttempt != 0)
+		case current > write.Version && t.isCommutative(write):
+			return t.checkChangedCounter(write)
 		// Every version since the promotion is above the exported ones. An overlapping export has stored an equal one.
 		case current > max(write.Version, t.header.LastDiverged):
 			return command.StatusConditionFailed, nil
@@ -124,10 +163,10 @@ func (t *Transaction) findRetainedAttempt(part *command.Reapplication) (base.Ver
 		return 0, nil
 	}
 	first, _, err := t.shard.FindRequest(part.Requests[len(part.Requests)-1].RequestID)
-	if first.Status != command.StatusApplied {
+	if first.Result.Status != command.StatusApplied {
 		return 0, err
 	}
-	return first.Version, err
+	return first.Result.Version, err
 }
 
 func (t *Transaction) checkAbsentKey(write *command.ExportedWrite, hasRetainedAttempt bool) (command.Status, error) {
@@ -185,8 +224,12 @@ func (t *Transaction) checkShard(part *command.Reapplication) (conflict, error) 
 	}
 	// The export of an earlier promotion always needs the rejections. Without them that promotion was below cluster
 	// version 3, and the export does not say whether it builds on removed writes.
-	mayBeRejected := len(part.Requests) > 0 && !header.IsUnconditional && t.hasClientCommand() && t.context.HasExpiredRequests
-	if !mayBeRejected && !t.isEarlierExport() {
+	isRejectable := len(part.Requests) > 0 && !header.IsUnconditional
+	if isRejectable && t.progress.MayLackRejections || header.IsMerged && (t.progress.MayLackRejections || t.progress.HasDroppedRejection) {
+		return conflict{status: command.StatusRejectionsUnknown}, nil
+	}
+	mayBeRejected := isRejectable && t.hasClientCommand() && t.context.HasExpiredRequests
+	if !mayBeRejected && !t.isEarlierExport() || t.retries.IsComplete {
 		return conflict{}, nil
 	}
 	rejections, err := t.shard.FindEvent(header.Generation, RequestRejected, nil)

@@ -5,12 +5,15 @@
 // Transaction.findConflict has every rule.
 //
 // Guarantees:
-//   - All writes and request IDs of a transaction are installed, with their original versions, or none.
+//   - All writes and request IDs of a transaction are installed, or none. They keep their versions, except for an addition
+//     to another value than in the old site (deltas.go). No version of a key falls, or stands for two values.
+//   - A transaction whose retry has succeeded within the deduplication window is not installed.
 //   - A shard decides the transactions of one generation in the order of their versions, and each only once. A repetition
 //     returns the first decision.
 //   - A transaction is installed only if the shard can prove that nothing since the promotion contradicts it. Missing
 //     evidence is a conflict.
-//   - A conflict extends to the later transactions that use one of its written keys.
+//   - A conflict extends to the later transactions that use one of its written keys, unless both only add to it.
+//   - The work list keeps the writes of a conflict until one resolution executes or discards it (work_list.go).
 //   - A transaction that is in the exports of two consecutive promotions is executed once, in either order.
 //
 // The State is part of the shard's record and of the header of its image, so damage cannot remove it separately. The facts

@@ -27,6 +27,8 @@ type LegacyProgress struct {
 	Interruption Interruption
 	// IsReleased is set once an operator has let clients write despite Interruption.
 	IsReleased bool
+	// HasDecisions is set if such a version has decided a transaction.
+	HasDecisions bool
 	// LacksVersion4Records is set if a transaction was decided below cluster version 4, which stored only a keyConflict.
 	LacksVersion4Records bool
 }
@@ -88,7 +90,7 @@ func convertProgress(store RecordReader, generation, lastGeneration base.Generat
 	progress := Progress{
 		Generation: generation, Position: position.Transaction, FirstEpoch: first.Epoch, LastEpoch: position.Epoch,
 		HasConflict: position.Transaction != 0, HasRewindConflict: records.hasRecord(legacyRewindConflict), StoredRecords: ShardRecords,
-		Legacy: LegacyProgress{LacksVersion4Records: position.Transaction != 0 && first.Transaction == 0},
+		Legacy: LegacyProgress{HasDecisions: position.Transaction != 0, LacksVersion4Records: position.Transaction != 0 && first.Transaction == 0},
 	}
 	if lastGeneration > 1 || position.Transaction != 0 {
 		progress.StoredRecords = AllRecords

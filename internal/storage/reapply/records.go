@@ -16,6 +16,8 @@ type Record struct {
 	Payload     uint64
 	// Epoch is set by the RecordStore. An undo deletes the records from its target on.
 	Epoch base.Epoch
+	// IsPermanent makes the RecordStore store no Epoch.
+	IsPermanent bool
 }
 
 // RecordReader reads the records of one shard.
@@ -101,6 +103,10 @@ const (
 	markLaterCondition keyMark = "\x09"
 	// markEarlierAbsence: a transaction in the export of the previous promotion required the key to be absent.
 	markEarlierAbsence keyMark = "\x0c"
+	// markLaterRejection: the key is a request ID that the export of the next promotion lists as rejected.
+	markLaterRejection keyMark = "\x10"
+	// markInstalled: the key is an encoded command.TransactionID with a delta, which the other export has installed.
+	markInstalled keyMark = "\x11"
 )
 
 func (s recordSet) findMark(key []byte, mark keyMark) (bool, error) {
@@ -131,15 +137,21 @@ func (s recordSet) storeReappliedAbsence(key []byte, transaction base.Version) {
 type keyConflict struct {
 	transaction base.Version
 	status      command.Status
+	// hasOnlyDeltas is set if every transaction with a conflict only added to the key. No commutative write depends on those.
+	hasOnlyDeltas bool
 }
 
 func (s recordSet) loadKeyConflict(key []byte) (keyConflict, error) {
 	record, _, err := s.loadKeyRecord(key, "")
-	return keyConflict{record.Transaction, command.Status(record.Payload)}, err
+	return keyConflict{record.Transaction, command.Status(record.Payload), record.Payload>>statusBitCount != 0}, err
 }
 
 func (s recordSet) storeKeyConflict(key []byte, conflict keyConflict) {
-	s.storeKeyRecord(key, "", Record{Transaction: conflict.transaction, Payload: uint64(conflict.status)})
+	record := Record{Transaction: conflict.transaction, Payload: uint64(conflict.status), IsPermanent: true}
+	if conflict.hasOnlyDeltas {
+		record.Payload |= 1 << statusBitCount
+	}
+	s.storeKeyRecord(key, "", record)
 }
 
 // overlapSuffix ends the ID of an overlap: the version that the export of another promotion gave a key. It is deleted once
@@ -187,7 +199,7 @@ func (s recordSet) loadConflict(transaction base.Version) (conflict, error) {
 
 func (s recordSet) storeConflict(transaction base.Version, c conflict) {
 	payload := uint64(c.writeIndex)<<statusBitCount | uint64(c.status)
-	s.storeShardRecord(makeConflictSuffix(transaction), Record{Transaction: transaction, Payload: payload})
+	s.storeShardRecord(makeConflictSuffix(transaction), Record{Transaction: transaction, Payload: payload, IsPermanent: true})
 }
 
 // passedRange has the versions between after and before, exclusively, which the position has passed in one step. Another
@@ -219,5 +231,5 @@ func (s recordSet) searchRanges(version base.Version) (found passedRange, index 
 }
 
 func (s recordSet) storeAbsentRange(index int, after, before base.Version) {
-	s.storeShardRecord(makeRangeSuffix(index), Record{Transaction: before, Payload: uint64(after)<<1 | 1})
+	s.storeShardRecord(makeRangeSuffix(index), Record{Transaction: before, Payload: uint64(after)<<1 | 1, IsPermanent: true})
 }

@@ -3,6 +3,7 @@ package reapply
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // Event is something that a client's command did, and that leaves no trace in the keys.
@@ -31,6 +32,13 @@ const (
 	EventFound
 )
 
+// Retries says what has become of a request with an addition since a promotion, also after its request ID has expired.
+type Retries struct {
+	HasSuccess, HasRejection bool
+	// IsComplete is set if the shard has recorded every attempt in the deduplication window after the promotion.
+	IsComplete bool
+}
+
 // Context describes a shard at the entry that decides a transaction.
 type Context struct {
 	// LastGeneration is the one that the last promotion ended.
@@ -38,6 +46,8 @@ type Context struct {
 	// ClientGeneration is that of the last command of a client, a restore or a revert. It is zero before the first.
 	ClientGeneration base.Generation
 	Epoch            base.Epoch
+	// Version is that of the entry.
+	Version base.Version
 	// HasExpiredRequests is set if the shard may have forgotten a request ID, and HasExpiringKeys if it has had a ttl.
 	HasExpiredRequests, HasExpiringKeys bool
 }
@@ -45,17 +55,24 @@ type Context struct {
 // Shard is the storage of one shard, while it applies one entry.
 type Shard interface {
 	RecordStore
+	WorkListStore
 	// ReadVersion returns zero for an absent key.
 	ReadVersion(key []byte) (base.Version, error)
-	// FindRequest returns the first result of a remembered request ID.
-	FindRequest(requestID []byte) (result command.Result, isFound bool, err error)
+	// ReadValue returns the zero value for an absent key. The body is valid until the next call of any method.
+	ReadValue(key []byte) (schema.Value, error)
+	// FindRequest returns the first result and the fingerprint of a remembered request ID.
+	FindRequest(requestID []byte) (first command.RequestRecord, isFound bool, err error)
+	// FindRetries searches the generations after generation.
+	FindRetries(generation base.Generation, request *command.RequestRecord) (Retries, error)
+	// StoreRetry records that generation has executed request, which has an addition.
+	StoreRetry(generation base.Generation, request *command.RequestRecord)
 	// FindEvent searches the generations after generation. subject is a key or a request ID.
 	FindEvent(generation base.Generation, event Event, subject []byte) (Evidence, error)
 	// FindSupersededWrite returns the index of a write whose outcome a restore or a revert since the promotion has decided, or -1.
 	FindSupersededWrite(rules *command.ReapplicationRules, writes []command.ExportedWrite) (int, error)
 	// FindIssuingGeneration returns the generation that issued version.
 	FindIssuingGeneration(version base.Version) base.Generation
-	// InstallContents performs the writes of part, and stores its request IDs. firstEpoch is Progress.FirstEpoch. After an
-	// error it has changed nothing.
+	// InstallContents performs the writes of part, and stores its request IDs. firstEpoch is Progress.FirstEpoch. With
+	// command.ReapplyForce, a delete causes KeyDeleted. After an error it has changed nothing.
 	InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error
 }

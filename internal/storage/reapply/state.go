@@ -14,6 +14,15 @@ type Progress struct {
 	FirstEpoch, LastEpoch base.Epoch
 	// SalvagedVersion is that of a transaction whose installation a salvage has ended, or zero. A repetition can complete it.
 	SalvagedVersion base.Version
+	// UndonePosition is the Position at the last removal of installed transactions, or zero. Those are in the export of that removal.
+	UndonePosition base.Version
+	// RetryPeriodEnd is the first period of the shard's deduplication clock in which it records no Retries.
+	RetryPeriodEnd uint32
+	// FirstWriteTime is the leader's clock at the first command of a client after Generation, in Unix seconds, or zero.
+	FirstWriteTime uint32
+	// HasDroppedRejection is set once the export of the next promotion has had a rejection, and MayLackRejections once it
+	// has had a merged transaction, which omits them.
+	HasDroppedRejection, MayLackRejections bool
 	// HasConflict is set by any conflict, and HasRewindConflict by that of a write of a restore or a revert.
 	HasConflict, HasRewindConflict bool
 	// StoredRecords has each class of which a record was stored, and LostRecords each of which a salvage may have dropped one.
@@ -30,6 +39,8 @@ const slotCount = 3
 type State struct {
 	// slots is indexed by the generation modulo slotCount.
 	slots [slotCount]Progress
+	// hasWorkItems is set by the first WorkItem.
+	hasWorkItems bool
 }
 
 // FindProgress returns a pointer into s, or nil.
@@ -44,9 +55,9 @@ func (s *State) FindProgress(generation base.Generation) *Progress {
 func (s *State) putProgress(progress Progress) { s.slots[progress.Generation%slotCount] = progress }
 
 // StartProgress follows the promotion that has ended generation. A repetition changes nothing.
-func (s *State) StartProgress(generation base.Generation) {
+func (s *State) StartProgress(generation base.Generation, retryPeriodEnd uint32) {
 	if s.FindProgress(generation) == nil {
-		s.putProgress(Progress{Generation: generation})
+		s.putProgress(Progress{Generation: generation, RetryPeriodEnd: retryPeriodEnd})
 	}
 }
 
@@ -64,6 +75,13 @@ func (s *State) MarkUndecided(generation base.Generation) {
 	}
 }
 
+// MarkFirstWrite sets Progress.FirstWriteTime.
+func (s *State) MarkFirstWrite(generation base.Generation, unixSeconds uint32) {
+	if progress := s.FindProgress(generation); progress != nil {
+		progress.FirstWriteTime = unixSeconds
+	}
+}
+
 // MarkInterrupted sets Progress.SalvagedVersion.
 func (s *State) MarkInterrupted(generation base.Generation, transaction base.Version) {
 	if progress := s.FindProgress(generation); progress != nil {
@@ -71,18 +89,31 @@ func (s *State) MarkInterrupted(generation base.Generation, transaction base.Ver
 	}
 }
 
-// UndoFrom follows the removal of all writes from epoch target on. The position at target is unknown, so an export that
-// has lost a transaction counts as not started.
+// UndoFrom follows the removal of all writes from epoch target on. The decisions stay: the removed writes return with the export
+// of that removal, and the records of conflicts are permanent.
 func (s *State) UndoFrom(target base.Epoch) {
 	for index := range s.slots {
 		if progress := &s.slots[index]; progress.LastEpoch >= target {
-			progress.Position, progress.FirstEpoch, progress.LastEpoch = 0, 0, 0
+			if progress.UndonePosition = progress.Position; progress.Legacy.HasDecisions { // Their records were not permanent.
+				progress.LostRecords = AllRecords
+			}
 		}
 	}
 }
 
-func (p *Progress) listFlags() [4]*bool {
-	return [...]*bool{&p.HasConflict, &p.HasRewindConflict, &p.Legacy.LacksVersion4Records, &p.Legacy.IsReleased}
+// GetInstalledPosition returns a version through which the keys have each transaction without a conflict, or zero.
+func (p *Progress) GetInstalledPosition() base.Version {
+	if p.Position == p.UndonePosition {
+		return 0
+	}
+	return p.Position
+}
+
+func (p *Progress) listFlags() [7]*bool {
+	return [...]*bool{
+		&p.HasConflict, &p.HasRewindConflict, &p.HasDroppedRejection, &p.MayLackRejections,
+		&p.Legacy.LacksVersion4Records, &p.Legacy.IsReleased, &p.Legacy.HasDecisions,
+	}
 }
 
 // AppendTo appends the encoding of s.
@@ -93,6 +124,7 @@ func (s *State) AppendTo(buffer []byte) []byte {
 			continue
 		}
 		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, p.Position), p.FirstEpoch), p.LastEpoch)
+		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, p.UndonePosition), p.RetryPeriodEnd), p.FirstWriteTime)
 		var flags byte
 		for bit, flag := range p.listFlags() {
 			if *flag {
@@ -101,7 +133,7 @@ func (s *State) AppendTo(buffer []byte) []byte {
 		}
 		buffer = append(codec.AppendUvarint(buffer, p.SalvagedVersion), flags, byte(p.StoredRecords), byte(p.LostRecords), byte(p.Legacy.Interruption))
 	}
-	return buffer
+	return codec.AppendBool(buffer, s.hasWorkItems)
 }
 
 // ReadState is the inverse of State.AppendTo.
@@ -112,6 +144,7 @@ func ReadState(reader *codec.Reader) (s State) {
 			continue
 		}
 		p.Position, p.FirstEpoch, p.LastEpoch = base.Version(reader.ReadUvarint()), base.ReadEpoch(reader), base.ReadEpoch(reader)
+		p.UndonePosition, p.RetryPeriodEnd, p.FirstWriteTime = base.Version(reader.ReadUvarint()), uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
 		p.SalvagedVersion = base.Version(reader.ReadUvarint())
 		flags := reader.ReadUint8()
 		for bit, flag := range p.listFlags() {
@@ -120,5 +153,6 @@ func ReadState(reader *codec.Reader) (s State) {
 		p.StoredRecords, p.LostRecords = RecordClass(reader.ReadBounded(uint64(AllRecords))), RecordClass(reader.ReadBounded(uint64(AllRecords)))
 		p.Legacy.Interruption = Interruption(reader.ReadBounded(uint64(InterruptionPermanent)))
 	}
+	s.hasWorkItems = reader.ReadBool()
 	return s
 }

@@ -1,7 +1,9 @@
 package reapply
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -18,13 +20,17 @@ type Verdict struct {
 	// hasRepeatedWrite is set if the export of another promotion has performed some write, and hasNewWrite if it lacks one.
 	hasRepeatedWrite, hasNewWrite bool
 	hasRewindWrite                bool
+	// isPresent is set if a retry, a resolution or the other export has provably executed the whole transaction.
+	isPresent bool
+	// contents describes the validated parts for a WorkItem.
+	contents Contents
 }
 
 // Encode returns the input of DecodeVerdict.
 func (v *Verdict) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(v.conflict.status), byte(v.ruleIndex)}, v.conflict.writeIndex)
 	buffer = codec.AppendBool(codec.AppendUvarint(buffer, v.writeCount), v.hasRepeatedWrite)
-	return codec.AppendBool(codec.AppendBool(buffer, v.hasNewWrite), v.hasRewindWrite)
+	return v.contents.appendTo(codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, v.hasNewWrite), v.hasRewindWrite), v.isPresent))
 }
 
 // DecodeVerdict returns the zero value for empty data.
@@ -36,12 +42,13 @@ func DecodeVerdict(data []byte) (v Verdict, _ error) {
 	v.conflict.status, v.ruleIndex = command.Status(reader.ReadUint8()), int(reader.ReadUint8())
 	v.conflict.writeIndex, v.writeCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
 	v.hasRepeatedWrite, v.hasNewWrite, v.hasRewindWrite = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	v.isPresent, v.contents = reader.ReadBool(), readContents(&reader)
 	return v, reader.Finish()
 }
 
-// isRepeated reports whether the transaction is already present through the export of another promotion.
+// isRepeated reports whether the transaction is already present.
 func (v *Verdict) isRepeated() bool {
-	return v.hasRepeatedWrite && !v.hasNewWrite && (!v.conflict.isSet() || v.ruleIndex >= historyRuleCount)
+	return v.isPresent || v.hasRepeatedWrite && !v.hasNewWrite && (!v.conflict.isSet() || v.ruleIndex >= historyRuleCount)
 }
 
 func (v *Verdict) isRejected() bool { return v.conflict.isSet() && !v.isRepeated() }
@@ -50,6 +57,8 @@ func (v *Verdict) isRejected() bool { return v.conflict.isSet() && !v.isRepeated
 type Transaction struct {
 	// Verdict must be carried from the entry of each part to that of the next.
 	Verdict Verdict
+	// PartIndex is that of the part in this entry.
+	PartIndex int
 
 	header   *command.Reapplication
 	shard    Shard
@@ -57,13 +66,20 @@ type Transaction struct {
 	state    *State
 	progress *Progress
 	records  recordSet
+	// The remaining fields are the results of loadHistory. item is the zero value unless the work list has the transaction.
+	item    WorkItem
+	retries Retries
+	// hasOriginalResult is set if the shard remembers the exported result, so the keys may have the transaction.
+	hasOriginalResult bool
+	// sums are the results of computeSums for the last validated part.
+	sums []command.RebasedSum
 }
 
-// OpenTransaction ignores the Writes and Requests of header. It returns nil unless one of the last two promotions
-// has ended its Generation. The methods of the result change state.
+// OpenTransaction ignores the Writes and Requests of header. It returns nil unless header is a resolution, or one of the
+// last two promotions has ended its Generation. The methods of the result change state.
 func OpenTransaction(shard Shard, context Context, state *State, header *command.Reapplication) *Transaction {
 	progress := state.FindProgress(header.Generation)
-	if progress == nil || header.Generation+1 < context.LastGeneration {
+	if !header.IsResolution() && (progress == nil || header.Generation+1 < context.LastGeneration) {
 		return nil
 	}
 	return &Transaction{
@@ -79,18 +95,18 @@ func (t *Transaction) hasClientCommand() bool {
 
 // ExecuteCommand executes a header that is a whole command.
 func (t *Transaction) ExecuteCommand() (command.Result, error) {
-	if t.header.Action != command.ReapplyTransaction {
+	if t.header.Action == command.ReapplyQuery || t.header.Action == command.ReapplyRelease {
 		t.progress.Legacy.IsReleased = t.progress.Legacy.IsReleased || t.header.Action == command.ReapplyRelease
 		return t.describeProgress(), nil
 	}
 	if result, isFinal, err := t.ValidatePart(t.header, true); isFinal || err != nil {
 		return result, err
 	}
-	return t.GetResult(), t.InstallPart(t.header, true)
+	return t.GetResult(), t.installValidatedPart(t.header, true)
 }
 
 func (t *Transaction) describeProgress() command.Result {
-	result := command.Result{Status: command.StatusApplicable, Version: t.progress.Position}
+	result := command.Result{Status: command.StatusApplicable, Version: t.progress.Position, Replayed: t.progress.UndonePosition != 0}
 	if t.hasClientCommand() {
 		result.Status = command.StatusShardChanged
 	} else if legacy := t.progress.Legacy; legacy.Interruption != InterruptionNone && !legacy.IsReleased {
@@ -99,32 +115,75 @@ func (t *Transaction) describeProgress() command.Result {
 	return result
 }
 
-// ValidatePart changes only t.Verdict. With isFinal, the transaction ends with result and nothing is installed. Replayed
+// finalStatuses take precedence over Reapplication.WithheldStatus.
+var finalStatuses = []command.Status{command.StatusDiscarded, command.StatusProgressLost}
+
+// ValidatePart changes no key. With isFinal, the transaction ends with result and nothing is installed. Replayed
 // then means that the shard had decided it before.
 func (t *Transaction) ValidatePart(part *command.Reapplication, isLast bool) (result command.Result, isFinal bool, err error) {
+	if err := t.loadHistory(part); err != nil {
+		return command.Result{}, false, err
+	}
+	if t.header.IsResolution() {
+		return t.validateResolution(part)
+	}
 	switch position := t.progress.Position; {
 	case t.header.After > position:
 		return command.Result{Status: command.StatusOutOfOrder, Version: position}, true, nil
 	case t.header.Version <= position:
-		decided, err := t.findDecidedConflict(part)
-		return t.makeResult(decided, true), true, err
+		result, err = t.repeatDecision(part, isLast)
+		return result, true, err
 	}
 	if err := t.extendVerdict(part); err != nil || !isLast {
 		return command.Result{}, false, err
 	}
-	result = t.GetResult()
-	if t.header.IsDryRun && result.Status == command.StatusApplied {
-		result.Status = command.StatusApplicable
+	if v := &t.Verdict; t.header.WithheldStatus != 0 && !v.isRepeated() && !slices.Contains(finalStatuses, v.conflict.status) {
+		v.conflict, v.ruleIndex = conflict{status: t.header.WithheldStatus}, 0
 	}
-	return result, t.header.IsDryRun || t.header.IsTentative && t.Verdict.isRejected(), nil
+	result = t.GetResult()
+	if t.header.IsDryRun && result.Status == command.StatusApplied && !t.Verdict.isPresent { // No earlier conflict could change that.
+		result.Status = command.StatusApplicable
+		result.Counters, err = t.previewCounters(part)
+	}
+	isUndecided := t.header.IsTentative && t.Verdict.isRejected() || t.header.WithheldStatus != 0 && !t.needsWorkItem()
+	return result, t.header.IsDryRun || isUndecided, err
 }
 
-// GetResult follows the validation of all parts.
+// loadHistory reads what has happened to the transaction as a whole.
+func (t *Transaction) loadHistory(part *command.Reapplication) (err error) {
+	if t.item, err = t.loadWorkItem(); err != nil || !t.header.IsCommand || len(part.Requests) != 1 {
+		return err
+	}
+	request := &part.Requests[0]
+	if !t.hasClientCommand() && !t.isEarlierExport() && !part.HasDelta() {
+		return nil
+	}
+	first, _, err := t.shard.FindRequest(request.RequestID)
+	isExecuted := first.Result.Status == command.StatusApplied && first.Fingerprint == request.Fingerprint
+	t.hasOriginalResult = isExecuted && first.Result.Version == request.Result.Version
+	if err == nil && part.HasDelta() && (t.hasClientCommand() || t.isEarlierExport()) {
+		t.retries, err = t.shard.FindRetries(t.header.Generation, request)
+	}
+	// The versions of a retained attempt are below those of every client since the promotion.
+	t.retries.HasSuccess = t.retries.HasSuccess || isExecuted && first.Result.Version > max(request.Result.Version, t.header.LastDiverged)
+	return err
+}
+
+// GetResult follows the validation of all parts. The Version of a conflict is zero unless the work list has it.
 func (t *Transaction) GetResult() command.Result {
-	if t.Verdict.isRepeated() {
+	switch {
+	case t.header.IsResolution():
+		return t.getResolutionResult()
+	case t.Verdict.isRepeated():
 		return t.makeResult(conflict{}, true)
 	}
-	return t.makeResult(t.Verdict.conflict, false)
+	result := t.makeResult(t.Verdict.conflict, false)
+	if !t.Verdict.isRejected() {
+		result.Counters = command.EncodeRebasedSums(t.sums)
+	} else if t.needsWorkItem() && !t.header.IsDryRun && !t.header.IsTentative {
+		result.Version = t.header.Version
+	}
+	return result
 }
 
 func (t *Transaction) makeResult(c conflict, isReplayed bool) command.Result {
@@ -149,9 +208,41 @@ func (t *Transaction) extendVerdict(part *command.Reapplication) error {
 	if err := t.compareWithOtherExport(part, &verdict); err != nil {
 		return err
 	}
+	isInstalled, err := t.findInstallation(part)
+	if err != nil {
+		return err
+	}
+	// The other export has a command whole or not at all, but its deltas and deletes may have other versions there.
+	verdict.hasNewWrite = verdict.hasNewWrite && (!t.header.IsCommand || !verdict.hasRepeatedWrite)
+	verdict.isPresent = isInstalled || t.retries.HasSuccess || t.item.State == ItemApplied
 	verdict.writeCount, verdict.hasRewindWrite = verdict.writeCount+len(part.Writes), verdict.hasRewindWrite || part.HasRewindWrite()
+	verdict.contents.addPart(part)
 	t.Verdict = verdict
 	return nil
+}
+
+// repeatDecision returns the first decision on a transaction that the position has passed, or its resolution. It adds a
+// conflict of one part to the work list, which lacks it after a salvage or an upgrade.
+func (t *Transaction) repeatDecision(part *command.Reapplication, isLast bool) (command.Result, error) {
+	decided, err := t.findDecidedConflict(part)
+	switch {
+	case err != nil || !decided.isSet() || t.item.State == ItemApplied:
+		return t.makeResult(conflict{}, true), err
+	case t.item.State == ItemDiscarded:
+		return t.makeResult(conflict{status: command.StatusDiscarded}, true), nil
+	}
+	// The keys may have such a transaction, or the work list may have it within a merged one.
+	isKnownAbsent := decided.status != command.StatusProgressLost && decided.status != command.StatusMergedConflict
+	if isKnownAbsent && isLast && t.PartIndex == 0 && !t.header.IsDryRun && !t.header.IsTentative {
+		t.Verdict = Verdict{conflict: decided}
+		t.Verdict.contents.addPart(part)
+		t.storeWorkPart(part, true)
+	}
+	result := t.makeResult(decided, true)
+	if t.item.State == ItemOpen {
+		result.Version = t.header.Version
+	}
+	return result, nil
 }
 
 // findDecidedConflict returns the first decision on a transaction that the position has passed.
@@ -177,16 +268,30 @@ func (t *Transaction) findDecidedConflict(part *command.Reapplication) (conflict
 	case t.progress.LostRecords&ShardRecords != 0, lacksRecords && t.progress.LostRecords != 0:
 		return lost, nil
 	case lacksRecords:
-		found, err := t.checkEarlierConflicts(part)
+		found, err := t.findVersion3Conflict(part)
 		return conflict{found.status, t.Verdict.writeCount + found.writeIndex}, err
 	default:
 		return conflict{}, nil
 	}
 }
 
-// InstallPart follows the validation of all parts. It stores part or, after a conflict, blocks its keys. The last part also
-// advances the position. After an error nothing has changed.
+// InstallPart follows the validation of all parts. It stores part or, after a conflict, blocks its keys and adds it to the work
+// list. The last part also advances the position. After an error nothing has changed.
 func (t *Transaction) InstallPart(part *command.Reapplication, isLast bool) (err error) {
+	if t.item, err = t.loadWorkItem(); err != nil {
+		return err
+	}
+	return t.installValidatedPart(part, isLast)
+}
+
+func (t *Transaction) installValidatedPart(part *command.Reapplication, isLast bool) (err error) {
+	switch {
+	case t.header.IsResolution():
+		return t.installResolution(part, isLast)
+	case t.header.WithheldStatus != 0:
+		t.storeWorkPart(part, isLast)
+		return nil
+	}
 	finish := func() {}
 	if isLast {
 		if finish, err = t.prepareFinish(); err != nil {
@@ -198,40 +303,53 @@ func (t *Transaction) InstallPart(part *command.Reapplication, isLast bool) (err
 	} else {
 		err = t.installContents(part)
 	}
-	if err == nil {
-		finish()
+	if err != nil {
+		return err
 	}
-	return err
+	if t.needsWorkItem() {
+		t.storeWorkPart(part, isLast)
+	} else if isLast && t.item.State == ItemOpen && (t.Verdict.isPresent || !t.Verdict.isRepeated()) {
+		t.closeWorkItem(ItemApplied)
+	}
+	finish()
+	return nil
 }
 
 // blockKeys makes the later transactions with a written key of part conflicts, because they build on that write.
 func (t *Transaction) blockKeys(part *command.Reapplication) error {
-	var keys [][]byte
+	conflicts := make([]keyConflict, len(part.Writes))
 	for index := range part.Writes {
-		write := &part.Writes[index]
-		earlier, err := t.records.loadKeyConflict(write.Key)
-		if err != nil {
+		var err error
+		if conflicts[index], err = t.records.loadKeyConflict(part.Writes[index].Key); err != nil {
 			return err
 		}
-		if earlier.transaction == 0 && !write.IsCondition {
-			keys = append(keys, write.Key)
-		}
 	}
-	for _, key := range keys {
-		t.records.storeKeyConflict(key, keyConflict{t.header.Version, t.Verdict.conflict.status})
+	for _, isDelta := range [...]bool{true, false} { // Another write of the same key replaces the record of a delta.
+		for index, earlier := range conflicts {
+			write := &part.Writes[index]
+			if !write.IsCondition && isDelta == (write.Delta != nil) && (earlier.transaction == 0 || earlier.hasOnlyDeltas && !isDelta) {
+				first := cmp.Or(earlier, keyConflict{transaction: t.header.Version, status: t.Verdict.conflict.status})
+				t.records.storeKeyConflict(write.Key, keyConflict{first.transaction, first.status, isDelta})
+			}
+		}
 	}
 	return nil
 }
 
 func (t *Transaction) installContents(part *command.Reapplication) error {
+	if t.header.IsRejection {
+		t.recordRejection(part)
+		return nil
+	}
 	overlaps, err := t.loadOverlaps(part)
 	if err != nil {
 		return err
 	}
 	if !t.Verdict.isRepeated() {
-		if err := t.shard.InstallContents(part, t.getFirstEpoch()); err != nil {
+		if err := t.shard.InstallContents(t.rebasePart(part), t.getFirstEpoch()); err != nil {
 			return err
 		}
+		t.recordInstallation(part)
 		for index := range part.Writes {
 			t.storeMarks(&part.Writes[index])
 		}
@@ -289,6 +407,7 @@ func (t *Transaction) prepareFinish() (finish func(), err error) {
 		}
 		progress.HasConflict = progress.HasConflict || isRejected || absentEnd != 0
 		progress.HasRewindConflict = progress.HasRewindConflict || isRejected && t.Verdict.hasRewindWrite
+		t.recordMergedRejections()
 		progress.FirstEpoch = t.getFirstEpoch()
 		progress.Position, progress.LastEpoch = t.header.Version, t.context.Epoch
 	}, nil

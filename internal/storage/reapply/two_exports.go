@@ -73,9 +73,56 @@ func (t *Transaction) updateOverlaps(part *command.Reapplication, overlaps []bas
 		case t.Verdict.isRepeated():
 		case t.isEarlierExport():
 			t.selectRecords(t.header.Generation+1).storeOverlap(write, t.header.Version)
-		case t.isExportedAgain(write):
+		case t.isExportedAgain(write) && !t.isPassedByEarlierExport(write):
 			t.selectRecords(t.header.Generation-1).storeOverlap(write, t.header.Version)
 		}
+	}
+}
+
+// isPassedByEarlierExport is true for an undone write, which that export never reaches again.
+func (t *Transaction) isPassedByEarlierExport(write *command.ExportedWrite) bool {
+	earlier := t.state.FindProgress(t.header.Generation - 1)
+	return earlier != nil && write.Version <= earlier.UndonePosition
+}
+
+// findInstallation reports whether the other export has installed t. The versions of counters cannot tell.
+func (t *Transaction) findInstallation(part *command.Reapplication) (bool, error) {
+	if t.context.LastGeneration < 2 || !part.HasDelta() {
+		return false, nil
+	}
+	return t.records.findMark(appendID(nil, t.header.GetID()), markInstalled)
+}
+
+// recordInstallation stores what the other export needs to know about the installed part as a whole.
+func (t *Transaction) recordInstallation(part *command.Reapplication) {
+	generation, id := t.header.Generation, t.header.GetID()
+	if part.HasDelta() && t.isEarlierExport() {
+		t.selectRecords(generation+1).storeMark(appendID(nil, id), markInstalled, t.header.Version)
+	}
+	if part.HasDelta() && id.Generation < generation {
+		t.selectRecords(generation-1).storeMark(appendID(nil, id), markInstalled, t.header.Version)
+	}
+	for index := 0; index < len(part.Requests) && generation > 1; index++ {
+		if request := &part.Requests[index]; request.Result.Counters != "" { // It may be the retry of a transaction of the earlier export.
+			t.shard.StoreRetry(generation, request)
+		}
+	}
+}
+
+// recordRejection tells the earlier export about a rejection that the promotion of t has dropped.
+func (t *Transaction) recordRejection(part *command.Reapplication) {
+	if earlier := t.state.FindProgress(t.header.Generation - 1); earlier != nil {
+		earlier.HasDroppedRejection = true
+		for _, request := range part.Requests {
+			t.selectRecords(earlier.Generation).storeMark(request.RequestID, markLaterRejection, t.header.Version)
+		}
+	}
+}
+
+// recordMergedRejections follows every decision, because a merged transaction omits the rejections that it covers.
+func (t *Transaction) recordMergedRejections() {
+	if earlier := t.state.FindProgress(t.header.Generation - 1); earlier != nil && t.header.IsMerged && t.header.OriginalGeneration == 0 {
+		earlier.MayLackRejections = true
 	}
 }
 

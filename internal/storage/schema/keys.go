@@ -53,6 +53,8 @@ const (
 	NamespaceJobPart Namespace = iota + 1
 	// NamespaceJobScratch is followed by the ID of a job. The records belong to its kind, and are deleted at its end.
 	NamespaceJobScratch
+	// NamespaceWorkList has the conflicts of `dr reconcile apply`. Package reapply defines the records.
+	NamespaceWorkList
 )
 
 const (

@@ -3,13 +3,15 @@ package schema
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
 	// hasEpochBit is set in a stored version that an epoch follows. Values of the first release have none.
 	hasEpochBit base.Version = 1 << 63
-	// expiryMarker replaces that epoch, which is otherwise positive, if a Expiry and the real epoch follow.
+	// expiryMarker replaces that epoch, which is otherwise positive, if an Expiry and the real epoch follow. A zero in place
+	// of that Expiry precedes a SumOrigin.
 	expiryMarker = 0
 )
 
@@ -19,16 +21,32 @@ type Value struct {
 	// Epoch is that of the entry that wrote the value.
 	Epoch  base.Epoch
 	Expiry Expiry
-	Body   []byte
+	// SumOrigin is stored only without an Expiry.
+	SumOrigin command.SumOrigin
+	Body      []byte
+}
+
+// ComputeSumOrigin returns that of an addition with version to v, which is the zero value for an absent key.
+func (v *Value) ComputeSumOrigin(version base.Version) command.SumOrigin {
+	switch {
+	case v.Version == 0:
+		return command.SumOrigin{Version: version, WasAbsent: true}
+	case v.SumOrigin.Version == 0:
+		return command.SumOrigin{Version: v.Version}
+	default:
+		return v.SumOrigin
+	}
 }
 
 // AppendValueHeader appends the part of a Value that precedes its body.
 func AppendValueHeader(buffer []byte, value *Value) []byte {
-	if value.Epoch == 0 && value.Expiry.Deadline == 0 {
+	if value.Epoch == 0 && value.Expiry.Deadline == 0 && value.SumOrigin.Version == 0 {
 		return codec.AppendUint64(buffer, value.Version)
 	}
 	if buffer = codec.AppendUint64(buffer, value.Version|hasEpochBit); value.Expiry.Deadline != 0 {
 		buffer = value.Expiry.appendTo(append(buffer, expiryMarker))
+	} else if origin := value.SumOrigin; origin.Version != 0 {
+		buffer = codec.AppendBool(codec.AppendUvarint(append(buffer, expiryMarker, 0), origin.Version), origin.WasAbsent)
 	}
 	return codec.AppendUvarint(buffer, value.Epoch)
 }
@@ -40,7 +58,10 @@ func DecodeValue(key, stored []byte) (value Value, err error) {
 	if value.Version&hasEpochBit != 0 {
 		value.Version, value.Epoch = value.Version&^hasEpochBit, base.ReadEpoch(&reader)
 		if value.Epoch == expiryMarker {
-			value.Expiry, value.Epoch = ReadExpiry(&reader), base.ReadEpoch(&reader)
+			if value.Expiry = ReadExpiry(&reader); value.Expiry.Deadline == 0 {
+				value.Expiry, value.SumOrigin = Expiry{}, command.SumOrigin{Version: base.Version(value.Expiry.ExpiresAt), WasAbsent: reader.ReadBool()}
+			}
+			value.Epoch = base.ReadEpoch(&reader)
 		}
 	}
 	if reader.GetError() != nil {

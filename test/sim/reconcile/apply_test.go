@@ -53,7 +53,7 @@ func TestLateApplyExecutesNoRetriedTransaction(t *testing.T) {
 					promoteAgain(s, false)
 				}
 				expireRequestIDs(s)
-				require.Equal(t, []reconcile.Reason{reconcile.ReasonRequestRepeated, reconcile.ReasonKeyChanged}, s.ApplyExport(file))
+				require.Equal(t, []reconcile.Reason{reconcile.ReasonRequestRepeated}, s.ApplyExport(file))
 				require.Equal(t, []string{"100", "", "5", "7"},
 					[]string{readValue(s, "balance0"), readValue(s, "outbox0"), readValue(s, "retried0"), readValue(s, "untouched0")})
 			})
@@ -166,7 +166,7 @@ func TestExportOfUnavailableShardIsNeverApplied(t *testing.T) {
 		require.NoError(t, err)
 		applied, err := s.TryApply(file, false)
 		require.NoError(t, err)
-		require.Equal(t, reconcile.ApplySummary{SkippedCount: len(reasons)}, *applied)
+		require.Equal(t, []int{0, len(reasons), 0}, []int{applied.AppliedCount, applied.SkippedCount, len(applied.Conflicts)})
 	}, 0)
 }
 

@@ -239,12 +239,17 @@ func removeReappliedRevert(s *simtest.ReconciledShard, writes ...command.Write) 
 	restoreLink()
 	s.Rejoin(simtest.East)
 	s.WaitUntilSettled()
-	s.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
-	s.RunFor(4 * time.Second)
-	s.WaitBetweenSnapshotRounds()
+	enterMaintenance(s)
 	require.Empty(s.T, s.ApplyExport(file))
 	s.RunFor(100 * time.Millisecond)
 	return s.ApplyExport(exportRemoval(s))
+}
+
+// enterMaintenance returns in async, at a time from which a consistent promotion removes the writes of the next 100 ms.
+func enterMaintenance(s *simtest.ReconciledShard) {
+	s.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+	s.RunFor(4 * time.Second)
+	s.WaitBetweenSnapshotRounds()
 }
 
 func TestReappliedEndOfRevertSurvivesSecondPromotion(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -87,6 +88,12 @@ func (s *scenario) drawRewindRunner(selected []*account) func(arguments ...strin
 // each transaction must be whole, or listed as a conflict.
 func (s *scenario) interruptApply() {
 	first := s.promotion
+	for _, u := range s.readExports(first.listExports()) { // Only the keys after a whole run tell whether it executes such a unit.
+		if retry := first.findRetry(u); retry != nil && retry.sentAt > first.promotedAt+deduplicationWindow {
+			s.applyExports()
+			return
+		}
+	}
 	if !first.isRejoined {
 		s.rejoinSite()
 	}
@@ -99,7 +106,7 @@ func (s *scenario) interruptApply() {
 	s.promotion = nil
 	ids := slices.DeleteFunc(listUnitIDs(units), func(id unitID) bool {
 		_, isProcessed := first.hasConflict[id]
-		return isProcessed || conflicts[id] != ""
+		return isProcessed || conflicts[id] != "" || first.findRetry(units[id]) != nil
 	})
 	for _, id := range ids {
 		for _, a := range s.accounts {
@@ -123,6 +130,8 @@ func (s *scenario) interruptApply() {
 	for !s.promotion.isApplied {
 		s.applyExports()
 	}
+	isSettled := losses.IsSettled(losses.FindPromotion(s.GetSummary(), s.GetSummary().GetGeneration()))
+	hasMergedUnit := slices.ContainsFunc(slices.Collect(maps.Values(s.readExports(s.promotion.listExports()))), func(u *unit) bool { return u.isMerged })
 	startedAt, reasons, expected := s.GetTime(), s.runApply(paths), map[*account]state{}
 	for _, id := range ids {
 		for _, e := range units[id].executions {
@@ -131,7 +140,8 @@ func (s *scenario) interruptApply() {
 			case reasons[id] == "":
 				first.reapplyExecution(e, getExpectedState(expected, e.account))
 			case reasons[id] == "possibly_rejected" && first.salvagedShards[id.Shard]: // As in predictConflicts.
-			case reasons[id] != "later_promotion" || s.promotion.report.findShard(id.Shard).LastRetainedVersion == 0:
+			case reasons[id] == "possibly_rejected" && hasMergedUnit: // That omits the dropped rejections.
+			case reasons[id] != "later_promotion" || isSettled || s.promotion.report.findShard(id.Shard).LastRetainedVersion == 0:
 				s.Failf("unpredicted conflict=%s after a second promotion: %v", reasons[id], units[id])
 			}
 		}

@@ -54,6 +54,7 @@ type exportLine struct {
 	RequestID  string `json:"request_id"`
 	Version    base.Version
 	Merged     bool
+	Command    bool
 	ComparedAt base.Version `json:"compared_at"`
 }
 
@@ -203,7 +204,7 @@ func (s *scenario) applyExports() {
 		preview = s.runApply(append(paths, "--dry-run"))
 		s.checkAccounts("a dry run", startedAt, nil)
 	}
-	watch, isRemovalListed := s.startWatch(s.accounts), s.isRemovalListed()
+	watch := s.startWatch(s.accounts)
 	reasons, expected, wholeStates := s.runApply(paths), map[*account]state{}, []map[*account]map[string]string{watch.initialValues}
 	if preview != nil && !maps.EqualFunc(preview, reasons, func(string, string) bool { return true }) {
 		s.Failf("the dry run listed the conflicts %v, and the run %v", preview, reasons)
@@ -225,7 +226,7 @@ func (s *scenario) applyExports() {
 	s.checkAccounts("dr reconcile apply", startedAt, expected)
 	watch.checkReads("a transaction of dr reconcile apply", wholeStates...)
 	s.promotion, p.isApplied = p, p.isExported
-	s.observeApply(units, isRemovalListed)
+	s.observeApply(units)
 	s.counts["reconcile"]++
 }
 
@@ -263,6 +264,14 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 		s.Failf("one conflict would discard transactions that share no key: %v", u)
 	}
 	permitted, requirement := s.predictConflicts(u)
+	if retry := p.findRetry(u); retry != nil && reason == "" {
+		s.counts["transaction passed after its retry"]++
+		// A retry after the deduplication window is another execution, unless the shard still remembers it.
+		if e := u.executions[0]; retry.sentAt > p.promotedAt+deduplicationWindow {
+			getExpectedState(expected, e.account).addIfRepeated(e.execution, s.readAccounts()[e.account])
+		}
+		return
+	}
 	if reason == "" && requirement != "" {
 		s.Failf("I14: no conflict is listed, although %s: %v", requirement, u)
 	}
@@ -282,6 +291,27 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 	}
 	if slices.ContainsFunc(u.lines, func(line exportLine) bool { return command.IsRewindRequestID([]byte(line.RequestID)) }) {
 		s.reapplyRevert(u, expected)
+	}
+}
+
+// findRetry returns nil unless u is one transaction that a client has executed again since the promotion.
+func (p *promotion) findRetry(u *unit) *execution {
+	if len(u.executions) != 1 || !u.lines[0].Command {
+		return nil
+	}
+	executions := u.executions[0].transaction.executions
+	for _, later := range executions[slices.Index(executions, u.executions[0].execution)+1:] {
+		if later.isApplied() && !slices.ContainsFunc(p.lost, func(lost *lostExecution) bool { return lost.execution == later }) {
+			return later
+		}
+	}
+	return nil
+}
+
+// addIfRepeated performs the additions of e if actual has a higher receipt than s.
+func (s state) addIfRepeated(e *execution, actual state) {
+	if receiptKey := e.transaction.receiptKey; actual.values[receiptKey] != s.values[receiptKey] {
+		s.applyExecution(s.evaluateTransaction(e.transaction), 0)
 	}
 }
 

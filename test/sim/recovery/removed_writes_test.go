@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -51,16 +50,8 @@ func (s *scenario) listExportedItems(path string) (items []string) {
 	return items
 }
 
-// isRemovalListed reports whether the status asks for the apply of the removed writes. New controllers learn of them within a second.
-func (s *scenario) isRemovalListed() bool {
-	return slices.ContainsFunc(s.GetSummary().GetMissingWrites(), func(missing *twinkvv1.MissingWrites) bool {
-		return missing.UnappliedRemovalPath != "" && base.Generation(missing.Generation) == s.GetTopology().Generation
-	})
-}
-
-// observeApply follows a run of `dr reconcile apply` with the given units. One that has put back every removed write releases them,
-// and must do so if wasListed.
-func (s *scenario) observeApply(units map[unitID]*unit, wasListed bool) {
+// observeApply follows a run of `dr reconcile apply` with the given units. One that has put back every removed write releases them.
+func (s *scenario) observeApply(units map[unitID]*unit) {
 	p := s.promotion
 	isRemovedConflict := func(id unitID) bool {
 		return p.hasConflict[id] && containsVersion(id.Transaction, p.report.findShard(id.Shard).RemovedVersions)
@@ -69,7 +60,7 @@ func (s *scenario) observeApply(units map[unitID]*unit, wasListed bool) {
 		return
 	}
 	p.mayBeReleased = true
-	if wasListed && len(p.salvagedShards) == 0 && !slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true) && s.DrawChance(0.5) {
+	if len(p.salvagedShards) == 0 && !slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true) && s.DrawChance(0.5) {
 		generation := s.GetTopology().Generation
 		s.waitForRelease(func(stored base.Generation) bool { return stored == generation })
 	}

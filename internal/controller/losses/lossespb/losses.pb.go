@@ -156,7 +156,11 @@ type Entry struct {
 	// The last offline.Fingerprint that each returning store of the fenced generation has reported.
 	ReturnedFingerprints []uint64 `protobuf:"fixed64,12,rep,packed,name=returned_fingerprints,json=returnedFingerprints,proto3" json:"returned_fingerprints,omitempty"`
 	// Unset unless a consistent promotion has removed writes.
-	Removed       *RemovedWrites `protobuf:"bytes,13,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed *RemovedWrites `protobuf:"bytes,13,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The last counts that a command has read from the shards.
+	WorkList *v1.WorkListCounts `protobuf:"bytes,14,opt,name=work_list,json=workList,proto3" json:"work_list,omitempty"`
+	// The highest number of conflicts in the work list since the last whole apply. One that a shard has lost stays open.
+	ListedCount   uint64 `protobuf:"varint,15,opt,name=listed_count,json=listedCount,proto3" json:"listed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,12 +286,26 @@ func (x *Entry) GetRemoved() *RemovedWrites {
 	return nil
 }
 
+func (x *Entry) GetWorkList() *v1.WorkListCounts {
+	if x != nil {
+		return x.WorkList
+	}
+	return nil
+}
+
+func (x *Entry) GetListedCount() uint64 {
+	if x != nil {
+		return x.ListedCount
+	}
+	return 0
+}
+
 // Export is one output of `dr reconcile`.
 type Export struct {
 	state       protoimpl.MessageState  `protogen:"open.v1"`
 	Description *v1.RecordExportRequest `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
 	// Unset until an apply has processed every line.
-	ConflictCount *uint64 `protobuf:"varint,2,opt,name=conflict_count,json=conflictCount,proto3,oneof" json:"conflict_count,omitempty"`
+	Result        *v1.AppliedExport `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,18 +347,21 @@ func (x *Export) GetDescription() *v1.RecordExportRequest {
 	return nil
 }
 
-func (x *Export) GetConflictCount() uint64 {
-	if x != nil && x.ConflictCount != nil {
-		return *x.ConflictCount
+func (x *Export) GetResult() *v1.AppliedExport {
+	if x != nil {
+		return x.Result
 	}
-	return 0
+	return nil
 }
 
 type RemovedWrites struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ExportPath string                 `protobuf:"bytes,1,opt,name=export_path,json=exportPath,proto3" json:"export_path,omitempty"`
 	// Unset until an apply has processed every removed transaction.
-	ConflictCount *uint64 `protobuf:"varint,2,opt,name=conflict_count,json=conflictCount,proto3,oneof" json:"conflict_count,omitempty"`
+	Result *v1.AppliedExport `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// twinkv.v1.Removal.checksum and key_count.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	WriteCount    uint64 `protobuf:"varint,4,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,9 +403,23 @@ func (x *RemovedWrites) GetExportPath() string {
 	return ""
 }
 
-func (x *RemovedWrites) GetConflictCount() uint64 {
-	if x != nil && x.ConflictCount != nil {
-		return *x.ConflictCount
+func (x *RemovedWrites) GetResult() *v1.AppliedExport {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *RemovedWrites) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *RemovedWrites) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
 	}
 	return 0
 }
@@ -396,7 +431,7 @@ const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
 	"0internal/controller/losses/lossespb/losses.proto\x12\rtwinkv.losses\x1a\x19api/twinkv/v1/admin.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"h\n" +
 	"\x06Ledger\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.twinkv.losses.EntryR\aentries\x12.\n" +
-	"\x13unrecorded_state_id\x18\x02 \x01(\x04R\x11unrecordedStateId\"\xb2\x04\n" +
+	"\x13unrecorded_state_id\x18\x02 \x01(\x04R\x11unrecordedStateId\"\x8d\x05\n" +
 	"\x05Entry\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -415,16 +450,19 @@ const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
 	" \x01(\bR\x14mayHaveDroppedWrites\x12/\n" +
 	"\aexports\x18\v \x03(\v2\x15.twinkv.losses.ExportR\aexports\x123\n" +
 	"\x15returned_fingerprints\x18\f \x03(\x06R\x14returnedFingerprints\x126\n" +
-	"\aremoved\x18\r \x01(\v2\x1c.twinkv.losses.RemovedWritesR\aremoved\"\x89\x01\n" +
+	"\aremoved\x18\r \x01(\v2\x1c.twinkv.losses.RemovedWritesR\aremoved\x126\n" +
+	"\twork_list\x18\x0e \x01(\v2\x19.twinkv.v1.WorkListCountsR\bworkList\x12!\n" +
+	"\flisted_count\x18\x0f \x01(\x04R\vlistedCount\"|\n" +
 	"\x06Export\x12@\n" +
-	"\vdescription\x18\x01 \x01(\v2\x1e.twinkv.v1.RecordExportRequestR\vdescription\x12*\n" +
-	"\x0econflict_count\x18\x02 \x01(\x04H\x00R\rconflictCount\x88\x01\x01B\x11\n" +
-	"\x0f_conflict_count\"o\n" +
+	"\vdescription\x18\x01 \x01(\v2\x1e.twinkv.v1.RecordExportRequestR\vdescription\x120\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.twinkv.v1.AppliedExportR\x06result\"\x9f\x01\n" +
 	"\rRemovedWrites\x12\x1f\n" +
 	"\vexport_path\x18\x01 \x01(\tR\n" +
-	"exportPath\x12*\n" +
-	"\x0econflict_count\x18\x02 \x01(\x04H\x00R\rconflictCount\x88\x01\x01B\x11\n" +
-	"\x0f_conflict_count*k\n" +
+	"exportPath\x120\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.twinkv.v1.AppliedExportR\x06result\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x1f\n" +
+	"\vwrite_count\x18\x04 \x01(\x04R\n" +
+	"writeCount*k\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCAUSE_PROMOTION\x10\x01\x12\x11\n" +
@@ -454,21 +492,26 @@ var file_internal_controller_losses_lossespb_losses_proto_goTypes = []any{
 	(*RemovedWrites)(nil),          // 4: twinkv.losses.RemovedWrites
 	(*timestamppb.Timestamp)(nil),  // 5: google.protobuf.Timestamp
 	(*v1.LossAcceptance)(nil),      // 6: twinkv.v1.LossAcceptance
-	(*v1.RecordExportRequest)(nil), // 7: twinkv.v1.RecordExportRequest
+	(*v1.WorkListCounts)(nil),      // 7: twinkv.v1.WorkListCounts
+	(*v1.RecordExportRequest)(nil), // 8: twinkv.v1.RecordExportRequest
+	(*v1.AppliedExport)(nil),       // 9: twinkv.v1.AppliedExport
 }
 var file_internal_controller_losses_lossespb_losses_proto_depIdxs = []int32{
-	2, // 0: twinkv.losses.Ledger.entries:type_name -> twinkv.losses.Entry
-	0, // 1: twinkv.losses.Entry.cause:type_name -> twinkv.losses.Cause
-	5, // 2: twinkv.losses.Entry.time:type_name -> google.protobuf.Timestamp
-	6, // 3: twinkv.losses.Entry.acceptance:type_name -> twinkv.v1.LossAcceptance
-	3, // 4: twinkv.losses.Entry.exports:type_name -> twinkv.losses.Export
-	4, // 5: twinkv.losses.Entry.removed:type_name -> twinkv.losses.RemovedWrites
-	7, // 6: twinkv.losses.Export.description:type_name -> twinkv.v1.RecordExportRequest
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: twinkv.losses.Ledger.entries:type_name -> twinkv.losses.Entry
+	0,  // 1: twinkv.losses.Entry.cause:type_name -> twinkv.losses.Cause
+	5,  // 2: twinkv.losses.Entry.time:type_name -> google.protobuf.Timestamp
+	6,  // 3: twinkv.losses.Entry.acceptance:type_name -> twinkv.v1.LossAcceptance
+	3,  // 4: twinkv.losses.Entry.exports:type_name -> twinkv.losses.Export
+	4,  // 5: twinkv.losses.Entry.removed:type_name -> twinkv.losses.RemovedWrites
+	7,  // 6: twinkv.losses.Entry.work_list:type_name -> twinkv.v1.WorkListCounts
+	8,  // 7: twinkv.losses.Export.description:type_name -> twinkv.v1.RecordExportRequest
+	9,  // 8: twinkv.losses.Export.result:type_name -> twinkv.v1.AppliedExport
+	9,  // 9: twinkv.losses.RemovedWrites.result:type_name -> twinkv.v1.AppliedExport
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_losses_lossespb_losses_proto_init() }
@@ -476,8 +519,6 @@ func file_internal_controller_losses_lossespb_losses_proto_init() {
 	if File_internal_controller_losses_lossespb_losses_proto != nil {
 		return
 	}
-	file_internal_controller_losses_lossespb_losses_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_controller_losses_lossespb_losses_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -59,9 +59,10 @@ function renderPromotion({ promotion, stale, missing_writes: recoveries }) {
     createElement("small", {}, `Basis: ${promotion.basis}. The verdict covers no failure after that time.`));
 }
 
-function createRecovery({ id, time, state, open: isOpen, summary, exported_write_count: exportedCount, acceptance }) {
+function createRecovery({ id, time, state, open: isOpen, summary, exported_write_count: exportedCount, open_conflict_count: conflictCount, acceptance }) {
   const details = [
     time && formatTime(time), exportedCount > 0 && `${formatNoun(exportedCount, "write")} exported from the old disks`,
+    conflictCount > 0 && formatNoun(conflictCount, "open conflict"),
     acceptance && `accepted at ${formatTime(acceptance.time)} by ${acceptance.actor}: ${acceptance.reason}`,
   ];
   return createElement("li", { "data-tone": isOpen ? "bad" : "unknown" },

@@ -1,0 +1,149 @@
+package reapply
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// An addition returns with its exported value and version if its counter has the value that it read in the old site.
+// Otherwise it is rebased: its delta is added to the current value, within its bounds, and the sum gets a new version.
+
+// isCommutative reports whether write may be rebased. A diverged entry or the remembered result may stand for an execution
+// that the counter already includes.
+func (t *Transaction) isCommutative(write *command.ExportedWrite) bool {
+	return write.IsCommutative && t.header.IsCommand && t.header.LastDiverged == 0 && !t.hasOriginalResult
+}
+
+// checkChangedCounter takes a commutative write whose key has a later version. That is a conflict unless the key has only
+// been added to, and none of those additions can have been a retry of t.
+func (t *Transaction) checkChangedCounter(write *command.ExportedWrite) (command.Status, error) {
+	current, err := t.shard.ReadValue(write.Key)
+	origin := current.SumOrigin
+	switch {
+	case err != nil:
+		return 0, err
+	case origin.Version == 0 || origin.Version > write.Version && !origin.WasAbsent:
+		return command.StatusConditionFailed, nil
+	case len(t.header.Requests) > 0 && t.hasClientCommand() && !t.retries.IsComplete:
+		return command.StatusRejectionsUnknown, nil
+	case origin.Version > write.Version:
+		return t.checkAbsentKey(write, false)
+	default:
+		return 0, nil
+	}
+}
+
+// counter is the value to which a delta is added.
+type counter struct {
+	value     int64
+	isInteger bool
+	// isRebased is set unless the exported value of the write replaces the counter.
+	isRebased bool
+	isAbsent  bool
+}
+
+// readCounter takes the first write of a transaction to a key, which must have a delta.
+func (t *Transaction) readCounter(write *command.ExportedWrite) (c counter, _ error) {
+	current, err := t.shard.ReadValue(write.Key)
+	if err != nil {
+		return c, err
+	}
+	c.value, c.isInteger = command.ParseCounter(current.Body)
+	c.isAbsent = current.Version == 0
+	if c.isInteger = c.isInteger || c.isAbsent; t.header.IsResolution() || current.Version > write.Version {
+		c.isRebased = true
+		return c, nil
+	}
+	// An expired value, or one that a salvage has lost, is replaced. Any other difference is a transaction that did not return.
+	exported, _ := command.ParseCounter(write.Value)
+	isComparable := c.isInteger && !c.isAbsent && current.Version != write.Version && current.Expiry.Deadline == 0
+	skipped, err := t.records.loadKeyConflict(write.Key)
+	c.isRebased = skipped.transaction != 0 || isComparable && c.value+write.Delta.Amount != exported
+	return c, err
+}
+
+// computeSums evaluates the deltas of part for which isSelected holds, and returns the rebased ones or the first failure.
+func (t *Transaction) computeSums(
+	part *command.Reapplication, isSelected func(*command.ExportedWrite) bool,
+) (sums []command.RebasedSum, _ conflict, err error) {
+	for index := range part.Writes {
+		write := &part.Writes[index]
+		if !isSelected(write) {
+			continue
+		}
+		c, isWritten := findWrittenCounter(part.Writes[:index], sums, write.Key)
+		if !isWritten {
+			c, err = t.readCounter(write)
+		}
+		c.isRebased = c.isRebased || t.header.IsResolution() // An unproven write may lack its sum.
+		switch sum, status := write.Delta.ComputeSum(c.value); {
+		case err != nil:
+			return nil, conflict{}, err
+		case !c.isRebased:
+		case !c.isInteger:
+			return nil, conflict{command.StatusNotInteger, index}, nil
+		case status != command.StatusApplied:
+			return nil, conflict{status, index}, nil
+		default:
+			sums = append(sums, command.RebasedSum{WriteIndex: index, Sum: sum})
+		}
+	}
+	return sums, conflict{}, nil
+}
+
+// findWrittenCounter returns the value that the last of earlier writes of key leaves. sums are their rebased ones.
+func findWrittenCounter(earlier []command.ExportedWrite, sums []command.RebasedSum, key []byte) (c counter, isWritten bool) {
+	for index := range slices.Backward(earlier) {
+		if earlier[index].IsCondition || !bytes.Equal(earlier[index].Key, key) {
+			continue
+		}
+		if found := slices.IndexFunc(sums, func(rebased command.RebasedSum) bool { return rebased.WriteIndex == index }); found >= 0 {
+			return counter{value: sums[found].Sum, isInteger: true, isRebased: true}, true
+		}
+		c.value, c.isInteger = command.ParseCounter(earlier[index].Value)
+		c.isInteger = c.isInteger || earlier[index].Delete
+		return c, true
+	}
+	return counter{}, false
+}
+
+// checkDeltas finds a rebased sum outside its bounds, and otherwise sets t.sums. The sender of a dry run does that with
+// the result of previewCounters, because the shard lacks the earlier transactions.
+func (t *Transaction) checkDeltas(part *command.Reapplication) (found conflict, err error) {
+	if !t.header.IsDryRun {
+		t.sums, found, err = t.computeSums(part, t.isCommutative)
+	}
+	return found, err
+}
+
+// previewCounters returns, for each write of part with IsCommutative, the value to which the shard would now add its delta.
+func (t *Transaction) previewCounters(part *command.Reapplication) (command.Counters, error) {
+	var values []int64
+	for index := range part.Writes {
+		write := &part.Writes[index]
+		if !write.IsCommutative {
+			continue
+		}
+		if !t.isCommutative(write) { // That applies to the whole transaction.
+			return "", nil
+		}
+		c, err := t.readCounter(write)
+		if err != nil {
+			return "", err
+		}
+		if exported, _ := command.ParseCounter(write.Value); !c.isRebased && !c.isAbsent {
+			c.value = exported - write.Delta.Amount
+		}
+		values = append(values, c.value)
+	}
+	return command.MakeCounters(values...), nil
+}
+
+// rebasePart returns part with the writes to perform.
+func (t *Transaction) rebasePart(part *command.Reapplication) *command.Reapplication {
+	rebased := *part
+	rebased.Action = t.header.Action
+	return rebased.ComputeInstalledForm(command.EncodeRebasedSums(t.sums), t.context.Version)
+}

@@ -1,0 +1,223 @@
+package reapply
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/schema"
+)
+
+// The work list of a shard has a WorkItem for each transaction with a conflict, and the writes of the open ones. It is
+// replicated like the keys. No promotion, undo or expiry removes an item.
+
+// WorkListStore holds the records of the work list, in the order of their keys.
+type WorkListStore interface {
+	// LoadWorkRecord returns nil for an absent key.
+	LoadWorkRecord(key []byte) ([]byte, error)
+	StoreWorkRecord(key, value []byte)
+	DeleteWorkRecord(key []byte)
+}
+
+// The first byte of a key in a command.QueryWorkList.
+const (
+	// ItemPrefix is followed by a command.TransactionID. The value is a WorkItem.
+	ItemPrefix = "i"
+	// partPrefix is followed by that ID and an index. The value is a command.Reapplication.
+	partPrefix = "p"
+	// StateKey is no stored record. Its value is the encoded State.
+	StateKey = "s"
+)
+
+const idSize = 4 + 8 + 1
+
+func appendID(buffer []byte, id command.TransactionID) []byte {
+	return codec.AppendBool(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, uint32(id.Generation)), uint64(id.Version)), id.IsMerged)
+}
+
+// MakeItemKey returns the key of the WorkItem with id.
+func MakeItemKey(id command.TransactionID) []byte { return appendID([]byte(ItemPrefix), id) }
+
+// MakePartKey returns the key of a part of an open WorkItem.
+func MakePartKey(id command.TransactionID, index int) []byte {
+	return binary.BigEndian.AppendUint32(appendID([]byte(partPrefix), id), uint32(index))
+}
+
+// ItemState says whether a conflict has been resolved. The zero value stands for an absent WorkItem.
+type ItemState uint8
+
+const (
+	// ItemOpen means that the transaction is absent, and awaits a resolution.
+	ItemOpen ItemState = iota + 1
+	// ItemApplied means that a resolution, a retry or another export has executed it.
+	ItemApplied
+	// ItemDiscarded means that nothing will execute it.
+	ItemDiscarded
+)
+
+// Contents describes the parts of a transaction.
+type Contents struct {
+	// WriteCount omits conditions. Size is that of the keys and values.
+	PartCount, WriteCount, Size int
+	// HasRewind is set for a restore or a revert.
+	HasRewind bool
+}
+
+func (c *Contents) addPart(part *command.Reapplication) {
+	c.PartCount, c.WriteCount, c.HasRewind = c.PartCount+1, c.WriteCount+part.CountWrites(), c.HasRewind || part.HasRewindRequest()
+	for index := range part.Writes {
+		c.Size += len(part.Writes[index].Key) + len(part.Writes[index].Value)
+	}
+}
+
+func (c *Contents) appendTo(buffer []byte) []byte {
+	return codec.AppendBool(codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, c.PartCount), c.WriteCount), c.Size), c.HasRewind)
+}
+
+func readContents(reader *codec.Reader) Contents {
+	readCount := func() int { return int(reader.ReadBounded(math.MaxInt64)) }
+	return Contents{readCount(), readCount(), readCount(), reader.ReadBool()}
+}
+
+// WorkItem is one transaction with a conflict.
+type WorkItem struct {
+	ID    command.TransactionID
+	State ItemState
+	// Generation and Version are those in the export that has listed the transaction first.
+	Generation base.Generation
+	Version    base.Version
+	// Status is the conflict, and WriteIndex that of the write or condition which it concerns, if it concerns one.
+	Status     command.Status
+	WriteIndex int
+	// IsWithheld is set if the shard has not decided the transaction.
+	IsWithheld bool
+	Contents
+	// Resolution is zero unless an operator has closed the item.
+	Resolution command.Resolution
+}
+
+func (w *WorkItem) encodeValue() []byte {
+	buffer := codec.AppendUvarint(codec.AppendUvarint([]byte{byte(w.State), byte(w.Status)}, w.Generation), w.Version)
+	return w.Resolution.AppendTo(w.appendTo(codec.AppendBool(codec.AppendUvarint(buffer, w.WriteIndex), w.IsWithheld)))
+}
+
+// DecodeWorkItem takes a record with ItemPrefix.
+func DecodeWorkItem(key, value []byte) (w WorkItem, _ error) {
+	if len(key) != len(ItemPrefix)+idSize {
+		return w, fmt.Errorf("work list key size=%d, expected %d", len(key), len(ItemPrefix)+idSize)
+	}
+	id := key[len(ItemPrefix):]
+	w.ID = command.TransactionID{
+		Generation: base.Generation(binary.BigEndian.Uint32(id)), Version: base.Version(binary.BigEndian.Uint64(id[4:])), IsMerged: id[idSize-1] != 0,
+	}
+	reader := codec.MakeReader(value)
+	w.State, w.Status = ItemState(reader.ReadBounded(uint64(ItemDiscarded))), command.Status(reader.ReadUint8())
+	w.Generation, w.Version = base.Generation(reader.ReadUvarint()), base.Version(reader.ReadUvarint())
+	w.WriteIndex, w.IsWithheld = int(reader.ReadBounded(math.MaxInt32)), reader.ReadBool()
+	w.Contents, w.Resolution = readContents(&reader), command.ReadResolution(&reader)
+	return w, reader.Finish()
+}
+
+func (t *Transaction) loadWorkItem() (WorkItem, error) {
+	if !t.state.hasWorkItems {
+		return WorkItem{}, nil
+	}
+	key := MakeItemKey(t.header.GetID())
+	value, err := t.shard.LoadWorkRecord(key)
+	if err != nil || value == nil {
+		return WorkItem{}, err
+	}
+	item, err := DecodeWorkItem(key, value)
+	if err != nil {
+		return WorkItem{}, schema.MakeRecordError([]byte{byte(schema.KindInternal)})
+	}
+	return item, nil
+}
+
+// needsWorkItem follows the validation of all parts.
+func (t *Transaction) needsWorkItem() bool {
+	return t.Verdict.isRejected() && t.Verdict.conflict.status != command.StatusDiscarded
+}
+
+// storeWorkPart adds part to the work list. The last part opens the item, or replaces an open one.
+func (t *Transaction) storeWorkPart(part *command.Reapplication, isLast bool) {
+	id := t.header.GetID()
+	stored := command.Reapplication{Version: t.header.Version, Writes: part.Writes, Requests: part.Requests}
+	stored.Generation, stored.IsCommand = t.header.Generation, t.header.IsCommand
+	t.shard.StoreWorkRecord(MakePartKey(id, t.PartIndex), command.AppendReapplication(nil, &stored))
+	if !isLast {
+		return
+	}
+	t.deleteWorkParts(t.PartIndex + 1)
+	t.state.hasWorkItems, t.item = true, WorkItem{
+		ID: id, State: ItemOpen, Generation: cmp.Or(t.item.Generation, t.header.Generation), Version: cmp.Or(t.item.Version, t.header.Version),
+		Status: t.Verdict.conflict.status, WriteIndex: t.Verdict.conflict.writeIndex, Contents: t.Verdict.contents,
+		IsWithheld: t.header.WithheldStatus != 0 && t.header.Version > t.progress.Position,
+	}
+	t.shard.StoreWorkRecord(MakeItemKey(id), t.item.encodeValue())
+}
+
+func (t *Transaction) deleteWorkParts(firstIndex int) {
+	for index := firstIndex; index < t.item.PartCount; index++ {
+		t.shard.DeleteWorkRecord(MakePartKey(t.item.ID, index))
+	}
+}
+
+func (t *Transaction) closeWorkItem(state ItemState) {
+	t.deleteWorkParts(0)
+	closed := t.item
+	closed.State, closed.Resolution = state, t.header.Resolution
+	t.shard.StoreWorkRecord(MakeItemKey(closed.ID), closed.encodeValue())
+}
+
+// validateResolution is ValidatePart for command.ReapplyForce and command.ReapplyDiscard. Replayed means that the item had
+// been closed, and the status says how.
+func (t *Transaction) validateResolution(part *command.Reapplication) (result command.Result, isFinal bool, err error) {
+	switch t.item.State {
+	case ItemOpen:
+	case ItemApplied:
+		return command.Result{Status: command.StatusApplied, Replayed: true}, true, nil
+	case ItemDiscarded:
+		return command.Result{Status: command.StatusDiscarded, Replayed: true}, true, nil
+	default:
+		return command.Result{Status: command.StatusConflictUnknown}, true, nil
+	}
+	if t.header.Action == command.ReapplyDiscard {
+		return command.Result{}, false, nil
+	}
+	// A later export has decided the range of a withheld transaction, and has it if it took effect.
+	listing := t.state.FindProgress(t.item.Generation)
+	if t.Verdict.isPresent = t.retries.HasSuccess || t.item.IsWithheld && listing != nil && listing.Position >= t.item.Version; t.Verdict.isPresent {
+		return command.Result{}, false, nil
+	}
+	sums, failure, err := t.computeSums(part, func(write *command.ExportedWrite) bool { return write.Delta != nil })
+	t.sums = sums
+	return command.Result{Status: failure.status, FailedCondition: failure.writeIndex}, failure.isSet(), err
+}
+
+func (t *Transaction) getResolutionResult() command.Result {
+	if t.header.Action == command.ReapplyDiscard {
+		return command.Result{Status: command.StatusDiscarded}
+	}
+	return command.Result{Status: command.StatusApplied, Version: t.context.Version, Replayed: t.Verdict.isPresent, Counters: command.EncodeRebasedSums(t.sums)}
+}
+
+func (t *Transaction) installResolution(part *command.Reapplication, isLast bool) error {
+	if t.header.Action == command.ReapplyDiscard {
+		t.closeWorkItem(ItemDiscarded)
+		return nil
+	}
+	if !t.Verdict.isPresent {
+		if err := t.shard.InstallContents(t.rebasePart(part), 0); err != nil {
+			return err
+		}
+	}
+	if isLast {
+		t.closeWorkItem(ItemApplied)
+	}
+	return nil
+}

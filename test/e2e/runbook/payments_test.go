@@ -1,0 +1,234 @@
+package runbook
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+const (
+	bankCount     = 200
+	currencyCount = 8
+	openingCents  = 2000
+	senderCount   = 16
+)
+
+// payment moves cents between the positions of two banks. No position may fall below zero.
+type payment struct {
+	id                     string
+	currency, payer, payee int
+	cents                  int64
+	// isAcknowledged and isAsync describe any attempt, and isRejected the last one.
+	isAcknowledged, isAsync, isRejected bool
+}
+
+func makePositionKey(currency, bank int) string {
+	return fmt.Sprintf("{%d}/position/%d", currency, bank)
+}
+
+func (p *payment) makeReceiptKey() string { return fmt.Sprintf("{%d}/receipt/%s", p.currency, p.id) }
+
+// makeTransaction counts each execution in the receipt, so only the request ID keeps a retry from being booked twice.
+func (p *payment) makeTransaction() *client.Transaction {
+	return &client.Transaction{RequestID: []byte(p.id), Writes: []client.Write{
+		{Key: []byte(makePositionKey(p.currency, p.payer)), Add: &client.Addition{Amount: -p.cents, Min: new(int64(0))}},
+		{Key: []byte(makePositionKey(p.currency, p.payee)), Add: &client.Addition{Amount: p.cents}},
+		{Key: []byte(p.makeReceiptKey()), Add: &client.Addition{Amount: 1}},
+	}}
+}
+
+// clearingService sends payments between unevenly busy banks, and repeats each until it has a result.
+type clearingService struct {
+	*e2e.Fixture
+	store    *client.Client
+	mutex    sync.Mutex
+	payments map[string]*payment
+}
+
+func (s *clearingService) submitPayment(p *payment) {
+	for s.Context.Err() == nil {
+		result, err := s.store.Commit(s.Context, p.makeTransaction())
+		if isRejected := client.GetCode(err) == client.CodeOutOfBounds; err == nil || isRejected {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			p.isAcknowledged, p.isRejected, p.isAsync = p.isAcknowledged || !isRejected, isRejected, p.isAsync || result.StateID == 2
+			s.payments[p.id] = p
+			return
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// startTraffic returns a function that waits for the result of each started payment.
+func (s *clearingService) startTraffic() (stop func()) {
+	ctx, cancel := context.WithCancel(s.Context)
+	var senders sync.WaitGroup
+	for sender := range uint64(senderCount) {
+		senders.Go(func() {
+			random := rand.New(rand.NewPCG(sender, 0))
+			banks := rand.NewZipf(random, 1.1, 2, bankCount-1)
+			for serial := 0; ctx.Err() == nil; serial++ {
+				s.submitPayment(&payment{
+					id: fmt.Sprint(sender, "-", serial), currency: random.IntN(currencyCount), payer: int(banks.Uint64()), payee: int(banks.Uint64()), cents: 1 + random.Int64N(300),
+				})
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	stop = func() { cancel(); senders.Wait() }
+	s.T.Cleanup(stop)
+	return stop
+}
+
+func (s *clearingService) listPayments(isSelected func(*payment) bool) []*payment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.payments)), func(p *payment) bool { return !isSelected(p) })
+}
+
+func (s *clearingService) waitForPayments(count int) {
+	expectedCount := len(s.listPayments(func(*payment) bool { return true })) + count
+	require.Eventually(s.T, func() bool { return len(s.listPayments(func(*payment) bool { return true })) >= expectedCount }, time.Minute, 50*time.Millisecond)
+}
+
+func (s *clearingService) fundBanks(cents int64) {
+	const additionCount = 100 // The limit of one transaction.
+	transaction := &client.Transaction{}
+	for index := range currencyCount * bankCount {
+		key := makePositionKey(index/bankCount, index%bankCount)
+		if transaction.Writes = append(transaction.Writes, client.Write{Key: []byte(key), Add: &client.Addition{Amount: cents}}); len(transaction.Writes) == additionCount {
+			_, err := s.store.Commit(s.Context, transaction)
+			require.NoError(s.T, err)
+			transaction = &client.Transaction{}
+		}
+	}
+}
+
+// auditBooks verifies that each position is fundedCents plus the booked payments, and returns the acknowledged ones that are absent.
+func (s *clearingService) auditBooks(fundedCents int64) (missingIDs []string) {
+	actual, expected := map[string]int64{}, map[string]int64{}
+	for item, err := range s.store.ScanAll(s.Context, nil) {
+		require.NoError(s.T, err)
+		actual[string(item.Key)], err = strconv.ParseInt(string(item.Value), 10, 64)
+		require.NoError(s.T, err)
+		require.GreaterOrEqual(s.T, actual[string(item.Key)], int64(0), "key=%s", item.Key)
+	}
+	for index := range currencyCount * bankCount {
+		expected[makePositionKey(index/bankCount, index%bankCount)] = fundedCents
+	}
+	for _, p := range s.payments {
+		if actual[p.makeReceiptKey()] != 0 && p.isAcknowledged {
+			expected[p.makeReceiptKey()] = 1
+			expected[makePositionKey(p.currency, p.payer)] -= p.cents
+			expected[makePositionKey(p.currency, p.payee)] += p.cents
+		} else if p.isAcknowledged {
+			missingIDs = append(missingIDs, p.id)
+		}
+	}
+	require.Equal(s.T, expected, actual)
+	return missingIDs
+}
+
+type listedConflict struct {
+	ID, Kind, State string
+	RequestID       string `json:"request_id"`
+	Writes          []struct{ Current *struct{ Value string } }
+}
+
+func (s *clearingService) listConflicts(arguments ...string) []listedConflict {
+	return e2e.RunJSON[struct{ Conflicts []listedConflict }](s.Fixture, append([]string{"dr", "conflicts", "list"}, arguments...)...).Conflicts
+}
+
+// Writes resume at once after the promotion, and continue while the dropped payments return.
+func TestDroppedPaymentsReturnBesideLiveTraffic(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 32, ControllersPerSite: 1, Settings: topology.Settings{RecoverAfter: time.Second}})
+	s := &clearingService{Fixture: f, store: f.ConnectClient(), payments: map[string]*payment{}}
+	s.fundBanks(openingCents)
+	stopTraffic := s.startTraffic()
+	s.waitForPayments(500)
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
+	s.waitForPayments(5000)
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	f.RunCommand("dr", "promote")
+	dropped := s.listPayments(func(p *payment) bool { return p.isAsync })
+	for _, p := range dropped[:100] { // As if their responses had been lost.
+		s.submitPayment(p)
+	}
+	s.waitForPayments(3000)
+
+	path := filepath.Join(t.TempDir(), "dropped.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(f.RunCommand("dr", "reconcile", filepath.Join(f.Cluster.GetDirectory(), "data"))), 0o600))
+	applied := f.TryCommand("dr", "reconcile", "apply", path, "-o", "json")
+	require.Equal(t, 5, applied.ExitCode, applied.Stderr)
+	stopTraffic()
+	missingIDs, conflicts := s.auditBooks(openingCents), s.listConflicts()
+	t.Logf("dropped=%d, missing=%d, conflicts=%d", len(dropped), len(missingIDs), len(conflicts))
+	require.Less(t, len(missingIDs), len(dropped)/2)
+
+	idsByKind := map[string][]string{}
+	for _, conflict := range conflicts {
+		p := s.payments[conflict.RequestID]
+		require.Equal(t, map[bool]string{false: "out_of_bounds", true: "retried"}[p.isRejected], conflict.Kind, "%+v", p)
+		require.NotNil(t, conflict.Writes[0].Current)
+		idsByKind[conflict.Kind] = append(idsByKind[conflict.Kind], conflict.ID)
+		missingIDs = slices.DeleteFunc(missingIDs, func(id string) bool { return id == p.id })
+	}
+	require.Empty(t, missingIDs, "these payments are neither booked nor listed")
+	var summary struct{ Conflicts []listedConflict }
+	require.NoError(t, json.Unmarshal([]byte(applied.Stdout), &summary))
+	require.Len(t, summary.Conflicts, len(conflicts))
+	require.EqualValues(t, len(conflicts), f.WaitForMissingWrites("in-conflict").OpenConflictCount)
+	s.resolveConflicts(idsByKind["out_of_bounds"][1:], append(idsByKind["retried"], idsByKind["out_of_bounds"][0]))
+	require.Regexp(t, `Conflicts: +0`, f.RunCommand("dr", "reconcile", "apply", path))
+}
+
+// resolveConflicts funds the banks, and verifies the books, the status and the report after the resolution.
+func (s *clearingService) resolveConflicts(appliedIDs, discardedIDs []string) {
+	const fundingCents = 1_000_000
+	resolve := []string{"dr", "conflicts", "resolve", "--reason", "agreed with the bank"}
+	s.RequireRefusal(2, "no such conflict", append(resolve, "--apply", appliedIDs[0], "1-0-1")...)
+	s.RequireRefusal(2, "exactly one of", append(resolve, appliedIDs[0])...)
+	s.fundBanks(fundingCents)
+	s.RunCommand(slices.Concat(resolve, []string{"--discard"}, discardedIDs)...)
+	s.RequireRefusal(5, "has failed for 1 of 1", append(resolve, "--apply", discardedIDs[0])...)
+	for range 2 {
+		s.RunCommand(slices.Concat(resolve, []string{"--apply"}, appliedIDs)...)
+	}
+	require.LessOrEqual(s.T, len(s.auditBooks(openingCents+fundingCents)), len(discardedIDs))
+	require.Empty(s.T, s.listConflicts())
+	require.Len(s.T, s.listConflicts("--all"), len(appliedIDs)+len(discardedIDs))
+	require.Zero(s.T, s.WaitForMissingWrites("resolved").OpenConflictCount)
+	require.Equal(s.T, 2*4, strings.Count(s.RunCommand("history"), "agreed with the bank"))
+
+	report := &twinkvv1.PromotionReport{}
+	require.NoError(s.T, protojson.Unmarshal([]byte(s.RunCommand("dr", "report", "-o", "json")), report))
+	missing := report.MissingWrites[0]
+	require.Equal(s.T, []uint64{3 * uint64(len(discardedIDs)), 0}, []uint64{missing.Writes.Discarded, missing.Writes.Open})
+	require.Equal(s.T, missing.GetExportedWriteCount(), missing.Writes.Restored+missing.Writes.Discarded)
+	require.IsNonDecreasing(s.T, []int64{
+		missing.FirstDroppedAt.Seconds, missing.LastDroppedAt.Seconds, report.Fence.ConfirmedAt.Seconds, report.PlannedAt.Seconds, report.FirstWriteAt.Seconds,
+	})
+}

@@ -1,0 +1,116 @@
+package reconcile
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/storage/reapply"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+func openWorkList(s *simtest.ReconciledShard) *reconcile.WorkList {
+	list, err := reconcile.OpenWorkList(s.NewCoordinator(nil), s.ReadPlan(), s.WaitForLeaders)
+	require.NoError(s.T, err)
+	return list
+}
+
+func listOpenItems(s *simtest.ReconciledShard) []reconcile.WorkItem {
+	items, err := openWorkList(s).ListItems(func(item *reconcile.WorkItem) bool { return item.State == reapply.ItemOpen })
+	require.NoError(s.T, err)
+	return items
+}
+
+func resolveItems(s *simtest.ReconciledShard, action command.ReapplyAction, items ...reconcile.WorkItem) (outcomes []reconcile.Outcome) {
+	resolved, err := openWorkList(s).Resolve(items, action, command.Resolution{Actor: "test", Reason: "checked"})
+	require.NoError(s.T, err)
+	for _, item := range resolved {
+		outcomes = append(outcomes, item.Outcome)
+	}
+	return outcomes
+}
+
+// dropOverdrafts applies an export with two debits of 60 and 30, after a client has left a balance of 20.
+func dropOverdrafts(s *simtest.ReconciledShard) (file []byte, first *sim.Operation) {
+	commitPayment(s, "opening0", 100)
+	file = dropCommands(s, func() {
+		first = commitPayment(s, "first0", -60)
+		commitPayment(s, "second0", -30)
+	})
+	commitPayment(s, "new0", -80)
+	require.Equal(s.T, []reconcile.Reason{reconcile.ReasonOutOfBounds, reconcile.ReasonOutOfBounds}, s.ApplyExport(file))
+	return file, first
+}
+
+func TestConflictIsResolvedOnceAndWithinBounds(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		file, first := dropOverdrafts(s)
+		items := listOpenItems(s)
+		require.Len(t, items, 2)
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeOutOfBounds}, resolveItems(s, command.ReapplyForce, items[0]))
+		require.Empty(t, readValue(s, "first0"))
+
+		commitPayment(s, "funding0", 500)
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, resolveItems(s, command.ReapplyDiscard, items[1]))
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, items[0]))
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeAlreadyApplied, reconcile.OutcomeAlreadyDiscarded}, resolveItems(s, command.ReapplyDiscard, items...))
+		require.Empty(t, listOpenItems(s))
+		require.Empty(t, s.ApplyExport(file))
+		require.True(t, s.RetryTransaction(first).Replayed)
+		require.Equal(t, []string{"460", ""}, []string{readValue(s, "balance0"), readValue(s, "second0")})
+		require.Equal(t, readVersion(s, "balance0"), readVersion(s, "first0"))
+	})
+}
+
+func TestResolutionFollowsRetryOfListedTransaction(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
+		_, first := dropOverdrafts(s)
+		commitPayment(s, "funding0", 500)
+		require.Equal(t, command.StatusApplied, s.RetryTransaction(first).Status)
+		expireRequestIDs(s)
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeAlreadyApplied, reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
+		require.Equal(t, "430", readValue(s, "balance0"))
+	})
+}
+
+// The conflicts are open again after the promotion. One is resolved a second time before the export with both resolutions is applied.
+func TestDroppedResolutionIsBookedOnce(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		dropOverdrafts(s)
+		commitPayment(s, "funding0", 500)
+		heal := rejoinAndCutLink(s)
+		resolveItems(s, command.ReapplyForce, listOpenItems(s)...)
+		s.PromoteAfterLoss(simtest.West, promotion.PromoteOptions{})
+		heal()
+		items := listOpenItems(s)
+		require.Len(t, items, 2)
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, items[0]))
+		secondFile, _ := s.ExportDisks(s.GetSiteNodes(simtest.West)...)
+		require.Empty(t, s.ApplyExport(secondFile))
+		require.Empty(t, listOpenItems(s))
+		require.Equal(t, "430", readValue(s, "balance0"))
+	})
+}
+
+func TestLargeConflictIsStoredAndAppliedWhole(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{CheckpointSize: 64 << 20}, func(s *simtest.ReconciledShard) {
+		last := s.CommitTransaction(s.MakePut("deleted0", 0)).Response.Result.Version
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+		writes := append(makeLargeWrites(s), command.Write{Key: s.MakeKey("deleted0"), Delete: true})
+		file := encodeExport(s, last, command.ReapplicationRules{IsMerged: true}, writes)
+		s.CommitTransaction(s.MakePut("deleted0", 0))
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.ApplyExport(file))
+		items := listOpenItems(s)
+		require.Equal(t, []int{len(writes), len(writes) - 1}, []int{items[0].WriteCount, items[0].WriteIndex})
+		require.Greater(t, items[0].PartCount, 1)
+
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, items...))
+		require.Len(t, s.ReadContents(), len(writes)-1)
+		require.Empty(t, readValue(s, "deleted0"))
+		require.Empty(t, s.ApplyExport(file))
+	})
+}
