@@ -1,4 +1,4 @@
-# Requests wait behind the narrow port of a node that has failed over (open)
+# Requests wait behind the narrow port of a node that has failed over
 
 **Found by** the measurements of [the probes](bug-node-passes-only-heartbeats.md).
 
@@ -13,7 +13,9 @@
 **Cause.** The last row points to the clients' connections, and six simulated shapes of delay between the nodes each stalled a write for under 1 s. Requests that a client has already sent must cross the port to get
 their redirect. The router moves calls only off a silent connection, and this one keeps answering.
 
-**Not fixed.** No patch was tried. The node could reset its clients' connections when it becomes `network-stalled`, or the router could resend a shard's waiting calls after its first redirect.
+**Options.** The node could reset its clients' connections when it becomes `network-stalled`, or the router could resend a shard's waiting calls after its first redirect.
 Both give many attempts an unknown outcome, and the second would do so at every change of leader.
 
-**Test.** `TestKnownIssueRequestsWaitBehindNarrowPort`.
+**Fix.** The router repeats a connection's attempts once it has delivered only redirects in 11 sweeps (275 ms), and earlier attempts still wait. An ordinary change of leader answers them in one round trip.
+
+**Test.** `TestRequestsLeaveNarrowPortOfFormerLeader`. The runs above were not repeated.

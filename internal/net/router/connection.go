@@ -50,6 +50,7 @@ type connection struct {
 	closeDoublingCount int
 	// isEvacuated is set from the loss of the Calls until the next sign of liveness.
 	isEvacuated bool
+	redirects   redirectBacklog
 	// handshakeTimer ends a handshake that has lost its Calls. It replaces the sweeps, which in a process with thousands of
 	// clients would take the CPU from the handshakes.
 	handshakeTimer Timer
@@ -169,6 +170,7 @@ func (c *connection) Respond(tag uint64, response *command.Response) {
 	call := c.calls[tag]
 	delete(c.calls, tag)
 	c.unansweredCount--
+	c.redirects.observeResponse(response.Code, tag, c.lastTag)
 	c.mutex.Unlock()
 	if call == nil {
 		return
@@ -197,7 +199,10 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	silentSweepCount, isEstablished := c.silentSweepCount, c.isEstablished
 	expired, shouldClose := c.takeExpiredCalls(now), silentSweepCount >= closeSweepCount<<c.closeDoublingCount
 	hasRecovered := c.isEvacuated && silentSweepCount == 0 && c.calls != nil
-	var evacuated map[uint64]*Call
+	var evacuated, redirected map[uint64]*Call
+	if c.redirects.countSweep() && c.calls != nil {
+		redirected, c.calls = c.calls, map[uint64]*Call{}
+	}
 	if hasRecovered {
 		c.isEvacuated = false
 	} else if silentSweepCount >= c.getSilenceLimit(now) && c.calls != nil && (!c.isEvacuated || len(c.calls) > 0) {
@@ -210,6 +215,9 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	c.mutex.Unlock()
 	for _, call := range expired {
 		c.peer.router.finishCall(call, nil, ErrTimeout)
+	}
+	if redirected != nil {
+		c.retryCalls(redirected, true, errNotLeader)
 	}
 	switch {
 	case hasRecovered:

@@ -6,11 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
@@ -24,7 +22,7 @@ func (c rateLimitedConnection) Read(buffer []byte) (int, error) {
 }
 
 // Node 1 has lost its leadership, and redirects each request as it arrives.
-func TestKnownIssueRequestsWaitBehindNarrowPort(t *testing.T) {
+func TestRequestsLeaveNarrowPortOfFormerLeader(t *testing.T) {
 	const callCount = 1000
 	var maxLatency time.Duration
 	synctest.Test(t, func(t *testing.T) {
@@ -48,5 +46,5 @@ func TestKnownIssueRequestsWaitBehindNarrowPort(t *testing.T) {
 		}
 		maxLatency = time.Since(startedAt)
 	})
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, maxLatency, 1500*time.Millisecond) })
+	require.LessOrEqual(t, maxLatency, 1500*time.Millisecond)
 }

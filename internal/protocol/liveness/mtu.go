@@ -62,9 +62,10 @@ func (d *Detector) suspectsOwnRoute(now env.Instant) bool {
 }
 
 // isLinkCheckDue reports whether p must get a link check: a padded probe across the link, on behalf of a peer in this site that
-// has a late probe. A node with a late probe of its own sends none, which keeps them off a link that is congested for all nodes.
+// has a late probe. A node with late probes of several peers sends none, which keeps them off a link that is congested for all nodes.
+// One late peer may have a wrong route itself.
 func (d *Detector) isLinkCheckDue(now env.Instant, p *Peer) bool {
-	if p.Site == d.site || !p.health.Has(membership.Steady) || d.lateProbe.IsLive(now, timing.DegradedAfter) {
+	if p.Site == d.site || !p.health.Has(membership.Steady) || p.lateProbe.IsLive(now, timing.DegradedAfter) || d.countLatePeers(now) > 1 {
 		return false
 	}
 	return slices.ContainsFunc(d.peers, func(other *Peer) bool {
@@ -72,6 +73,15 @@ func (d *Detector) isLinkCheckDue(now env.Instant, p *Peer) bool {
 	}) && !slices.ContainsFunc(d.peers, func(other *Peer) bool {
 		return other.dataPath.linkCheck.IsLive(now, timing.DataProbeInterval)
 	})
+}
+
+func (d *Detector) countLatePeers(now env.Instant) (count int) {
+	for _, p := range d.peers {
+		if p.lateProbe.IsLive(now, timing.DegradedAfter) {
+			count++
+		}
+	}
+	return count
 }
 
 // MakeProbeResponse returns the response to request.

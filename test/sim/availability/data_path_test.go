@@ -278,7 +278,7 @@ func TestSwitchoverRefusesNodeWithWrongMTU(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWrongMTUOfOneNodePerSiteStartsAsync(t *testing.T) {
+func TestWrongMTUOfOneNodePerSiteKeepsSync(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 16}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -291,8 +291,7 @@ func TestKnownIssueWrongMTUOfOneNodePerSiteStartsAsync(t *testing.T) {
 		c.Network.Filter = func(frame *sim.Frame) bool { return eastFilter(frame) && westFilter(frame) }
 		latency := measureWriteLatency(c)
 		c.RunFor(10 * time.Second)
-		laterStateID := c.GetSummary().StateId
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stateID, laterStateID, "latency=%s", latency) })
+		require.Equal(t, stateID, c.GetSummary().StateId, "latency=%s", latency)
 		c.Network.Filter = nil
 		c.Converge()
 	})
