@@ -32,4 +32,7 @@ An [earlier attempt](bug-one-full-disk-refuses-puts.md) let the node decide to f
 The permission precedes the fault, so the heartbeat that reports the full disk also reports the failure, and no put is refused. Disks that fill in the same instant all
 withdraw, and return with the next directives.
 
+The first version refused puts while a shard still needed the node. The table of fault pairs showed that for a node failure or a link cut within a second of the full disk. The
+second reserve only exists for deletes, which a node that will be replaced does not need, so it now accepts puts down to the first.
+
 A site of two nodes still refuses puts. Its node cannot be replaced, and the `TestExhaustedDisk` simulations require that it catches up through deletes.

@@ -18,6 +18,7 @@ func (n *Node) checkDiskSpace() {
 	if n.options.GetDiskUsage != nil {
 		usage = n.options.GetDiskUsage()
 	}
+	usage.Level = n.agent.GetEffectiveLevel(usage.Level)
 	previous := n.partition.GetStorageHealth().SpaceLevel
 	shortage := n.partition.SetDiskUsage(usage)
 	if usage.Level != previous {

@@ -1219,8 +1219,8 @@ type Directive struct {
 	Removed bool `protobuf:"varint,230,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The part of the control state that every storage node stores; see metadata.State.GetCopy.
 	Copy *ClusterState `protobuf:"bytes,231,opt,name=copy,proto3" json:"copy,omitempty"`
-	// Whether the node must act as failed while its disk is full. A new leader omits it at first.
-	MayWithdraw *bool `protobuf:"varint,240,opt,name=may_withdraw,json=mayWithdraw,proto3,oneof" json:"may_withdraw,omitempty"`
+	// A placement.FullDiskAction. A new leader sends zero at first, which changes nothing.
+	FullDiskAction uint32 `protobuf:"varint,240,opt,name=full_disk_action,json=fullDiskAction,proto3" json:"full_disk_action,omitempty"`
 	// If not empty, why the node must discard its disk.
 	RebuildReason   string          `protobuf:"bytes,6,opt,name=rebuild_reason,json=rebuildReason,proto3" json:"rebuild_reason,omitempty"`
 	Admission       *Admission      `protobuf:"bytes,7,opt,name=admission,proto3" json:"admission,omitempty"`
@@ -1343,11 +1343,11 @@ func (x *Directive) GetCopy() *ClusterState {
 	return nil
 }
 
-func (x *Directive) GetMayWithdraw() bool {
-	if x != nil && x.MayWithdraw != nil {
-		return *x.MayWithdraw
+func (x *Directive) GetFullDiskAction() uint32 {
+	if x != nil {
+		return x.FullDiskAction
 	}
-	return false
+	return 0
 }
 
 func (x *Directive) GetRebuildReason() string {
@@ -3032,7 +3032,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x8a\v\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xfb\n" +
+	"\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -3040,8 +3041,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\tchallenge\x18\x04 \x01(\x04R\tchallenge\x12\x18\n" +
 	"\arefusal\x18\x05 \x01(\tR\arefusal\x12\x19\n" +
 	"\aremoved\x18\xe6\x01 \x01(\bR\aremoved\x121\n" +
-	"\x04copy\x18\xe7\x01 \x01(\v2\x1c.twinkv.control.ClusterStateR\x04copy\x12'\n" +
-	"\fmay_withdraw\x18\xf0\x01 \x01(\bH\x00R\vmayWithdraw\x88\x01\x01\x12%\n" +
+	"\x04copy\x18\xe7\x01 \x01(\v2\x1c.twinkv.control.ClusterStateR\x04copy\x12)\n" +
+	"\x10full_disk_action\x18\xf0\x01 \x01(\rR\x0efullDiskAction\x12%\n" +
 	"\x0erebuild_reason\x18\x06 \x01(\tR\rrebuildReason\x127\n" +
 	"\tadmission\x18\a \x01(\v2\x19.twinkv.control.AdmissionR\tadmission\x12:\n" +
 	"\btopology\x18\b \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12)\n" +
@@ -3067,8 +3068,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eproposed_floor\x18p \x01(\tR\rproposedFloor\x122\n" +
 	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12>\n" +
 	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\x12\"\n" +
-	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstantB\x0f\n" +
-	"\r_may_withdraw\"a\n" +
+	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\"a\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
@@ -3358,7 +3358,6 @@ func file_internal_controller_controlpb_control_proto_init() {
 	file_internal_controller_controlpb_disk_proto_init()
 	file_internal_controller_controlpb_promotion_proto_init()
 	file_internal_controller_controlpb_state_proto_init()
-	file_internal_controller_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_internal_controller_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_controller_controlpb_control_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}

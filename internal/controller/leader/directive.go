@@ -124,9 +124,7 @@ func (l *Leader) addUpdates(node *topology.Node, s *session.Session, directive *
 	if s.RecoveredID == state.Mode.ActiveID {
 		directive.RecoveredCount = s.RecoveredCount
 	}
-	if isPermitted, isKnown := l.movePlanner.withdrawals.GetPermission(node.ID); isKnown {
-		directive.MayWithdraw = &isPermitted
-	}
+	directive.FullDiskAction = uint32(l.movePlanner.withdrawals.GetAction(node.ID))
 	l.floor.AddFloor(node, s, directive)
 	l.linkBudget.AddShare(node.ID, directive)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/drift"
+	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
 // Agent is a storage node's connection to the controllers.
@@ -45,8 +46,7 @@ type Agent struct {
 	storedSettingsVersion uint64
 	// catchUpBudget and protectedRate are the last arguments of Host.SetCatchUpBudget.
 	catchUpBudget, protectedRate int64
-	// mayWithdraw is the last Directive.MayWithdraw.
-	mayWithdraw bool
+	fullDiskAction               placement.FullDiskAction
 
 	// record is the last value passed to the Host, and durableRecord the last one that it has synced. Reports use
 	// only durableRecord. Both are replaced, never modified.

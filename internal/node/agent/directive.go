@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -9,7 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/mode"
-	"github.com/puvela/twinkv/internal/storage/space"
+	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
 func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, directive *controlpb.Directive) error {
@@ -69,9 +70,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if header.StateID == a.recoveredID {
 		a.recoveredCount = int(directive.RecoveredCount)
 	}
-	if directive.MayWithdraw != nil {
-		a.mayWithdraw = *directive.MayWithdraw
-	}
+	a.fullDiskAction = cmp.Or(placement.FullDiskAction(directive.FullDiskAction), a.fullDiskAction)
 	a.setCatchUpBudget(directive.CatchUpBudget, directive.ProtectedCatchUpRate)
 	if directive.SecondaryEpoch != 0 {
 		a.host.SetSecondaryEpoch(base.Epoch(directive.SecondaryEpoch))
@@ -95,9 +94,6 @@ func (a *Agent) receiveFloor(directive *controlpb.Directive) error {
 	})
 	return nil
 }
-
-// IsWithdrawn reports whether the node must act as failed if its disk is at level; see placement.WithdrawalPolicy.
-func (a *Agent) IsWithdrawn(level space.Level) bool { return a.mayWithdraw && level >= space.LevelFull }
 
 // HasControllerContact reports whether a controller leader answers the node's reports.
 func (a *Agent) HasControllerContact() bool {

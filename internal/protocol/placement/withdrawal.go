@@ -7,17 +7,29 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
+// FullDiskAction is what a node does while its disk is full. The zero value is unknown, and acts as FullDiskRefuse.
+type FullDiskAction uint8
+
+const (
+	// FullDiskRefuse refuses the puts of its shards, and keeps the rest of the disk for deletes.
+	FullDiskRefuse FullDiskAction = iota + 1
+	// FullDiskAccept uses half of that rest for puts. The node can be replaced, but its shards still need it.
+	FullDiskAccept
+	// FullDiskWithdraw acts as a failed node.
+	FullDiskWithdraw
+)
+
 // WithdrawalPolicy decides which nodes act as failed while their disks are full, so that their shards accept puts.
 //
 // Such a node also misses the deletes that could free its disk, so the others of its site must have the space to replace it.
-// A node returns if a shard is unavailable without it, since a full member still serves gets and deletes. The permission precedes
-// the fault, so that no put is refused meanwhile. The zero value permits nothing.
+// A node returns if a shard is unavailable without it, since a full member can still vote. The decision precedes
+// the fault, so that no put is refused meanwhile.
 type WithdrawalPolicy struct {
 	states map[base.NodeID]withdrawalState
 }
 
 type withdrawalState struct {
-	isPermitted bool
+	action FullDiskAction
 	// neededSince starts the current period in which the node is withdrawn and one of its shards is unavailable, or is zero.
 	neededSince env.Instant
 	// retryAt is the earliest permission after the node has had to return.
@@ -46,16 +58,20 @@ func (w *WithdrawalPolicy) Update(now env.Instant, layouts []topology.Layout, no
 		case now.Sub(state.neededSince) >= timing.WithdrawalTimeout:
 			state.retryAt = now.Add(timing.WithdrawalRetryInterval)
 		}
-		state.isPermitted = now >= state.retryAt && (node.IsWithdrawn || !duty.hasDownMate) && canReplace(&node, nodes, duties)
+		switch {
+		case !canReplace(&node, nodes, duties):
+			state.action = FullDiskRefuse
+		case now < state.retryAt || !node.IsWithdrawn && duty.hasDownMate:
+			state.action = FullDiskAccept
+		default:
+			state.action = FullDiskWithdraw
+		}
 		w.states[node.ID] = state
 	}
 }
 
-// GetPermission returns the last decision for node. There is none before the first Update.
-func (w *WithdrawalPolicy) GetPermission(node base.NodeID) (isPermitted, isKnown bool) {
-	state, isKnown := w.states[node]
-	return state.isPermitted, isKnown
-}
+// GetAction returns the last decision for node, or zero before the first Update.
+func (w *WithdrawalPolicy) GetAction(node base.NodeID) FullDiskAction { return w.states[node].action }
 
 // listDuties returns a slice that is indexed by node ID.
 func listDuties(layouts []topology.Layout, nodes []Node, isServed func(base.ShardID) bool) []nodeDuties {

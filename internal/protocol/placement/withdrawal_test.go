@@ -17,27 +17,25 @@ func TestWithdrawalNeedsReplacementAndAvailableShards(t *testing.T) {
 	var policy WithdrawalPolicy
 	var now env.Instant
 	isServed := true
-	isPermittedAfter := func(delay time.Duration, index int) bool {
+	getActionAfter := func(delay time.Duration, index int) FullDiskAction {
 		now = now.Add(delay)
 		policy.Update(now, layouts, nodes, func(base.ShardID) bool { return isServed })
-		isPermitted, isKnown := policy.GetPermission(nodes[index].ID)
-		require.True(t, isKnown)
-		return isPermitted
+		return policy.GetAction(nodes[index].ID)
 	}
-	require.True(t, isPermittedAfter(time.Second, 0))
-	require.False(t, isPermittedAfter(0, 3), "the secondary site has two nodes")
+	require.Equal(t, FullDiskWithdraw, getActionAfter(time.Second, 0))
+	require.Equal(t, FullDiskRefuse, getActionAfter(0, 3), "the secondary site has two nodes")
 
 	nodes[1].IsUp = false
-	require.False(t, isPermittedAfter(0, 0), "its mate is down")
+	require.Equal(t, FullDiskAccept, getActionAfter(0, 0), "its mate is down")
 	nodes[0].IsUp, nodes[0].IsWithdrawn, isServed = false, true, false
-	require.True(t, isPermittedAfter(0, 0), "the shards may still elect leaders")
-	require.False(t, isPermittedAfter(timing.WithdrawalTimeout, 0))
+	require.Equal(t, FullDiskWithdraw, getActionAfter(0, 0), "the shards may still elect leaders")
+	require.Equal(t, FullDiskAccept, getActionAfter(timing.WithdrawalTimeout, 0))
 	nodes[0].IsUp, nodes[0].IsWithdrawn, nodes[1].IsUp, isServed = true, false, true, true
-	require.False(t, isPermittedAfter(timing.WithdrawalRetryInterval/2, 0))
-	require.True(t, isPermittedAfter(timing.WithdrawalRetryInterval/2, 0))
+	require.Equal(t, FullDiskAccept, getActionAfter(timing.WithdrawalRetryInterval/2, 0))
+	require.Equal(t, FullDiskWithdraw, getActionAfter(timing.WithdrawalRetryInterval/2, 0))
 
 	for index := range nodes {
 		nodes[index].HasReplicaLimit, nodes[index].ReplicaLimit = true, sharedShardCount-1
 	}
-	require.False(t, isPermittedAfter(0, 0), "the other disks cannot hold its replicas")
+	require.Equal(t, FullDiskRefuse, getActionAfter(0, 0), "the other disks cannot hold its replicas")
 }
