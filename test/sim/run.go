@@ -20,7 +20,7 @@ const (
 	maxSpinCount = 1000
 	// hangPollInterval is how often a hung task checks whether it may continue.
 	hangPollInterval = 20 * time.Millisecond
-	QueueCount       = env.QueueApply + 2
+	QueueCount       = env.QueueApply + 4
 )
 
 // diskQueues have the tasks that write files.

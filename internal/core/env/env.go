@@ -62,7 +62,7 @@ const (
 	QueueBulkRead = QueueGet + GetQueueCount
 	// QueueFlush is the first of the EngineQueueCount queues that run the storage engine's background work.
 	QueueFlush = QueueBulkRead + BulkReadQueueCount
-	// QueueApply is the first of the apply queues; apply worker i uses QueueApply + i.
+	// QueueApply is the first of the apply queues. QueueApply + 2*i applies shards that the node leads, and the next one others.
 	QueueApply = QueueFlush + EngineQueueCount
 )
 
@@ -146,6 +146,13 @@ type RoundScheduler interface {
 type BusyPoller interface {
 	// ShouldBusyPoll reports whether inputs that clients wait for are frequent enough to be worth a whole processor.
 	ShouldBusyPoll() bool
+}
+
+// ProcessorSharer is an Environment whose tasks compete with the Machine for processors.
+type ProcessorSharer interface {
+	// YieldProcessor lets the other threads that wait for the caller's processor run, until none is left or timeout has passed.
+	// It returns the duration of that pause, which can exceed timeout. It is for Task.Run, whose caller must hold no lock.
+	YieldProcessor(timeout time.Duration) time.Duration
 }
 
 // SubmitFunc submits a task that consists of two functions.

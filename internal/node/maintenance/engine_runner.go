@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// engineStepCost is that of engine.Maintainer.RunStep.
+	// engineStepCost is that of one step for the pacer. The worker runs it in parts of engine.MaxStepCost, and yields before each.
 	engineStepCost = 256 << 10
 	// A task runs the steps that are due in taskInterval, or in the time that the last one took to return to the node.
 	// With engine.MaxDebt it runs maxStepCount.
@@ -50,15 +50,17 @@ type flushWaiter struct {
 
 // lane is the env.Task of one engine.Work.
 type lane struct {
-	runner *EngineRunner
-	work   engine.Work
-	pacer  *Pacer
+	runner  *EngineRunner
+	work    engine.Work
+	pacer   *Pacer
+	yielder Yielder
 	// isBusy is set from the submission of the task until the next one may follow.
 	isBusy bool
 	// turnaround is the time from the submission of the last task, at submittedAt, to its Finish.
 	submittedAt env.Instant
 	turnaround  time.Duration
-	// stepCount is the input of Run, and the other two are its results.
+	// stepCount and minDebt are the inputs of Run, and the other two are its results.
+	minDebt   engine.Debt
 	stepCount int
 	lastStep  engine.Step
 	err       error
@@ -141,6 +143,7 @@ func (r *EngineRunner) getDebt(work engine.Work) engine.Debt {
 
 func (l *lane) submitSteps(stepCount int) {
 	l.isBusy, l.stepCount, l.submittedAt = true, stepCount, l.runner.environment.GetInstant()
+	l.minDebt = l.runner.getDebt(l.work)
 	l.runner.environment.SubmitTask(env.QueueFlush+env.Queue(l.work), l)
 }
 
@@ -148,7 +151,12 @@ func (l *lane) submitSteps(stepCount int) {
 func (l *lane) Run() {
 	maintainer := l.runner.maintainer
 	l.lastStep = engine.Step{}
-	for count := 0; count < l.stepCount && l.err == nil && !l.lastStep.AwaitsLog && maintainer.GetDebt(l.work) > 0; count++ {
+	for cost := 0; cost < l.stepCount*engineStepCost && l.err == nil && !l.lastStep.AwaitsLog; cost += engine.MaxStepCost {
+		debt := maintainer.GetDebt(l.work)
+		if debt == 0 {
+			return
+		}
+		l.yielder.YieldProcessor(l.runner.environment, max(debt, l.minDebt))
 		l.lastStep, l.err = maintainer.RunStep(l.work)
 	}
 }

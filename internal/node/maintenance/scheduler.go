@@ -7,7 +7,8 @@
 //     so no work falls so far behind that it stalls writes.
 //   - The optional rate is what the node can spare. It falls within a tick when writes are late.
 //
-// All methods run on the thread of an env.Machine.
+// A step that has started would still delay writes on a busy processor, so its worker has a Yielder. All other methods
+// run on the thread of an env.Machine.
 package maintenance
 
 import (

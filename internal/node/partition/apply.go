@@ -9,7 +9,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -46,16 +48,23 @@ type applyQueue struct {
 	// submittedAt starts timing.ApplyTimeout. It advances when the worker has set hasProgressed.
 	submittedAt   env.Instant
 	hasProgressed atomic.Bool
+	// isForeground is set for a queue of led shards, or of large commands. The worker of another one yields its processor.
+	isForeground bool
+	yielder      maintenance.Yielder
 }
 
 // applyTask is the env.Task of an applyQueue.
 type applyTask struct {
-	queue      *applyQueue
+	queue *applyQueue
+	// number counts the tasks of the queue, from 1.
+	number     uint64
 	operations []applyOperation
 	results    []command.Result
 	// applied has the results for the operations with waiters. The worker fills it.
 	applied []appliedEntries
 	size    int
+	// isAwaited is set once this task or the next has an operation that is not lazy.
+	isAwaited atomic.Bool
 	// hasRefusal is set if an operation isRefused.
 	hasRefusal bool
 	err        error
@@ -101,9 +110,9 @@ type appliedEntries struct {
 	results []command.Result
 }
 
-func newApplyQueue(p *Partition, queue env.Queue) *applyQueue {
-	q := &applyQueue{partition: p, queue: queue, batch: p.store.NewBatch(), deadline: env.Never}
-	q.next, q.running = &applyTask{queue: q}, &applyTask{queue: q}
+func newApplyQueue(p *Partition, queue env.Queue, isForeground bool) *applyQueue {
+	q := &applyQueue{partition: p, queue: queue, batch: p.store.NewBatch(), deadline: env.Never, isForeground: isForeground}
+	q.next, q.running = &applyTask{queue: q, number: 1}, &applyTask{queue: q}
 	return q
 }
 
@@ -114,6 +123,10 @@ func (q *applyQueue) add(operation applyOperation, isLazy bool) {
 	q.next.operations = append(q.next.operations, operation)
 	q.next.size += operation.size
 	q.deadline = min(q.deadline, q.partition.getDeadline(makeUrgency(isLazy)))
+	if !isLazy && !q.next.isAwaited.Load() {
+		q.next.isAwaited.Store(true)
+		q.running.isAwaited.Store(true)
+	}
 }
 
 func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
@@ -225,6 +238,8 @@ func (p *Partition) SubmitApplyTasks() env.Instant {
 		case q.deadline <= dueThrough:
 			invariants.Assert(len(q.running.operations) == 0, "an idle apply queue has unfinished operations")
 			q.next, q.running = q.running, q.next
+			q.next.number = q.running.number + 1
+			q.next.isAwaited.Store(false)
 			q.submittedAt, q.deadline = p.now, env.Never
 			p.environment.SubmitTask(q.queue, q.running)
 		default:
@@ -235,7 +250,14 @@ func (p *Partition) SubmitApplyTasks() env.Instant {
 }
 
 // Run implements env.Task.
-func (t *applyTask) Run() { t.err = t.runOperations() }
+func (t *applyTask) Run() { t.err = t.runOperations(t.yieldProcessor) }
+
+// yieldProcessor counts the task's size as its debt, because the next task grows while this one is slow.
+func (t *applyTask) yieldProcessor() {
+	if q := t.queue; !q.isForeground && !t.isAwaited.Load() {
+		q.yielder.YieldProcessor(q.partition.environment, engine.MaxDebt*engine.Debt(t.size)/maxCatchUpBacklogSize)
+	}
+}
 
 // IsSmall implements env.InlineTask.
 func (t *applyTask) IsSmall() bool {
@@ -252,7 +274,7 @@ func (t *applyTask) IsSmall() bool {
 // RunInline implements env.InlineTask.
 func (t *applyTask) RunInline(beforeWait func()) {
 	t.queue.batch.SetWaitHook(beforeWait)
-	t.Run()
+	t.err = t.runOperations(func() {})
 	t.queue.batch.SetWaitHook(nil)
 }
 
@@ -278,10 +300,13 @@ func (t *applyTask) sortOperations() {
 	}
 }
 
-func (t *applyTask) runOperations() error {
+func (t *applyTask) runOperations(beforeStep func()) error {
 	t.sortOperations()
 	batch, batchSize, prefetchedCount := t.queue.batch, 0, 0
 	for i := range t.operations {
+		if batchSize == 0 && i >= prefetchedCount {
+			beforeStep()
+		}
 		if i >= prefetchedCount && t.operations[i].entries != nil {
 			prefetchedCount = i + t.prefetchOperations(t.operations[i:])
 		}

@@ -14,10 +14,6 @@ const (
 	largeKeyCount = 32
 	// maxIsolatedShardCount keeps a load of large commands on all shards from depending on one worker.
 	maxIsolatedShardCount = 8
-	// From firstGroupedShard on, shardGroupSize adjacent shards share an apply queue, because their keys share the blocks
-	// of new tables. Grouping the lower ones would give a small cluster too few queues.
-	firstGroupedShard = 1024
-	shardGroupSize    = 64
 )
 
 // applyIsolation moves a shard with a large command to the last apply queue, so that the other shards of its usual
@@ -30,17 +26,6 @@ type applyIsolation struct {
 }
 
 func (p *Partition) getIsolationQueue() *applyQueue { return p.applyQueues[len(p.applyQueues)-1] }
-
-// getApplyQueue returns the queue for the next operation of shard. It is valid until the partition's next input.
-func (p *Partition) getApplyQueue(shard base.ShardID) *applyQueue {
-	if slices.Contains(p.isolation.shards, shard) {
-		return p.getIsolationQueue()
-	}
-	if shard >= firstGroupedShard {
-		shard /= shardGroupSize
-	}
-	return p.applyQueues[int(shard)%(len(p.applyQueues)-1)]
-}
 
 func hasLargeCommand(entries []raft.Entry) bool {
 	return slices.ContainsFunc(entries, func(entry raft.Entry) bool {

@@ -40,11 +40,12 @@ type leadership struct {
 	transferAt env.Instant
 	// quorumLostAt is since when the leader reaches some voters but no majority, or zero.
 	quorumLostAt env.Instant
-	// settledConfig and settledVersion are the inputs for which the plan was last empty, and stays so whatever the
-	// members acknowledge. The shard need not match its layout: a degraded node keeps it from that for a long time.
+	// settledConfig, settledVersion and settledPullers are the inputs for which the plan was last empty, and stays so whatever
+	// the members acknowledge. The shard need not match its layout: a degraded node keeps it from that for a long time.
 	// A plan whose step waits in stepQueue counts as empty until its turn.
 	settledConfig  *raft.Config
 	settledVersion uint32
+	settledPullers raft.MemberSet
 	// deferredVersion is the planVersion at which the last plan had a step that was not urgent and had to wait, or zero.
 	deferredVersion uint32
 	// waitingIndex is a majority index that was not committed at waitingSince.

@@ -48,7 +48,22 @@ func (r *replica) canDeferUrgentStep(view *membership.View) bool {
 // hasSettledPlan reports whether the leader's last plan was empty or waits in stepQueue, and its inputs are unchanged.
 func (r *replica) hasSettledPlan() bool {
 	l := r.leadership
-	return l.settledConfig == r.group.GetConfig() && l.settledVersion == r.partition.planVersion && !r.hasCopiedMember()
+	return l.settledConfig == r.group.GetConfig() && l.settledVersion == r.partition.planVersion &&
+		l.settledPullers == r.group.GetPullingMembers() && !r.hasCopiedMember()
+}
+
+// settlePlan keeps the leader from planning again, unless an acknowledgment can change view. That of a member which
+// pulls its entries matters only once the pull ends.
+func (r *replica) settlePlan(view *membership.View) (isSettled bool) {
+	l, pullers := r.leadership, r.group.GetPullingMembers()
+	for i := range view.Members {
+		member := &view.Members[i]
+		if pullers&(1<<i) == 0 && member.Health.Has(membership.Reachable) && (!member.IsCurrent || member.LacksConfig) {
+			return false
+		}
+	}
+	l.settledConfig, l.settledVersion, l.settledPullers = r.group.GetConfig(), r.partition.planVersion, pullers
+	return true
 }
 
 // reconcileMembership takes the next step towards the layout, and reports whether one is outstanding.
@@ -82,8 +97,8 @@ func (r *replica) reconcileMembership() bool {
 	if step.IsEmpty() {
 		// The choice of a host for a third voter has inputs that planVersion does not cover.
 		mayNeedHost := l.needsHost || view.HasBareMajority && !l.status.Has(shardstatus.ThirdVoter)
-		if (isSettled || !mayNeedHost) && !r.group.HasPendingConfig() && areReachableMembersCurrent(view) {
-			l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
+		if (isSettled || !mayNeedHost) && !r.group.HasPendingConfig() {
+			r.settlePlan(view)
 		}
 		return false // The step that is possible next follows a message or a change of planVersion.
 	}
@@ -159,16 +174,6 @@ func (p *Partition) isCatchingUpLocally(id base.NodeID) bool {
 // hasCopiedMember reports whether a member that is configured as log-only has the data by now.
 func (r *replica) hasCopiedMember() bool {
 	return slices.ContainsFunc(r.getMembers(), func(m raft.Member) bool { return m.LogOnly && !r.group.IsMemberLogOnly(m) })
-}
-
-func areReachableMembersCurrent(view *membership.View) bool {
-	for i := range view.Members {
-		member := &view.Members[i]
-		if member.Health.Has(membership.Reachable) && (!member.IsCurrent || member.LacksConfig) {
-			return false
-		}
-	}
-	return true
 }
 
 // buildView describes the shard to package membership. The result is valid until the next call.

@@ -76,10 +76,10 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	p.removals = removaldriver.NewDriver(removalHost{p, dependencies.IsRemovalReleased}, p.store, options.RemovalStepSize)
 	p.snapshots.reads = snapshotread.NewQueue(p, p.environment, p.scheduler)
 	p.serial.records = &p.log.Buffer
-	for i := range options.ApplyQueueCount {
-		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i)))
+	for i := range 2 * options.ApplyQueueCount {
+		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i), i%2 == 0))
 	}
-	p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueLargeCommands))
+	p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueLargeCommands, true))
 	if err := p.openSnapshots(); err != nil {
 		return nil, err
 	}

@@ -60,6 +60,7 @@ type Partition struct {
 	heldAppends heldAppends
 
 	applyQueues applyQueues
+	applyRoutes []applyRoute // Indexed by shard.
 	isolation   applyIsolation
 	removals    *removaldriver.Driver
 	heldUndos   heldUndos

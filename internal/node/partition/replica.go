@@ -232,6 +232,7 @@ func (r *replica) updateLeadership() {
 		r.timerAt, r.attemptCount = 0, 0
 		r.markTermUnconfirmed()
 		r.partition.leaderCount++
+		r.setLed(true)
 		r.resumeJobs()
 		r.resumeRemoval()
 		r.invalidateRounds()

@@ -285,6 +285,7 @@ func (r *replica) endLeadership(readCode command.Code) {
 	}
 	r.setLag(shardstatus.Lag{})
 	r.leadership = nil
+	r.setLed(false)
 	r.invalidateNeighbors()
 	p.leaderCount--
 	invariants.Assert(p.leaderCount >= 0, "a leadership ended that was not counted")

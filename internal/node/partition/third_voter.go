@@ -87,11 +87,8 @@ func (r *replica) reserveThirdVoterStep(view *membership.View) bool {
 		l.isStepQueued = false
 		return true
 	}
-	if areReachableMembersCurrent(view) {
-		l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
-		if !l.isStepQueued {
-			l.isStepQueued, p.stepQueue = true, append(p.stepQueue, r)
-		}
+	if r.settlePlan(view) && !l.isStepQueued {
+		l.isStepQueued, p.stepQueue = true, append(p.stepQueue, r)
 	}
 	return false
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/puvela/twinkv/internal/node/shardstatus"
 )
 
-// A routine leader is one whose last visit found nothing outstanding, and protected, in sync mode or in async
-// mode with the other site unreachable. A write that all reachable members acknowledge returns it to that state, so another
+// A routine leader is one whose last visit found nothing outstanding, and protected, in sync mode or with
+// each member in the other site unreachable or pulling. A write that all other members acknowledge returns it to that state, so another
 // visit would change at most its lag. Instead of joining the watch list, such a leader starts a countdown, and cancels it
 // once the write is complete.
 
@@ -19,19 +19,31 @@ const (
 
 // updateRoutine ends a leader's visit, whose result is hasTimers.
 func (r *replica) updateRoutine(hasTimers bool) {
-	r.leadership.isRoutine = !hasTimers && r.hasRoutineStatus() && r.hasSettledPlan() && !r.group.NeedsRetry()
+	r.leadership.isRoutine = !hasTimers && r.hasRoutineStatus() && r.hasSettledPlan() && !r.group.NeedsPromptRetry()
 	r.setCountdown(false)
 }
 
-// absentMemberStatuses result from an unreachable member if no retry is needed. Its return causes a visit.
+// absentMemberStatuses result from an unreachable or pulling member. Its return causes a visit.
 const absentMemberStatuses shardstatus.Set = 1<<shardstatus.UnderReplicated | 1<<shardstatus.Unsettled | 1<<shardstatus.ThirdVoter
 
 func (r *replica) hasRoutineStatus() bool {
 	l, mode := r.leadership, r.GetStateID().GetMode()
-	if mode == base.ModeAsync {
-		return l.status.Has(shardstatus.Unconfirmed) && l.status.Has(shardstatus.Lagging) && !l.status.Has(shardstatus.Unprotected) && !r.reachesRemoteMember()
+	if mode == base.ModeSync {
+		return l.status&^absentMemberStatuses == 1<<shardstatus.Serving && l.lag == shardstatus.Lag{}
 	}
-	return mode == base.ModeSync && l.status&^absentMemberStatuses == 1<<shardstatus.Serving && l.lag == shardstatus.Lag{}
+	return l.status.Has(shardstatus.Serving) && l.status.Has(shardstatus.Lagging) && !l.status.Has(shardstatus.Unprotected) &&
+		!r.group.IsTwoSiteRuleActive() && !r.sendsToRemoteMember()
+}
+
+// sendsToRemoteMember reports whether a reachable member in the other site gets its entries from the leader.
+func (r *replica) sendsToRemoteMember() bool {
+	pullers := r.group.GetPullingMembers()
+	for i, member := range r.getMembers() {
+		if member.Site != r.partition.options.Self.Site && pullers&(1<<i) == 0 && r.IsReachable(member.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 // markWriteProgress is markDirty for a new write or an acknowledgment.
@@ -46,7 +58,10 @@ func (r *replica) updateCountdown() {
 	if !l.isRoutine {
 		return
 	}
-	r.setCountdown(len(l.writes) > 0 || r.group.NeedsRetry() || l.status != 1<<shardstatus.Serving && r.hasCopiedMember())
+	if l.settledPullers != r.group.GetPullingMembers() {
+		r.watch()
+	}
+	r.setCountdown(len(l.writes) > 0 || r.group.NeedsPromptRetry() || l.status != 1<<shardstatus.Serving && r.hasCopiedMember())
 	if l.lag.IsLagging {
 		r.setLag(shardstatus.Lag{EntryCount: r.getLagEntryCount(), IsLagging: true})
 	}

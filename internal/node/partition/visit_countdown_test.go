@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
 )
 
@@ -64,4 +66,40 @@ func TestModeSwitchCommitsDuringCountdown(t *testing.T) {
 	c.runUntilIdle()
 	group := c.leader.GetGroup(0)
 	require.Equal(t, group.GetLastID().Index, group.GetCommitIndex())
+}
+
+func TestPullingMemberCausesNoVisitsUntilItFinishes(t *testing.T) {
+	c := newClusterOf(t, &topology.Topology{
+		Nodes:   append(slices.Clone(testTopology.Nodes), topology.Node{ID: 4, StoreSerial: 1, Role: topology.RoleStorage, Site: 1}),
+		Layouts: []topology.Layout{{1, 2, 3, 4}},
+	})
+	r, learner, state := c.leader.findReplica(0), c.members[3], c.leader.findPeer(4).PeerState
+	c.leader.SetPeer(4, PeerState{Store: state.Store})
+	for range 500 {
+		c.submitWrite(c.leader, 0)
+	}
+	c.runFor(time.Second)
+	c.leader.SetPeer(4, state)
+	c.runFor(time.Second)
+	require.NotZero(t, r.group.GetPullingMembers())
+
+	const tickCount = 40
+	visitCount := 0
+	for range tickCount {
+		visitedAt := r.leadership.retriedAt
+		c.submitWrite(c.leader, 0)
+		c.runByMillisecond(timing.TickInterval)
+		if r.leadership.retriedAt != visitedAt {
+			visitCount++
+		}
+	}
+	require.Positive(t, visitCount, "slow retries continue")
+	require.LessOrEqual(t, visitCount, int(tickCount*timing.TickInterval/timing.ProbeRetryInterval))
+
+	follower := learner.findReplica(0)
+	previous := follower.group.GetLastID()
+	require.NoError(t, follower.group.AppendCommitted(r.group.GetTerm(), 0, previous, r.group.GetEntries(previous.Index+1, r.group.GetCommitIndex(), 1<<20)))
+	catchUpHost{learner.Partition}.FinishCatchUp(0)
+	c.runFor(4 * timing.TickInterval)
+	require.False(t, r.leadership.status.Has(shardstatus.UnderReplicated))
 }

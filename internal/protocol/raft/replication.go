@@ -273,6 +273,19 @@ func (g *Group) isAwaited(member *peer) bool {
 	return member.State != ProgressReplicate || member.Match < g.leadership.savedIndex
 }
 
+// MemberSet has a bit for each member of one configuration, in their order.
+type MemberSet uint16
+
+// GetPullingMembers returns the members of the latest configuration that the leader has in ProgressCatchUp.
+func (g *Group) GetPullingMembers() (members MemberSet) {
+	for i, peers := 0, g.getPeers(); i < len(peers); i++ {
+		if peers[i].State == ProgressCatchUp {
+			members |= 1 << i
+		}
+	}
+	return members
+}
+
 // NeedsRetry reports whether the leader awaits a message from a reachable member, or owes one.
 func (g *Group) NeedsRetry() bool { return g.needsRetry(true) }
 

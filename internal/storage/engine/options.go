@@ -13,8 +13,8 @@ const (
 	defaultCleanupDelay  = time.Minute
 	minBufferSize        = 1 << 20
 	maxBufferSize        = 96 << 20
-	// maxStepCost is about a millisecond of work. A unit is a byte that is read or written.
-	maxStepCost = 256 << 10
+	// MaxStepCost is about a quarter of a millisecond of work. A unit is a byte that is read or written.
+	MaxStepCost = 64 << 10
 )
 
 // Kind describes the keys with one first byte. Keys with different lifetimes have different kinds, so that merging
@@ -102,7 +102,7 @@ func (o *Options) applyDefaults() {
 
 func (o *Options) getTableSize() int64     { return int64(o.BufferSize) / 2 }
 func (o *Options) getValueFileSize() int64 { return int64(o.BufferSize) * 3 }
-func (o *Options) getStepCost() int        { return min(o.BufferSize/2, maxStepCost) }
+func (o *Options) getStepCost() int        { return min(o.BufferSize/2, MaxStepCost) }
 
 // getFilterBudget returns three quarters of what the write buffer leaves of CacheSize. Block indexes need the rest.
 func (o *Options) getFilterBudget() int64 { return (o.CacheSize - 2*int64(o.BufferSize)) / 4 * 3 }
