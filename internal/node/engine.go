@@ -25,6 +25,7 @@ const (
 type engineState struct {
 	maintainer    engine.Maintainer
 	scheduler     maintenance.Scheduler
+	bulkReadPacer *maintenance.Pacer
 	maintenance   *maintenance.EngineRunner
 	conditionsAt  env.Instant
 	viewLimit     engine.ViewLimit

@@ -29,7 +29,7 @@ type server struct {
 	isCrossing             func(base.ShardID) bool
 	peers                  []*peer
 	expireAt               env.Instant
-	entryPacer, imagePacer sourcePacer
+	entryPacer, imagePacer admissionQueue
 	// entriesSentAt is the last call of updateEntryDebt. The peers should have all entries at backlogDueAt.
 	entriesSentAt, backlogDueAt env.Instant
 }
@@ -42,7 +42,7 @@ type peer struct {
 	queue    []*request
 	job      *job // The request being served, or nil.
 	usedAt   env.Instant
-	// isWaiting is set while sourcePacer.waiting has the peer.
+	// isWaiting is set while admissionQueue.waiting has the peer.
 	isWaiting bool
 	// nextIndexes holds, by shard, the entry after those sent last.
 	nextIndexes map[base.ShardID]base.LogIndex

@@ -36,6 +36,14 @@ type Rates struct {
 	Loaded, Idle Rate
 }
 
+// MakeFixedRates returns the limits of work that has rate whatever the node's load.
+func MakeFixedRates(rate Rate) Rates { return Rates{Min: rate, Loaded: rate, Idle: rate} }
+
+// ComputeWorkCost returns the cost of work that has occupied a processor for duration.
+func ComputeWorkCost(duration time.Duration) int {
+	return int(duration.Seconds() * float64(ProcessorRate))
+}
+
 // Pacer decides when one kind of work takes its next step. Its owner may change the exported fields at any time.
 type Pacer struct {
 	Rates Rates
@@ -60,6 +68,9 @@ func (p *Pacer) ChargeCost(now env.Instant, cost int) {
 	p.required.addCost(now, p.getRequiredRate(), cost)
 	p.optional.addCost(now, p.getOptionalRate(), cost)
 }
+
+// QueueCost is ChargeCost for work whose steps overlap, or start before GetStartAt. Their pauses add up.
+func (p *Pacer) QueueCost(now env.Instant, cost int) { p.ChargeCost(max(now, p.GetStartAt()), cost) }
 
 // RefundCost returns the part of a charged cost that its step did not use.
 func (p *Pacer) RefundCost(cost int) {

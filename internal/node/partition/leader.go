@@ -89,7 +89,7 @@ func (r *replica) visitLeader() bool {
 func (r *replica) maybeRetry() {
 	p, l := r.partition, r.leadership
 	r.getStripe().waitingLeaderCount++
-	if p.now.Sub(l.retriedAt) >= max(timing.ProbeRetryInterval, p.controlPacer.GetRetryInterval()) {
+	if p.now.Sub(l.retriedAt) >= max(timing.ProbeRetryInterval, p.control.retryInterval) {
 		l.retriedAt = p.now
 		r.group.Retry()
 		r.markDirty()

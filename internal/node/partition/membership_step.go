@@ -24,7 +24,7 @@ const (
 func (p *Partition) renewStepBudget() {
 	p.stepBudget = p.getStepsPerTick()
 	leaderShare := float64(p.leaderCount) / float64(max(len(p.replicas), 1))
-	p.controlPacer.StartTick(p.settings.GetLinkBudget()*leaderShare, timing.TickInterval)
+	p.control.startTick(budget.ControlRate(p.settings.GetLinkBudget() * leaderShare))
 }
 
 func (p *Partition) getStepsPerTick() float64 {
@@ -34,7 +34,7 @@ func (p *Partition) getStepsPerTick() float64 {
 // takeStep consumes cost units of this tick's pacing budget, and linkSize bytes of the link, if both are left.
 func (p *Partition) takeStep(cost float64, linkSize int) bool {
 	p.stepBudget -= cost
-	return p.stepBudget >= 0 && p.controlPacer.TryReserve(linkSize)
+	return p.stepBudget >= 0 && p.control.reserveStep(p.now, linkSize)
 }
 
 // canDeferUrgentStep reports whether a step may wait for the link although it is urgent: every voter still answers,
@@ -133,7 +133,7 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 	case step.IsUrgent && !r.canDeferUrgentStep(view):
 		return true
 	case step.IsUrgent:
-		return p.controlPacer.TryReserve(r.getStepLinkSize())
+		return p.control.reserveStep(p.now, r.getStepLinkSize())
 	case r.group.HasPendingConfig() || !r.group.HasCommittedInTerm():
 		return false
 	case step.TransferTo != 0 && p.isCatchingUpLocally(step.TransferTo.GetNode()):

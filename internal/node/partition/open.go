@@ -75,6 +75,8 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	})
 	p.removals = removaldriver.NewDriver(removalHost{p, dependencies.IsRemovalReleased}, p.store, options.RemovalStepSize)
 	p.snapshots.reads = snapshotread.NewQueue(p, p.environment, p.scheduler)
+	p.reads.costlyPacer = p.scheduler.NewPacer(maintenance.MakeFixedRates(costlyReadRate))
+	p.control = makeControlTraffic(p.scheduler)
 	p.serial.records = &p.log.Buffer
 	for i := range 2 * options.ApplyQueueCount {
 		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i), i%2 == 0))

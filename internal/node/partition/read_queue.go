@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -30,8 +31,9 @@ const (
 	minFrequentGetCount = 500
 	// largePageSize is the size from which the cost of a read depends on its data.
 	largePageSize = 64 << 10
-	// costlyRestFactor limits large pages to an eighth of one worker's time while the partition serves writes.
-	costlyRestFactor = 7
+	// While the partition serves writes, a task with large pages is followed by a pause of 7 times its duration, up to lazyDelay.
+	costlyReadRate         = maintenance.ProcessorRate / 7
+	maxChargedReadDuration = lazyDelay / 7
 	// minParallelShardCount is the number of shards with a waiting costly read from which more than one worker starts.
 	minParallelShardCount = 32
 	// loadedScanWorkerCount leaves processors to the writes, while the partition serves any.
@@ -53,8 +55,7 @@ type readQueue struct {
 	// costlyShards have leadership.costlyReads, and take turns.
 	costlyShards []*leadership
 	costlyTasks  [env.ScanQueueCount]readTask
-	// costlyStartAt is the earliest start of any of costlyTasks.
-	costlyStartAt env.Instant
+	costlyPacer  *maintenance.Pacer
 	// costlyLoad has only hard limits: a backlog of costly reads delays only those of its shard.
 	costlyLoad overload.Limiter
 }
@@ -142,8 +143,8 @@ func (p *Partition) submitReadTasks() env.Instant {
 	for i := range q.costlyTasks {
 		canTakeReads := len(q.costlyShards) >= minShardCount && (i < loadedScanWorkerCount || !p.traffic.HasRecentWrites())
 		if t := &q.costlyTasks[i]; t.submittedAt == 0 && (len(t.reads) > 0 || canTakeReads) {
-			if q.costlyStartAt > p.now {
-				return q.costlyStartAt
+			if startAt := q.costlyPacer.GetStartAt(); startAt > p.now {
+				return startAt
 			}
 			if len(t.reads) == 0 {
 				q.takeCostlyReads(t)
@@ -292,8 +293,7 @@ func (t *readTask) Finish() {
 		q.gets = slices.Insert(q.gets, 0, t.reads...) // takeGets classifies them again.
 		t.reads = slices.Delete(t.reads, 0, len(t.reads))
 	case t.size >= largePageSize && p.traffic.HasRecentWrites():
-		// The pauses of concurrent tasks add up.
-		q.costlyStartAt = max(q.costlyStartAt, p.now).Add(min(costlyRestFactor*p.now.Sub(t.submittedAt), lazyDelay))
+		q.costlyPacer.QueueCost(p.now, maintenance.ComputeWorkCost(min(p.now.Sub(t.submittedAt), maxChargedReadDuration)))
 	}
 	t.submittedAt = 0
 }

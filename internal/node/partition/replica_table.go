@@ -8,7 +8,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
-	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/detachment"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -44,10 +43,10 @@ type replicaTable struct {
 	planVersion uint32
 	// isWatchAllDue makes the next tick visit every replica.
 	isWatchAllDue bool
-	// controlPacer and stepBudget hold the link bytes and the steps that are left for paced work in this tick.
-	controlPacer budget.ControlPacer
-	stepBudget   float64
-	statuses     shardstatus.Table
+	// control and stepBudget hold the link bytes and the steps that are left for paced work in this tick.
+	control    controlTraffic
+	stepBudget float64
+	statuses   shardstatus.Table
 	// recoveredShards have the marker of the active state ID in both sites.
 	recoveredShards []base.ShardID
 	markerGate      markerGate
@@ -244,7 +243,7 @@ func (p *Partition) visitWatchedReplicas() {
 			}
 		},
 	})
-	p.controlPacer.AddWaitingLeaders(p.serial.waitingLeaderCount)
+	p.control.waitingCount += p.serial.waitingLeaderCount
 	p.serial.waitingLeaderCount = 0
 	clear(due)
 	p.spareWatched = due

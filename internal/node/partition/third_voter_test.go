@@ -16,7 +16,7 @@ import (
 
 // measureThirdVoterSteps returns the seconds that two steps of each leader take. runTick precedes each tick's steps.
 func measureThirdVoterSteps(leaderCount int, scheduler *maintenance.Scheduler, runTick func()) float64 {
-	p := &Partition{replicaTable: replicaTable{leaderCount: leaderCount}, scheduler: scheduler}
+	p := &Partition{replicaTable: replicaTable{leaderCount: leaderCount, control: makeControlTraffic(scheduler)}, scheduler: scheduler}
 	var elapsed time.Duration
 	for stepCount := 0; stepCount < 2*leaderCount; elapsed += timing.TickInterval {
 		runTick()

@@ -24,11 +24,6 @@ const (
 // maxChargedScanDuration bounds the cost of one batch of scans. A longer one has mostly waited, for the disk or a processor.
 const maxChargedScanDuration = 6 * time.Millisecond
 
-// computeScanCost returns the cost of a batch of scans that took duration.
-func computeScanCost(duration time.Duration) int {
-	return int(min(duration, maxChargedScanDuration).Seconds() * float64(maintenance.ProcessorRate))
-}
-
 // scanQueue starts the scans of snapshots. On a loaded node each batch of about maxBatchSize bytes is one step of
 // background work.
 type scanQueue struct {
@@ -76,6 +71,6 @@ func (s *scanQueue) finishScan(now env.Instant, pageSize int) {
 	// Only doubling bounds the batch that follows empty pages.
 	s.nextCount = min(s.startedCount*maxBatchSize/max(s.size, 1), 2*s.startedCount, maxBatchScanCount)
 	if s.size >= largeBatchSize {
-		s.pacer.ChargeCost(now, computeScanCost(now.Sub(s.startedAt)))
+		s.pacer.ChargeCost(now, maintenance.ComputeWorkCost(min(now.Sub(s.startedAt), maxChargedScanDuration)))
 	}
 }

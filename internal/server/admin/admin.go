@@ -67,13 +67,9 @@ func NewService(thread Thread, machine *node.Node, options Options) *Service {
 func (s *Service) RegisterServices(server grpc.ServiceRegistrar, logger *slog.Logger) {
 	twinkvv1.RegisterAdminServer(server, s)
 	failoverpb.RegisterRecoveryServer(server, &failoverService{thread: s.thread, node: s.node, logger: logger})
-	pacer := newBulkPacer(func(ctx context.Context) bool {
-		isLoaded, err := awaitResult(ctx, s.thread, func(done func(bool)) { done(s.node.IsApplyingWrites()) })
-		return isLoaded || err != nil
-	})
 	auditor := &accessAuditor{thread: s.thread, node: s.node, logger: logger, reportedAt: map[shardAccess]time.Time{}}
 	adminpb.RegisterBackupServer(server,
-		&backupService{thread: s.thread, node: s.node, pacer: pacer, auditor: auditor, exports: semaphore.NewWeighted(maxExportCount)})
+		&backupService{thread: s.thread, node: s.node, auditor: auditor, exports: semaphore.NewWeighted(maxExportCount)})
 	adminpb.RegisterSalvageServer(server, &salvageService{admin: s})
-	adminpb.RegisterVerifierServer(server, &verifyService{thread: s.thread, node: s.node, pacer: pacer})
+	adminpb.RegisterVerifierServer(server, &verifyService{thread: s.thread, node: s.node})
 }

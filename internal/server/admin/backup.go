@@ -24,7 +24,6 @@ type backupService struct {
 	adminpb.UnimplementedBackupServer
 	thread  Thread
 	node    *node.Node
-	pacer   *bulkPacer
 	auditor *accessAuditor
 
 	// exports has maxExportCount units.

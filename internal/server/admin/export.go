@@ -74,8 +74,8 @@ type shardExport struct {
 	summary     adminpb.CopySummary
 	// encoder replaces items in CopyShard.
 	encoder *adminpb.PageEncoder
-	// pacer has been charged for the thread's processor time up to chargedTime.
-	pacer       *bulkPacer
+	// The node of service has been charged for the thread's processor time up to chargedTime.
+	service     *backupService
 	chargedTime time.Duration
 }
 
@@ -151,7 +151,7 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 	defer runtime.UnlockOSThread()
 	export := &shardExport{
 		snapshotInterval: interval, request: request, view: view, stream: stream,
-		encoder: adminpb.AcquirePageEncoder(), pacer: s.pacer, chargedTime: readThreadTime(),
+		encoder: adminpb.AcquirePageEncoder(), service: s, chargedTime: readThreadTime(),
 		refusesExpiry: !request.KeepsExpiry && s.node.GetTopology().ClusterVersion >= version.V4,
 	}
 	export.summary.InstalledRewinds = encodeInstalledRewinds(view)
@@ -227,15 +227,6 @@ func (e *shardExport) sendFilePage() error {
 		}
 	}
 	return e.yieldToWrites()
-}
-
-func (e *shardExport) yieldToWrites() error {
-	if e.request.Unthrottled {
-		return nil
-	}
-	workDuration := readThreadTime() - e.chargedTime
-	e.chargedTime += workDuration
-	return e.pacer.pauseAfterWork(e.stream.Context(), workDuration)
 }
 
 func encodeItem(item command.Item) *adminpb.Item {

@@ -24,7 +24,6 @@ type verifyService struct {
 	adminpb.UnimplementedVerifierServer
 	thread Thread
 	node   *node.Node
-	pacer  *bulkPacer
 }
 
 type capture struct {
@@ -117,7 +116,8 @@ func (s *verifyService) hashCaptures(
 		case <-applyContext.Done():
 		case captured := <-queue.captures:
 			weight, index := int64(1), count
-			if s.pacer.isNodeLoaded(ctx) {
+			isLoaded, err := awaitResult(ctx, s.thread, func(done func(bool)) { done(s.node.IsApplyingWrites()) })
+			if isLoaded || err != nil {
 				weight = workerCount
 			}
 			_ = workers.Acquire(context.WithoutCancel(ctx), weight) // Only a cancellation could fail it.

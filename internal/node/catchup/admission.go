@@ -20,9 +20,9 @@ const (
 // entryRates are the optional rates of the log entries that a node sends. updateEntryDebt sets the required one.
 var entryRates = maintenance.Rates{Loaded: maintenance.ProcessorRate, Idle: 4 * maintenance.ProcessorRate}
 
-// sourcePacer limits the entries, or the images, that a node sends to all its peers together. Many nodes can pull from
+// admissionQueue limits the entries, or the images, that a node sends to all its peers together. Many nodes can pull from
 // the same few sources, so the pullers' own limits would leave those without processor time for writes.
-type sourcePacer struct {
+type admissionQueue struct {
 	*maintenance.Pacer
 	// waiting holds the peers whose next request needs admission, in order of arrival.
 	waiting []*peer
@@ -42,8 +42,7 @@ func (p *puller) countActiveSources(now env.Instant, isRemote bool) (count int) 
 // makeImageRates returns a source's part of a repair. All of it is required, because the shards lack a copy meanwhile.
 // Only a puller knows how many sources share the work, so each request carries sourceCount.
 func makeImageRates(sourceCount int) maintenance.Rates {
-	rate := maintenance.Rate(repairBytesPerSecond / max(sourceCount, minSourceCount))
-	return maintenance.Rates{Min: rate, Loaded: rate, Idle: rate}
+	return maintenance.MakeFixedRates(maintenance.Rate(repairBytesPerSecond / max(sourceCount, minSourceCount)))
 }
 
 // isFromLogOnlyLearners reports whether every pull of entries in served is for a joining third voter on node from.
@@ -62,7 +61,7 @@ func (s *server) isFromLogOnlyLearners(from base.NodeID, served *request) bool {
 
 // findPacer returns nil if the response to served has no data, like that to a probe or to pulls of log-only images, or
 // has only entries for log-only learners.
-func (s *server) findPacer(served *request) *sourcePacer {
+func (s *server) findPacer(served *request) *admissionQueue {
 	switch {
 	case served.sizeLimit == 0:
 		return nil
@@ -76,7 +75,7 @@ func (s *server) findPacer(served *request) *sourcePacer {
 }
 
 // admitRequests starts the requests that wait for pacer and that it allows, and returns when to call it again.
-func (s *server) admitRequests(now env.Instant, pacer *sourcePacer) env.Instant {
+func (s *server) admitRequests(now env.Instant, pacer *admissionQueue) env.Instant {
 	for len(pacer.waiting) > 0 {
 		if startAt := pacer.GetStartAt(); startAt > now {
 			return startAt

@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// minChargedWork is the processor time that a read of a whole shard accumulates before it asks the node for its pause.
+const minChargedWork = time.Millisecond
+
+// readThreadTime returns the processor time of the calling thread. Waits for the disk are not charged, because an
+// incremental backup of uncached keys would then be slower than the writes that it copies.
+func readThreadTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // It fails only for invalid arguments.
+	return time.Duration(used.Nano())
+}
+
+// yieldToWrites waits for as long as the processor time of the export's thread requires (journal/backup-throughput.md).
+func (e *shardExport) yieldToWrites() error {
+	workDuration, ctx := readThreadTime()-e.chargedTime, e.stream.Context()
+	if e.request.Unthrottled || workDuration < minChargedWork {
+		return nil
+	}
+	e.chargedTime += workDuration
+	pause, err := awaitResult(ctx, e.service.thread, func(done func(time.Duration)) { done(e.service.node.ChargeBulkRead(workDuration)) })
+	if err != nil || pause == 0 {
+		return err
+	}
+	select {
+	case <-time.After(pause):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
