@@ -8,18 +8,16 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/puvela/twinkv/internal/core/bufferpool"
 )
 
 const (
 	// maxRetainedBufferSize bounds the capacity that an idle Socket keeps.
 	maxRetainedBufferSize = 512 << 10
-	maxPooledBufferSize   = 4 << 20
 	// maxChunkSize is the size from which a backlog continues in another buffer, so that it is not copied as it grows.
 	maxChunkSize = 256 << 10
 )
-
-// backlogBuffers has the buffers that were drained, up to maxPooledBufferSize each.
-var backlogBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // socketWriter is the sending half of a Socket. A small write goes to the kernel inline; only what the kernel does not
 // take is buffered, and a goroutine exists only while that backlog does.
@@ -66,10 +64,7 @@ func (s *Socket) Write(data []byte) (int, error) {
 		if w.drainingSize > 0 && len(w.pending) >= maxChunkSize {
 			w.chunks, w.drainingSize, w.pending = append(w.chunks, w.pending), w.drainingSize+len(w.pending), nil
 		}
-		if w.pending == nil {
-			w.pending = *backlogBuffers.Get().(*[]byte)
-		}
-		w.pending = append(w.pending, unsent...)
+		w.pending = bufferpool.Append(w.pending, unsent)
 		s.flushLocked()
 	}
 	if w.err != nil {
@@ -105,6 +100,7 @@ func (s *Socket) flushLocked() {
 	}
 	if w.err != nil || sentSize == len(w.pending) {
 		if w.pending = w.pending[:0]; cap(w.pending) > maxRetainedBufferSize {
+			bufferpool.Release(w.pending)
 			w.pending = nil
 		}
 		return
@@ -143,9 +139,7 @@ func (s *Socket) sendAll(data []byte) error {
 func (s *Socket) drainBacklog(backlog []byte, start int) {
 	for w := &s.writer; len(backlog) > 0; start = 0 {
 		err := s.sendAll(backlog[start:])
-		if cap(backlog) <= maxPooledBufferSize {
-			backlogBuffers.Put(new(backlog[:0]))
-		}
+		bufferpool.Release(backlog)
 		w.mutex.Lock()
 		if err != nil {
 			w.err, w.chunks, w.pending = err, nil, nil

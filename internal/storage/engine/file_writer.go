@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 
+	"github.com/puvela/twinkv/internal/core/bufferpool"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/table"
 )
@@ -44,7 +45,7 @@ func (w *fileWriter) getSize() int64 { return w.info.size + int64(len(w.buffer))
 // AppendBytes implements table.Output.
 func (w *fileWriter) AppendBytes(data []byte) (offset int64) {
 	offset = w.getSize()
-	if w.buffer = append(w.buffer, data...); len(w.buffer) >= writeSize {
+	if w.buffer = bufferpool.Append(w.buffer, data); len(w.buffer) >= writeSize {
 		start := w.info.size
 		w.writeBuffer()
 		w.file.handle.StartWriteback(start, w.info.size)
@@ -80,7 +81,9 @@ func (w *fileWriter) writeBuffer() {
 
 // finishFile makes the contents durable. Afterwards info describes the whole file.
 func (w *fileWriter) finishFile() error {
-	if w.writeBuffer(); w.job.err != nil {
+	w.writeBuffer()
+	bufferpool.Release(w.buffer)
+	if w.buffer = nil; w.job.err != nil {
 		return w.job.err
 	}
 	if err := w.file.handle.Sync(); err != nil {
