@@ -52,6 +52,7 @@ var switchoverReadyCondition = Condition{
 
 func MakeSwitchoverCondition(site string) Condition {
 	return Condition{
+		needsSteadyProgress: true,
 		isMet: func(current *twinkvv1.Status) (bool, error) {
 			if !current.SwitchoverRunning && current.PrimarySite != site {
 				return false, fmt.Errorf("the switchover ended with primary site %s; see `twinkv history`", current.PrimarySite)
@@ -65,7 +66,7 @@ func MakeSwitchoverCondition(site string) Condition {
 			if current.UnavailableShardCount == 0 && current.UnprotectedShardCount > 0 {
 				return current.Operation + "; " + controlpb.FormatCount(current.UnprotectedShardCount, "shard") + " unprotected; see 'twinkv status'"
 			}
-			return cmp.Or(describeUnavailableShards(current), current.Operation)
+			return cmp.Or(describeUnavailableShards(current), current.Operation, "the switchover is running")
 		},
 	}
 }

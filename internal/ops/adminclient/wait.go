@@ -35,6 +35,8 @@ type Condition struct {
 	// findBlocker returns a fault that prevents progress, or "". Any change of the text counts as progress,
 	// except for a gap within maxBlockerGap.
 	findBlocker func(*twinkvv1.Status) string
+	// needsSteadyProgress makes only a change of Status.Operation count as progress. findBlocker then never returns "".
+	needsSteadyProgress bool
 }
 
 // WaitForStatus polls the controller, and reports each change of its progress.
@@ -46,7 +48,7 @@ func (c Client) WaitForStatus(ctx context.Context, condition Condition, reportPr
 }
 
 func (w Condition) pollUntilMet(ctx context.Context, reportProgress func(string), fetchStatus func() (*twinkvv1.Status, error)) error {
-	var lastProgress, lastBlocker string
+	var lastProgress, lastObserved string
 	var blockedSince, gapDeadline time.Time
 	return retry.PollUntil(ctx, progressInterval, func() (bool, error) {
 		progress, blocker, class := "waiting for a controller leader", "no controller leader answers", ErrUnreachable
@@ -68,8 +70,12 @@ func (w Condition) pollUntilMet(ctx context.Context, reportProgress func(string)
 		} else if time.Now().Before(gapDeadline) {
 			return false, nil
 		}
-		if blocker != lastBlocker {
-			lastBlocker, blockedSince = blocker, time.Now()
+		observed := blocker
+		if w.needsSteadyProgress {
+			observed = progress
+		}
+		if observed != lastObserved {
+			lastObserved, blockedSince = observed, time.Now()
 		}
 		if blocker != "" && time.Since(blockedSince) >= blockerTimeout {
 			return false, classifiedError{fmt.Errorf("no progress for %s: %s", blockerTimeout, blocker), class}

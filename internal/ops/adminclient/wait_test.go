@@ -94,8 +94,9 @@ func TestWaitEndsDespiteShortGapsOfBlocker(t *testing.T) {
 		hasProgress     bool
 		expectedElapsed time.Duration
 	}{{4 * time.Second, false, blockerTimeout}, {4 * time.Second, true, time.Hour}, {10 * time.Second, false, time.Hour}} {
-		elapsed, err := simulateWait(t, MakeSwitchoverCondition("west"), func(s *twinkvv1.Status) {
-			s.SwitchoverRunning, s.Operation = true, "switchover: 32 shards remain"
+		condition := Condition{isMet: func(*twinkvv1.Status) (bool, error) { return false, nil }, findBlocker: findMoveBlocker}
+		elapsed, err := simulateWait(t, condition, func(s *twinkvv1.Status) {
+			s.Operation = "rebalancing"
 			if time.Since(time.Now().Truncate(test.period)) < time.Second {
 				s.UnavailableShardCount = 1
 			}
@@ -112,6 +113,9 @@ func TestSwitchoverWaitEndsWithoutProgress(t *testing.T) {
 	elapsed, err := simulateWait(t, MakeSwitchoverCondition("west"), func(s *twinkvv1.Status) {
 		s.PrimarySite, s.SecondarySite = "west", "east"
 		s.SwitchoverRunning, s.Operation = true, "switchover: 0 shards remain"
+		if time.Now().Second()%20 == 3 { // A fault that comes and goes is no progress.
+			s.UnavailableShardCount = 1
+		}
 	})
 	require.ErrorContains(t, err, "switchover: 0 shards remain")
 	require.Less(t, elapsed, 2*blockerTimeout)
