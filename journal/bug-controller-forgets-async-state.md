@@ -11,8 +11,7 @@ stopped, and the second controller was rolled back. The remaining two elected a 
 both sites has no write in one site only. The verdict thus names the forgotten state until the shard's nodes return, or `dr recover` has reported their loss.
 
 **Cost.** One protocol field. If one controller is down, another has restarted since, and a shard is unavailable, a stop time no longer proves `no-data-loss`. An earlier binary sends no such field.
-A link outage of 2 s then starts async too (`TestKnownIssueShortCutWithoutLeasesStartsAsync`). An independent model-run test showed each effect twice on real processes, and neither without the restart.
-Granting those leases would restore the false verdict, so both stay open.
+Granting those leases would restore the false verdict. The leader still counts a withheld lease, so a link outage of 2 s starts no async state (`TestShortCutWithoutLeasesStaysInSync`).
 
 **What stays.** The controllers still announce state 1. No running process has seen state 2, and the survivors have the same disks as after the same failures without any rollback, so
 they must act alike in both cases. To wait for the dead machines stops every shard after a power loss from which one controller and two nodes do not return, and `dr recover`, which would end it, needs

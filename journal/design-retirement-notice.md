@@ -18,6 +18,8 @@ Only the last was built.
 The notice takes a round trip, in which the two could still commit. So after a pause of 2.8 s, a leader serves nothing until each voter has echoed again, for 100 to 300 ms at most.
 Waiting for the voter's full timeout was tried first. It also prevented the append that `TestAppendOfRemovedLeaderAfterBarrierIsNotRetained` needs to check a promotion.
 
-## Not covered
+## Nodes that reach only each other
 
-Retired nodes that reach only each other and a client, or whose notice takes longer than that wait, still serve it. They cannot tell that from a link outage without controllers, so the runbook requires that they stay off.
+They get no notice. So a pause of 2.8 s also ends a node's serving deadline, until [a process that has not paused answers its query](design-controller-recovery.md).
+
+Nodes that never paused, and reach only each other and a client, still serve it. They cannot tell that from a link outage without controllers, so the runbook requires that they stay off.

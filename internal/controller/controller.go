@@ -45,6 +45,8 @@ type Controller struct {
 	replica     *consensus.Replica
 	// leader is set while replica leads.
 	leader *leader.Leader
+	// recovery is set while this process collects the state of a new group.
+	recovery *groupRecovery
 
 	// now is the start of the running ReceiveFrame or Advance.
 	now        env.Instant
@@ -124,12 +126,19 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 	if envelope.Peer != nil {
 		return c.replica.ReceivePeerMessage(header, envelope.Peer)
 	}
+	if envelope.Query != nil || envelope.Answer != nil {
+		c.receiveQueryFrame(header, &envelope)
+		return nil
+	}
 	c.replica.ObserveClusterID(header)
 	if c.replica.IsForeign(header) || c.pathProber.ReceiveEnvelope(header.From.GetNode(), &envelope) {
 		return nil
 	}
 	if envelope.Promotion != nil {
 		return c.replica.ReceivePromotion(header, envelope.Promotion)
+	}
+	if envelope.AdminRequest.GetRequest().MessageIs(&twinkvv1.RecoverControllersRequest{}) && !c.isLeading() {
+		return c.receiveRecoveryRequest(header, envelope.AdminRequest)
 	}
 	followedVersion := envelope.Report.GetFollowedTopologyVersion()
 	if followedVersion != 0 {
@@ -236,6 +245,9 @@ func (c *Controller) runTimers() {
 		}
 	}
 	c.replica.Tick()
+	if c.recovery != nil && c.recovery.advance(c.now, c.options.Nodes, c.drift.CheckMembership) {
+		c.recovery = nil
+	}
 	c.probeNodes()
 	c.pathProber.RunTick(c.now, c.replica.GetState())
 	c.drift.ExpireAlarms(c.now)

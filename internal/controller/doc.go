@@ -5,6 +5,7 @@
 //	session        the last report of each storage node
 //	admission      which process and disk represent each node
 //	leader         what to change next
+//	reconstruction the state of a group that replaces a lost one (recovery.go)
 //	clusterstatus  the status document, as a function of what the leader knows
 //
 // Steady-state traffic and CPU time are proportional to the number of nodes, and independent of the number of shards.

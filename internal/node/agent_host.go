@@ -54,6 +54,16 @@ func (h *agentHost) HandleRollback(witness base.Witness) {
 	h.node.handleRollback("the controller", witness)
 }
 
+func (h *agentHost) SetServingDeadline(deadline env.Instant) {
+	h.partition.SetServingDeadline(deadline)
+}
+
+func (h *agentHost) DescribeStoredState() agent.StoredState {
+	state := h.node.recovery.DescribeStoredState(h.node.identity.Generation)
+	state.PeerWitnesses = h.node.peers.listWitnesses(func(*peer) bool { return true })
+	return state
+}
+
 func (h *agentHost) LoadRecord(key string) []byte { return h.log.LoadRecord(key) }
 
 func (h *agentHost) SaveRecord(key string, value []byte, done func()) {

@@ -43,14 +43,16 @@ func (n *Node) CanServeRequests() bool {
 
 func (n *Node) describeIdentity() agent.Identity {
 	return agent.Identity{
-		Node:        n.options.Self.ID,
-		DiskID:      n.identity.DiskID,
-		ClusterID:   n.identity.ClusterID,
-		Generation:  n.identity.Generation,
-		Store:       n.identity.Store,
-		StateID:     n.identity.StateID,
-		Incarnation: n.identity.GetIncarnation(),
-		Sequence:    n.log.GetDurableSequence(),
-		Fenced:      n.savedIdentity.Fenced,
+		Node:           n.options.Self.ID,
+		IsDiskVerified: n.IsDiskVerified() && n.verification.rollback == nil,
+		IsServing:      n.isServing,
+		DiskID:         n.identity.DiskID,
+		ClusterID:      n.identity.ClusterID,
+		Generation:     n.identity.Generation,
+		Store:          n.identity.Store,
+		StateID:        n.identity.StateID,
+		Incarnation:    n.identity.GetIncarnation(),
+		Sequence:       n.log.GetDurableSequence(),
+		Fenced:         n.savedIdentity.Fenced,
 	}
 }

@@ -257,3 +257,6 @@ func (c *Cluster) checkDirective(record *generationRecord, frame *Frame, directi
 		record.summary = summary
 	}
 }
+
+// ForgetDirectives lets the next controller announce an earlier state than a lost one has. Only dead processes may know the later state.
+func (c *Cluster) ForgetDirectives() { c.GetGenerationRecord(c.Generation).directiveStateID = 0 }

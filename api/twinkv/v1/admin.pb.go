@@ -3121,6 +3121,50 @@ func (x *SetMaintenanceRequest) GetEnabled() bool {
 	return false
 }
 
+type RecoverControllersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterName   string                 `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverControllersRequest) Reset() {
+	*x = RecoverControllersRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverControllersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverControllersRequest) ProtoMessage() {}
+
+func (x *RecoverControllersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverControllersRequest.ProtoReflect.Descriptor instead.
+func (*RecoverControllersRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *RecoverControllersRequest) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
 type ForceAsyncRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Confirms that the secondary site is not being promoted.
@@ -3131,7 +3175,7 @@ type ForceAsyncRequest struct {
 
 func (x *ForceAsyncRequest) Reset() {
 	*x = ForceAsyncRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3187,7 @@ func (x *ForceAsyncRequest) String() string {
 func (*ForceAsyncRequest) ProtoMessage() {}
 
 func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3200,7 @@ func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceAsyncRequest.ProtoReflect.Descriptor instead.
 func (*ForceAsyncRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ForceAsyncRequest) GetClusterName() string {
@@ -3176,7 +3220,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3232,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3245,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -3221,7 +3265,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3277,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3290,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SwitchoverRequest) GetSite() string {
@@ -3266,7 +3310,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3322,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3335,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RejoinRequest) GetConfirmDataLoss() string {
@@ -3323,7 +3367,7 @@ type RecordExportRequest struct {
 
 func (x *RecordExportRequest) Reset() {
 	*x = RecordExportRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3379,7 @@ func (x *RecordExportRequest) String() string {
 func (*RecordExportRequest) ProtoMessage() {}
 
 func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3392,7 @@ func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordExportRequest.ProtoReflect.Descriptor instead.
 func (*RecordExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecordExportRequest) GetGeneration() uint32 {
@@ -3431,7 +3475,7 @@ type RecordApplyRequest struct {
 
 func (x *RecordApplyRequest) Reset() {
 	*x = RecordApplyRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3487,7 @@ func (x *RecordApplyRequest) String() string {
 func (*RecordApplyRequest) ProtoMessage() {}
 
 func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3500,7 @@ func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordApplyRequest.ProtoReflect.Descriptor instead.
 func (*RecordApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecordApplyRequest) GetGeneration() uint32 {
@@ -3507,7 +3551,7 @@ type AppliedExport struct {
 
 func (x *AppliedExport) Reset() {
 	*x = AppliedExport{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3563,7 @@ func (x *AppliedExport) String() string {
 func (*AppliedExport) ProtoMessage() {}
 
 func (x *AppliedExport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3576,7 @@ func (x *AppliedExport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedExport.ProtoReflect.Descriptor instead.
 func (*AppliedExport) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AppliedExport) GetWriteCount() uint64 {
@@ -3573,7 +3617,7 @@ type WorkListCounts struct {
 
 func (x *WorkListCounts) Reset() {
 	*x = WorkListCounts{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3629,7 @@ func (x *WorkListCounts) String() string {
 func (*WorkListCounts) ProtoMessage() {}
 
 func (x *WorkListCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3642,7 @@ func (x *WorkListCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkListCounts.ProtoReflect.Descriptor instead.
 func (*WorkListCounts) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WorkListCounts) GetGeneration() uint32 {
@@ -3655,7 +3699,7 @@ type RecordConflictsRequest struct {
 
 func (x *RecordConflictsRequest) Reset() {
 	*x = RecordConflictsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3711,7 @@ func (x *RecordConflictsRequest) String() string {
 func (*RecordConflictsRequest) ProtoMessage() {}
 
 func (x *RecordConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3724,7 @@ func (x *RecordConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordConflictsRequest.ProtoReflect.Descriptor instead.
 func (*RecordConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecordConflictsRequest) GetWorkLists() []*WorkListCounts {
@@ -3710,7 +3754,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3766,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3779,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AcceptLossRequest) GetConfirmDataLoss() string {
@@ -3772,7 +3816,7 @@ type CheckPurgeRequest struct {
 
 func (x *CheckPurgeRequest) Reset() {
 	*x = CheckPurgeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3828,7 @@ func (x *CheckPurgeRequest) String() string {
 func (*CheckPurgeRequest) ProtoMessage() {}
 
 func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3841,7 @@ func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckPurgeRequest) GetGeneration() uint32 {
@@ -3837,7 +3881,7 @@ type ConfirmNoPromotionRequest struct {
 
 func (x *ConfirmNoPromotionRequest) Reset() {
 	*x = ConfirmNoPromotionRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3893,7 @@ func (x *ConfirmNoPromotionRequest) String() string {
 func (*ConfirmNoPromotionRequest) ProtoMessage() {}
 
 func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3906,7 @@ func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmNoPromotionRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmNoPromotionRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ConfirmNoPromotionRequest) GetClusterName() string {
@@ -3883,7 +3927,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +3939,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +3952,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TrustDiskRequest) GetName() string {
@@ -3935,7 +3979,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +3991,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4004,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FinalizeUpgradeRequest) GetAllowMissingNodes() bool {
@@ -3984,7 +4028,7 @@ type RecordBackupEventRequest struct {
 
 func (x *RecordBackupEventRequest) Reset() {
 	*x = RecordBackupEventRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4040,7 @@ func (x *RecordBackupEventRequest) String() string {
 func (*RecordBackupEventRequest) ProtoMessage() {}
 
 func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4053,7 @@ func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecordBackupEventRequest) GetDetail() string {
@@ -4052,7 +4096,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4108,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4121,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetUsageRequest) GetLimit() uint32 {
@@ -4113,7 +4157,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4169,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4182,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Usage) GetPartial() bool {
@@ -4204,7 +4248,7 @@ type RequestRate struct {
 
 func (x *RequestRate) Reset() {
 	*x = RequestRate{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4260,7 @@ func (x *RequestRate) String() string {
 func (*RequestRate) ProtoMessage() {}
 
 func (x *RequestRate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4273,7 @@ func (x *RequestRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRate.ProtoReflect.Descriptor instead.
 func (*RequestRate) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RequestRate) GetWritesPerSecond() float64 {
@@ -4272,7 +4316,7 @@ type HotShard struct {
 
 func (x *HotShard) Reset() {
 	*x = HotShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4328,7 @@ func (x *HotShard) String() string {
 func (*HotShard) ProtoMessage() {}
 
 func (x *HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4341,7 @@ func (x *HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotShard.ProtoReflect.Descriptor instead.
 func (*HotShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HotShard) GetShard() uint32 {
@@ -4336,7 +4380,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4392,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4405,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HotKey) GetKeyBytes() []byte {
@@ -4412,7 +4456,7 @@ type ShardSize struct {
 
 func (x *ShardSize) Reset() {
 	*x = ShardSize{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4468,7 @@ func (x *ShardSize) String() string {
 func (*ShardSize) ProtoMessage() {}
 
 func (x *ShardSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4481,7 @@ func (x *ShardSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
 func (*ShardSize) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShardSize) GetShard() uint32 {
@@ -4475,7 +4519,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4531,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4544,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeUsage) GetName() string {
@@ -4559,7 +4603,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4615,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4628,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DiskUsage) GetTotalBytes() int64 {
@@ -4936,7 +4980,9 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	" \x01(\tR\x0fconfirmDataLoss\x12\x1a\n" +
 	"\bcomplete\x18\v \x01(\bR\bcomplete\"1\n" +
 	"\x15SetMaintenanceRequest\x12\x18\n" +
-	"\aenabled\x18\x01 \x01(\bR\aenabled\"6\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\">\n" +
+	"\x19RecoverControllersRequest\x12!\n" +
+	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"6\n" +
 	"\x11ForceAsyncRequest\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"H\n" +
 	"\x15UpdateSettingsRequest\x12/\n" +
@@ -5081,7 +5127,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x03\x12\x1b\n" +
 	"\x17SHARD_CONDITION_LAGGING\x10\x04\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x05\x12\x1b\n" +
-	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xcc\r\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xa6\x0e\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +
@@ -5097,7 +5143,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\vPlaceShards\x12\x1d.twinkv.v1.PlaceShardsRequest\x1a\x1c.twinkv.v1.OperationResponse\x12P\n" +
 	"\x0eSetMaintenance\x12 .twinkv.v1.SetMaintenanceRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
 	"\n" +
-	"ForceAsync\x12\x1c.twinkv.v1.ForceAsyncRequest\x1a\x1c.twinkv.v1.OperationResponse\x12P\n" +
+	"ForceAsync\x12\x1c.twinkv.v1.ForceAsyncRequest\x1a\x1c.twinkv.v1.OperationResponse\x12X\n" +
+	"\x12RecoverControllers\x12$.twinkv.v1.RecoverControllersRequest\x1a\x1c.twinkv.v1.OperationResponse\x12P\n" +
 	"\x0eUpdateSettings\x12 .twinkv.v1.UpdateSettingsRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
 	"\n" +
 	"Switchover\x12\x1c.twinkv.v1.SwitchoverRequest\x1a\x1c.twinkv.v1.OperationResponse\x12@\n" +
@@ -5129,7 +5176,7 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                  // 0: twinkv.v1.AuditAction
 	(ShardCondition)(0),               // 1: twinkv.v1.ShardCondition
@@ -5161,33 +5208,34 @@ var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(*RetireNodesRequest)(nil),        // 27: twinkv.v1.RetireNodesRequest
 	(*PlaceShardsRequest)(nil),        // 28: twinkv.v1.PlaceShardsRequest
 	(*SetMaintenanceRequest)(nil),     // 29: twinkv.v1.SetMaintenanceRequest
-	(*ForceAsyncRequest)(nil),         // 30: twinkv.v1.ForceAsyncRequest
-	(*UpdateSettingsRequest)(nil),     // 31: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 32: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 33: twinkv.v1.RejoinRequest
-	(*RecordExportRequest)(nil),       // 34: twinkv.v1.RecordExportRequest
-	(*RecordApplyRequest)(nil),        // 35: twinkv.v1.RecordApplyRequest
-	(*AppliedExport)(nil),             // 36: twinkv.v1.AppliedExport
-	(*WorkListCounts)(nil),            // 37: twinkv.v1.WorkListCounts
-	(*RecordConflictsRequest)(nil),    // 38: twinkv.v1.RecordConflictsRequest
-	(*AcceptLossRequest)(nil),         // 39: twinkv.v1.AcceptLossRequest
-	(*CheckPurgeRequest)(nil),         // 40: twinkv.v1.CheckPurgeRequest
-	(*ConfirmNoPromotionRequest)(nil), // 41: twinkv.v1.ConfirmNoPromotionRequest
-	(*TrustDiskRequest)(nil),          // 42: twinkv.v1.TrustDiskRequest
-	(*FinalizeUpgradeRequest)(nil),    // 43: twinkv.v1.FinalizeUpgradeRequest
-	(*RecordBackupEventRequest)(nil),  // 44: twinkv.v1.RecordBackupEventRequest
-	(*GetUsageRequest)(nil),           // 45: twinkv.v1.GetUsageRequest
-	(*Usage)(nil),                     // 46: twinkv.v1.Usage
-	(*RequestRate)(nil),               // 47: twinkv.v1.RequestRate
-	(*HotShard)(nil),                  // 48: twinkv.v1.HotShard
-	(*HotKey)(nil),                    // 49: twinkv.v1.HotKey
-	(*ShardSize)(nil),                 // 50: twinkv.v1.ShardSize
-	(*NodeUsage)(nil),                 // 51: twinkv.v1.NodeUsage
-	(*DiskUsage)(nil),                 // 52: twinkv.v1.DiskUsage
-	(*timestamppb.Timestamp)(nil),     // 53: google.protobuf.Timestamp
+	(*RecoverControllersRequest)(nil), // 30: twinkv.v1.RecoverControllersRequest
+	(*ForceAsyncRequest)(nil),         // 31: twinkv.v1.ForceAsyncRequest
+	(*UpdateSettingsRequest)(nil),     // 32: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 33: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 34: twinkv.v1.RejoinRequest
+	(*RecordExportRequest)(nil),       // 35: twinkv.v1.RecordExportRequest
+	(*RecordApplyRequest)(nil),        // 36: twinkv.v1.RecordApplyRequest
+	(*AppliedExport)(nil),             // 37: twinkv.v1.AppliedExport
+	(*WorkListCounts)(nil),            // 38: twinkv.v1.WorkListCounts
+	(*RecordConflictsRequest)(nil),    // 39: twinkv.v1.RecordConflictsRequest
+	(*AcceptLossRequest)(nil),         // 40: twinkv.v1.AcceptLossRequest
+	(*CheckPurgeRequest)(nil),         // 41: twinkv.v1.CheckPurgeRequest
+	(*ConfirmNoPromotionRequest)(nil), // 42: twinkv.v1.ConfirmNoPromotionRequest
+	(*TrustDiskRequest)(nil),          // 43: twinkv.v1.TrustDiskRequest
+	(*FinalizeUpgradeRequest)(nil),    // 44: twinkv.v1.FinalizeUpgradeRequest
+	(*RecordBackupEventRequest)(nil),  // 45: twinkv.v1.RecordBackupEventRequest
+	(*GetUsageRequest)(nil),           // 46: twinkv.v1.GetUsageRequest
+	(*Usage)(nil),                     // 47: twinkv.v1.Usage
+	(*RequestRate)(nil),               // 48: twinkv.v1.RequestRate
+	(*HotShard)(nil),                  // 49: twinkv.v1.HotShard
+	(*HotKey)(nil),                    // 50: twinkv.v1.HotKey
+	(*ShardSize)(nil),                 // 51: twinkv.v1.ShardSize
+	(*NodeUsage)(nil),                 // 52: twinkv.v1.NodeUsage
+	(*DiskUsage)(nil),                 // 53: twinkv.v1.DiskUsage
+	(*timestamppb.Timestamp)(nil),     // 54: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	53, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	54, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
 	13, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
 	11, // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
 	12, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
@@ -5197,87 +5245,89 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	4,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
 	5,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
 	6,  // 9: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
-	53, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	53, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
+	54, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	54, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
 	8,  // 12: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
 	7,  // 13: twinkv.v1.MissingWrites.writes:type_name -> twinkv.v1.WriteCounts
-	53, // 14: twinkv.v1.MissingWrites.first_dropped_at:type_name -> google.protobuf.Timestamp
-	53, // 15: twinkv.v1.MissingWrites.last_dropped_at:type_name -> google.protobuf.Timestamp
-	53, // 16: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
-	53, // 17: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	54, // 14: twinkv.v1.MissingWrites.first_dropped_at:type_name -> google.protobuf.Timestamp
+	54, // 15: twinkv.v1.MissingWrites.last_dropped_at:type_name -> google.protobuf.Timestamp
+	54, // 16: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
+	54, // 17: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
 	4,  // 18: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	53, // 19: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	54, // 19: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
 	17, // 20: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	53, // 21: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	54, // 21: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
 	0,  // 22: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
 	21, // 23: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
 	1,  // 24: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
 	20, // 25: twinkv.v1.ListShardsResponse.local_replicas:type_name -> twinkv.v1.ReplicaMembers
 	23, // 26: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
 	14, // 27: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	53, // 28: twinkv.v1.RecordExportRequest.first_dropped_at:type_name -> google.protobuf.Timestamp
-	53, // 29: twinkv.v1.RecordExportRequest.last_dropped_at:type_name -> google.protobuf.Timestamp
-	36, // 30: twinkv.v1.RecordApplyRequest.dropped:type_name -> twinkv.v1.AppliedExport
-	36, // 31: twinkv.v1.RecordApplyRequest.removed:type_name -> twinkv.v1.AppliedExport
-	37, // 32: twinkv.v1.RecordApplyRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
-	37, // 33: twinkv.v1.RecordConflictsRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
+	54, // 28: twinkv.v1.RecordExportRequest.first_dropped_at:type_name -> google.protobuf.Timestamp
+	54, // 29: twinkv.v1.RecordExportRequest.last_dropped_at:type_name -> google.protobuf.Timestamp
+	37, // 30: twinkv.v1.RecordApplyRequest.dropped:type_name -> twinkv.v1.AppliedExport
+	37, // 31: twinkv.v1.RecordApplyRequest.removed:type_name -> twinkv.v1.AppliedExport
+	38, // 32: twinkv.v1.RecordApplyRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
+	38, // 33: twinkv.v1.RecordConflictsRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
 	0,  // 34: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
-	48, // 35: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
-	49, // 36: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
-	50, // 37: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
-	51, // 38: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
-	47, // 39: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
-	47, // 40: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
-	47, // 41: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
-	52, // 42: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	49, // 35: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	50, // 36: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	51, // 37: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	52, // 38: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	48, // 39: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	48, // 40: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	48, // 41: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	53, // 42: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
 	2,  // 43: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
 	15, // 44: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
 	18, // 45: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	45, // 46: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	46, // 46: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
 	24, // 47: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
 	25, // 48: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
 	26, // 49: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
 	27, // 50: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
 	28, // 51: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
 	29, // 52: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	30, // 53: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
-	31, // 54: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	32, // 55: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	33, // 56: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	41, // 57: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	44, // 58: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	34, // 59: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
-	35, // 60: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
-	38, // 61: twinkv.v1.Admin.RecordConflicts:input_type -> twinkv.v1.RecordConflictsRequest
-	39, // 62: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
-	40, // 63: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
-	42, // 64: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	43, // 65: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
-	3,  // 66: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	16, // 67: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	19, // 68: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	46, // 69: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
-	22, // 70: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	22, // 71: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	22, // 72: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	22, // 73: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	22, // 74: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	22, // 75: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	22, // 76: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	22, // 77: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	22, // 78: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	22, // 79: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	22, // 80: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	22, // 81: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	22, // 82: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
-	22, // 83: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
-	22, // 84: twinkv.v1.Admin.RecordConflicts:output_type -> twinkv.v1.OperationResponse
-	22, // 85: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
-	22, // 86: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
-	22, // 87: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	22, // 88: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
-	66, // [66:89] is the sub-list for method output_type
-	43, // [43:66] is the sub-list for method input_type
+	31, // 53: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	30, // 54: twinkv.v1.Admin.RecoverControllers:input_type -> twinkv.v1.RecoverControllersRequest
+	32, // 55: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	33, // 56: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	34, // 57: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	42, // 58: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	45, // 59: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	35, // 60: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
+	36, // 61: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
+	39, // 62: twinkv.v1.Admin.RecordConflicts:input_type -> twinkv.v1.RecordConflictsRequest
+	40, // 63: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
+	41, // 64: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
+	43, // 65: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	44, // 66: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
+	3,  // 67: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	16, // 68: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	19, // 69: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	47, // 70: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	22, // 71: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	22, // 72: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	22, // 73: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	22, // 74: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	22, // 75: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	22, // 76: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	22, // 77: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	22, // 78: twinkv.v1.Admin.RecoverControllers:output_type -> twinkv.v1.OperationResponse
+	22, // 79: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	22, // 80: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	22, // 81: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	22, // 82: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	22, // 83: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	22, // 84: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
+	22, // 85: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
+	22, // 86: twinkv.v1.Admin.RecordConflicts:output_type -> twinkv.v1.OperationResponse
+	22, // 87: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
+	22, // 88: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
+	22, // 89: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	22, // 90: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
+	67, // [67:91] is the sub-list for method output_type
+	43, // [43:67] is the sub-list for method input_type
 	43, // [43:43] is the sub-list for extension type_name
 	43, // [43:43] is the sub-list for extension extendee
 	0,  // [0:43] is the sub-list for field type_name
@@ -5291,14 +5341,14 @@ func file_api_twinkv_v1_admin_proto_init() {
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Admin_PlaceShards_FullMethodName        = "/twinkv.v1.Admin/PlaceShards"
 	Admin_SetMaintenance_FullMethodName     = "/twinkv.v1.Admin/SetMaintenance"
 	Admin_ForceAsync_FullMethodName         = "/twinkv.v1.Admin/ForceAsync"
+	Admin_RecoverControllers_FullMethodName = "/twinkv.v1.Admin/RecoverControllers"
 	Admin_UpdateSettings_FullMethodName     = "/twinkv.v1.Admin/UpdateSettings"
 	Admin_Switchover_FullMethodName         = "/twinkv.v1.Admin/Switchover"
 	Admin_Rejoin_FullMethodName             = "/twinkv.v1.Admin/Rejoin"
@@ -70,6 +71,8 @@ type AdminClient interface {
 	SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// ForceAsync starts the next async state although async_policy or the arbiter prevents it.
 	ForceAsync(ctx context.Context, in *ForceAsyncRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// RecoverControllers starts a new group on the primary site's controllers, whose quorum is lost for good.
+	RecoverControllers(ctx context.Context, in *RecoverControllersRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	UpdateSettings(ctx context.Context, in *UpdateSettingsRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// Switchover exchanges the roles of the sites without leaving sync mode.
 	Switchover(ctx context.Context, in *SwitchoverRequest, opts ...grpc.CallOption) (*OperationResponse, error)
@@ -208,6 +211,16 @@ func (c *adminClient) ForceAsync(ctx context.Context, in *ForceAsyncRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OperationResponse)
 	err := c.cc.Invoke(ctx, Admin_ForceAsync_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RecoverControllers(ctx context.Context, in *RecoverControllersRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_RecoverControllers_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -360,6 +373,8 @@ type AdminServer interface {
 	SetMaintenance(context.Context, *SetMaintenanceRequest) (*OperationResponse, error)
 	// ForceAsync starts the next async state although async_policy or the arbiter prevents it.
 	ForceAsync(context.Context, *ForceAsyncRequest) (*OperationResponse, error)
+	// RecoverControllers starts a new group on the primary site's controllers, whose quorum is lost for good.
+	RecoverControllers(context.Context, *RecoverControllersRequest) (*OperationResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*OperationResponse, error)
 	// Switchover exchanges the roles of the sites without leaving sync mode.
 	Switchover(context.Context, *SwitchoverRequest) (*OperationResponse, error)
@@ -426,6 +441,9 @@ func (UnimplementedAdminServer) SetMaintenance(context.Context, *SetMaintenanceR
 }
 func (UnimplementedAdminServer) ForceAsync(context.Context, *ForceAsyncRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceAsync not implemented")
+}
+func (UnimplementedAdminServer) RecoverControllers(context.Context, *RecoverControllersRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecoverControllers not implemented")
 }
 func (UnimplementedAdminServer) UpdateSettings(context.Context, *UpdateSettingsRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateSettings not implemented")
@@ -678,6 +696,24 @@ func _Admin_ForceAsync_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ForceAsync(ctx, req.(*ForceAsyncRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RecoverControllers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverControllersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecoverControllers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecoverControllers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecoverControllers(ctx, req.(*RecoverControllersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -948,6 +984,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ForceAsync",
 			Handler:    _Admin_ForceAsync_Handler,
+		},
+		{
+			MethodName: "RecoverControllers",
+			Handler:    _Admin_RecoverControllers_Handler,
 		},
 		{
 			MethodName: "UpdateSettings",

@@ -32,6 +32,7 @@ func NewCommand(globals *cmdutil.Globals) *cobra.Command {
 		newReadmitCommand(globals),
 		newReconcileCommand(globals),
 		newRecoverCommand(globals),
+		newRecoverControllersCommand(globals),
 		newRejoinCommand(globals),
 		newReportCommand(globals),
 		newResumeWritesCommand(globals),

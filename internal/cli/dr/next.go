@@ -115,6 +115,8 @@ func formatStep(command *cobra.Command, step nextstep.Step, clusterName, exportP
 	case nextstep.Export:
 		return nextStep{step.Description + "; first set the Bash array OLD_DATA_DIRECTORIES to their data directories",
 			fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > dropped-%d.jsonl`, formatAction(command, step.Action), step.Missing.Generation-1)}
+	case nextstep.ExportRemoved:
+		return nextStep{step.Description, formatAction(command, step.Action, "--generation", fmt.Sprint(step.Missing.Generation))}
 	case nextstep.Apply:
 		return formatApplyStep(command, step, exportPath)
 	case nextstep.AcceptLoss:

@@ -10,13 +10,14 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/controller/session"
+	"github.com/puvela/twinkv/internal/controller/statequery"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// A site has stopped if most of its controllers, or all of its storage nodes, were down together. An operator
+// A site has stopped if all of its storage nodes were down together, or most of its controllers and half of its nodes. An operator
 // can then have promoted the other site behind a cut link. So the site admits no storage node until that is ruled out. A fence
 // at the arbiter has the same effect.
 
@@ -95,12 +96,21 @@ func (c *ColdStartGuard) wasUnfencedSince(s *session.Session, since env.Instant)
 // TryConfirmGeneration also ends an operator's confirmation once it has started the site, because it covers no later stop.
 // Nor does it cover a start after timing.ConfirmationTimeout, which a promotion may have preceded.
 func (c *ColdStartGuard) TryConfirmGeneration() {
-	if !c.group.IsGenerationConfirmed() && !c.state.IsFenced() && c.isOtherSiteUnfenced(0) {
+	if !c.group.IsGenerationConfirmed() && !c.state.IsFenced() && (c.isOtherSiteUnfenced(0) || c.hasSiteKeptRunning()) {
 		c.group.ConfirmGeneration()
 	}
 	startedAt := c.findLatestUnadmittedStart()
 	c.hasOperatorConfirmation = c.hasOperatorConfirmation && c.haveAllNodesStopped(startedAt) &&
 		startedAt.Sub(c.confirmedAt) < timing.ConfirmationTimeout
+}
+
+// hasSiteKeptRunning reports whether most storage nodes of this site still run their admitted processes, and so have served
+// throughout the absence of the controllers.
+func (c *ColdStartGuard) hasSiteKeptRunning() bool {
+	return statequery.ListMembers(c.state.Topology, c.site, topology.RoleStorage).HasMajority(func(id base.NodeID) bool {
+		s := c.sessions.Get(id)
+		return s.IsAdmitted && c.sessions.IsFresh(s) && !s.Report.Fenced
+	})
 }
 
 // findLatestUnadmittedStart returns the highest Session.StartedAt of this site's processes that await admission, or zero.

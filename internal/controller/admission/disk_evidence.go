@@ -22,7 +22,7 @@ func (g *Gate) MakeDiskDirective(node *topology.Node, s *session.Session) *contr
 	directive := &controlpb.DiskDirective{
 		CommittedSequence: record.Witness.GetSequence(),
 		Waived:            record.WaivedIncarnation == uint64(s.Header.Incarnation),
-		RetiredStores:     g.listRetiredStores(),
+		RetiredStores:     g.state.Stored.ListRetiredStores(),
 	}
 	if record.ReservedIncarnation == uint64(s.Header.Incarnation) {
 		directive.ReservedEpoch = record.ReservedEpoch

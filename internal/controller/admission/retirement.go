@@ -48,13 +48,3 @@ func (g *Gate) isNodeTableStored(site base.SiteID) bool {
 		return hasOneDisk && s.IsAdmitted && s.Report.MembershipStored && s.Report.TopologyVersion == g.state.Topology.Version
 	})
 }
-
-// listRetiredStores returns each node's last store whose retirement is confirmed.
-func (g *Gate) listRetiredStores() (stores []uint32) {
-	for _, record := range g.state.Stored.Nodes {
-		if record.ConfirmedRetiredStore != 0 {
-			stores = append(stores, record.ConfirmedRetiredStore)
-		}
-	}
-	return stores
-}

@@ -26,7 +26,7 @@ import (
 // the site are voters, and each holds one group at a time, so at most one group elects a leader.
 
 const (
-	// bootstrapTerm is the term of the first image.
+	// bootstrapTerm is the term of the first image, without its recovery number.
 	bootstrapTerm = 1
 	// bootstrapLogInterval is the period of the warning that no cluster can be created.
 	bootstrapLogInterval = 10 * time.Second
@@ -65,7 +65,9 @@ func (r *Replica) ObserveLedGeneration(generation base.Generation) {
 }
 
 // IsEstablished reports whether the replica has taken part in an election. Until then it has promised nothing.
-func (r *Replica) IsEstablished() bool { return r.group != nil && r.group.GetTerm() > bootstrapTerm }
+func (r *Replica) IsEstablished() bool {
+	return r.group != nil && uint32(r.group.GetTerm()) > bootstrapTerm
+}
 
 // ReceivePromotion records the first state of a new generation, whose group a later Tick creates.
 func (r *Replica) ReceivePromotion(header *wire.Header, promotion *controlpb.Promotion) error {
@@ -218,7 +220,7 @@ func (r *Replica) createGroup(stored *controlpb.ClusterState) {
 		return
 	}
 	r.logger.Info("created the controller group", "generation", stored.Generation)
-	meta := raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: bootstrapTerm}, Config: config}
+	meta := raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: base.MakeRecoveryTerm(stored.GetRecoveryNumber()) + bootstrapTerm}, Config: config}
 	r.startGroup(id, state, raft.InitialState{Applied: meta, Previous: meta.EntryID})
 	r.campaignAt = r.now.Add(timing.TickInterval)
 	for _, other := range r.peers {

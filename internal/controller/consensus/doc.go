@@ -6,7 +6,7 @@
 //   - GetState shows only committed changes, in log order.
 //   - It votes only after a majority has compared its disk with their witnesses of it. An empty or rolled-back
 //     disk joins under a new replica ID (I9).
-//   - At most one group of a generation elects a leader, and none does after it learns of a later generation.
+//   - At most one group of a generation has a quorum, and none does after it learns of a later generation.
 //   - A new Leadership learns an upper bound of the lease grants of all earlier ones (I6).
 //
 // The files, in the order of a replica's life:
@@ -14,7 +14,8 @@
 //	storage.go     replays the log, and writes its batches and checkpoints
 //	peer.go        exchanges heartbeats, and verifies the disk
 //	bootstrap.go   creates the group of a new cluster or of a promoted site
-//	image.go    joins a group, or catches up with it
+//	recovery.go    replaces a group that has lost its quorum
+//	image.go       joins a group, or catches up with it
 //	replica.go     steps Raft, campaigns, and applies committed changes
 //	leadership.go  proposes changes and grants leases during one term
 //	rounds.go      carries the bound of the lease grants between leader and followers

@@ -63,6 +63,11 @@ func (r *Replica) observeGeneration(generation base.Generation) {
 	}
 	r.logger.Warn("a promotion has ended this generation",
 		"generation", r.state.Topology.Generation, "new_generation", generation)
+	r.leaveGroup()
+}
+
+// leaveGroup keeps the state, which the later group may need.
+func (r *Replica) leaveGroup() {
 	r.isSuperseded, r.storage.needsCheckpoint = true, true
 	for _, other := range r.peers {
 		other.witness = nil // It must not count again once this replica has joined the new group.

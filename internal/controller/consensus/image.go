@@ -85,6 +85,8 @@ func (r *Replica) mayJoin(sender *peer) bool {
 		return true
 	case sender.header.Generation != r.state.Topology.Generation:
 		return sender.header.Generation > r.state.Topology.Generation && !r.IsForeign(&sender.header)
+	case getRecoveryNumber(sender.last) != r.state.Stored.GetRecoveryNumber():
+		return getRecoveryNumber(sender.last) > r.state.Stored.GetRecoveryNumber() && !r.IsForeign(&sender.header)
 	case r.IsEstablished():
 		// The other group has a majority of the site's controllers, so this one can never elect a leader.
 		return sender.last.Leader && !r.IsForeign(&sender.header)

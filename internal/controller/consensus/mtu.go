@@ -87,7 +87,7 @@ func (r *Replica) sendMTUProbes() {
 }
 
 func (r *Replica) sendProbe(to *peer, probe liveness.Probe) {
-	header := r.makeHeader(wire.KindProbe)
+	header := r.MakeHeader(wire.KindProbe)
 	r.environment.SendFrame(to.node.ID, env.LaneForeground, wire.EncodeFrame(&header, liveness.AppendProbe(nil, probe)))
 }
 

@@ -122,7 +122,7 @@ func (r *Replica) sendToPeer(other *peer, message *controlpb.PeerMessage) {
 	if r.state != nil {
 		message.GroupId, message.Established = r.state.Stored.GroupId, r.IsEstablished()
 		message.AuditCount, message.LogEnd = r.countAuditEvents(), r.describeLogEnd()
-		message.HasUncheckedVoter = r.hasUncheckedVoter()
+		message.HasUncheckedVoter, message.HasQuorum = r.hasUncheckedVoter(), r.hasQuorum()
 		if r.storage.durableTerm == r.group.GetTerm() && !r.isSuperseded {
 			r.addRound(message)
 		}
@@ -174,6 +174,7 @@ func (r *Replica) ReceivePeerMessage(header *wire.Header, message *controlpb.Pee
 	}
 	if !r.IsForeign(header) {
 		r.observeGeneration(header.Generation)
+		r.observeRecovery(other)
 	}
 	var err error
 	if message.Image != nil && isFresh {

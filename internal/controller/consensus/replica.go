@@ -81,7 +81,7 @@ type Replica struct {
 	isVerified bool
 	// isGenerationConfirmed is set once this process knows that no promotion took place while all voters were down.
 	isGenerationConfirmed bool
-	// isSuperseded is set once a frame of a later generation has arrived.
+	// isSuperseded is set once a frame of a later generation, or of a group that replaces this one, has arrived.
 	isSuperseded bool
 	// hasLoggedLack is set while the log is known to end before the state that storage nodes report.
 	hasLoggedLack bool
@@ -176,11 +176,12 @@ func (r *Replica) SendEnvelopeOnLane(to base.NodeID, lane env.Lane, envelope *co
 	if r.state != nil && r.state.Stored.PromotionUnixNs > envelope.PromotionUnixNs && proto.Size(envelope) > 0 {
 		envelope.PromotionUnixNs = r.state.Stored.PromotionUnixNs
 	}
-	header := r.makeHeader(wire.KindControl)
+	header := r.MakeHeader(wire.KindControl)
 	r.environment.SendFrame(to, lane, wire.EncodeFrame(&header, controlpb.Marshal(envelope)))
 }
 
-func (r *Replica) makeHeader(kind wire.Kind) wire.Header {
+// MakeHeader returns the header of a frame that is sent now.
+func (r *Replica) MakeHeader(kind wire.Kind) wire.Header {
 	header := wire.Header{
 		Version: r.getClusterVersion(), Kind: kind, From: base.MakeStoreID(r.options.Self.ID, 0),
 		Incarnation: r.incarnation, Sequence: r.storage.log.GetDurableSequence(),

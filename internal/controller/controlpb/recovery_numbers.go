@@ -14,3 +14,16 @@ func (s *PromotionState) ListServedNumbers() []uint32 {
 	}
 	return numbers
 }
+
+// GetRecoveryNumber returns how often the controllers have been recovered in the generation of s, which may be nil.
+func (s *ClusterState) GetRecoveryNumber() uint32 { return uint32(s.GetCopyVersion() >> 32) }
+
+// ListRetiredStores returns each node's last store whose retirement is confirmed.
+func (s *ClusterState) ListRetiredStores() (stores []uint32) {
+	for _, record := range s.GetNodes() {
+		if record.ConfirmedRetiredStore != 0 {
+			stores = append(stores, record.ConfirmedRetiredStore)
+		}
+	}
+	return stores
+}

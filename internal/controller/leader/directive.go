@@ -19,6 +19,7 @@ type publication struct {
 	proposedSyncID                   base.StateID
 	barrierPhase                     mode.BarrierPhase
 	topologyVersion, settingsVersion uint64
+	copyVersion                      uint64
 	setVersions                      [base.SiteCount]uint64
 }
 
@@ -38,7 +39,7 @@ func (l *Leader) publishChanges() {
 		promotion: state.Stored.Promotion,
 		activeID:  state.Mode.ActiveID, preparedID: l.modeMachine.GetPreparedID(),
 		proposedSyncID: state.Mode.ProposedSyncID, barrierPhase: l.modeMachine.GetBarrierPhase(&state.Mode),
-		topologyVersion: state.Topology.Version, settingsVersion: state.Stored.SettingsVersion,
+		topologyVersion: state.Topology.Version, settingsVersion: state.Stored.SettingsVersion, copyVersion: state.Stored.CopyVersion,
 		setVersions: [...]uint64{state.Mode.Sets[0].Version, state.Mode.Sets[1].Version},
 	}
 	if current.promotion != l.published.promotion {
@@ -110,6 +111,9 @@ func (l *Leader) addUpdates(node *topology.Node, s *session.Session, directive *
 	}
 	if report.SettingsVersion < state.Stored.SettingsVersion {
 		directive.Settings, directive.SettingsVersion = state.Stored.Settings, state.Stored.SettingsVersion
+	}
+	if report.CopyVersion < state.Stored.CopyVersion {
+		directive.Copy = state.GetCopy()
 	}
 	set := state.Mode.Sets[node.Site]
 	if report.SetVersion < set.Version {

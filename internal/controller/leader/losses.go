@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/controller/losses/lossespb"
 	"github.com/puvela/twinkv/internal/controller/nextstep"
+	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -28,6 +29,9 @@ import (
 // that an amendment takes effect with its own commit.
 func (l *Leader) observeLosses() losses.Ledger {
 	ledger, record, generation := l.state.GetLosses(), l.getPromotionRecord(), l.state.Stored.Generation
+	for _, s := range l.sessions.IterateStorageNodes {
+		ledger = l.mergeReportedLosses(ledger, s)
+	}
 	if record == nil {
 		return ledger
 	}
@@ -41,6 +45,11 @@ func (l *Leader) observeLosses() losses.Ledger {
 		ledger, _ = ledger.AddExport(proof) // SetVerdict has added the promotion.
 	}
 	return ledger
+}
+
+// mergeReportedLosses adds the recoveries of earlier generations that the disk of s knows. Their controllers may be lost.
+func (l *Leader) mergeReportedLosses(ledger losses.Ledger, s *session.Session) losses.Ledger {
+	return ledger.Merge(losses.Decode(s.Report.Losses).SelectBefore(l.state.Stored.Generation))
 }
 
 // findEmptyExport returns what `dr reconcile` would record, if the returning disks prove that it would find no write.
@@ -64,7 +73,8 @@ func (l *Leader) hasRemovedFormerMember() bool {
 		return false
 	}
 	formerLayouts, _ := controlpb.UnpackLayouts(l.state.Stored.FormerLayouts) // The promotion has packed them.
-	return slices.ContainsFunc(l.state.Topology.Nodes, func(node topology.Node) bool {
+	// A recovery of the controllers can lose them.
+	return len(formerLayouts) == 0 || slices.ContainsFunc(l.state.Topology.Nodes, func(node topology.Node) bool {
 		return isRemoved(node) && slices.ContainsFunc(formerLayouts, func(layout topology.Layout) bool { return slices.Contains(layout[:], node.ID) })
 	})
 }

@@ -124,6 +124,9 @@ func (l *Leader) sendLeaseGrants() {
 		if activeID := l.state.Mode.ActiveID; activeID.GetMode() == base.ModeAsync {
 			invariants.Failf("I6: node=%d is granted a lease in async stateID=%d", grant.Node, activeID)
 		}
+		if l.mayHaveForgottenAsyncWrites() {
+			continue // The Grantor still counts the lease, so a short outage starts no async state.
+		}
 		duration := l.state.Mode.ComputeLeaseDuration(grant.Node, l.state.Settings.AsyncAfter)
 		l.sendDirective(l.state.Topology.FindNode(grant.Node), &controlpb.Directive{
 			LeaseRequest: grant.Request, LeaseNs: int64(duration),

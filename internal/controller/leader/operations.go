@@ -20,6 +20,9 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	if confirmation, isConfirmation := request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
 		return l.confirmNoPromotion(confirmation.ClusterName)
 	}
+	if recovery, isRecovery := request.(*twinkvv1.RecoverControllersRequest); isRecovery && !l.state.IsFenced() {
+		return nil, "the controllers have a leader", l.checkClusterName(recovery.ClusterName)
+	}
 	if l.state.IsFenced() {
 		return nil, "", status.Error(codes.FailedPrecondition,
 			"this generation is fenced; run `twinkv dr promote` in the secondary site")
@@ -92,9 +95,15 @@ func (l *Leader) setMaintenance(enabled bool) (*controlpb.Change, string, error)
 }
 
 func (l *Leader) confirmNoPromotion(clusterName string) (*controlpb.Change, string, error) {
-	if clusterName != l.options.ClusterName {
-		return nil, "", status.Errorf(codes.InvalidArgument, "cluster name=%q: this cluster is %q",
-			clusterName, l.options.ClusterName)
+	if err := l.checkClusterName(clusterName); err != nil {
+		return nil, "", err
 	}
 	return l.gate.ColdStart.PlanConfirmation()
+}
+
+func (l *Leader) checkClusterName(clusterName string) error {
+	if clusterName != l.options.ClusterName {
+		return status.Errorf(codes.InvalidArgument, "cluster name=%.64q: this cluster is %q", clusterName, l.options.ClusterName)
+	}
+	return nil
 }

@@ -25,7 +25,9 @@ const unexportedRefusal = "the disk may hold acknowledged writes that the promot
 
 // EvaluateEarlierDisk implements admission.Host.
 func (l *Leader) EvaluateEarlierDisk(node *topology.Node, s *session.Session) (refusal, rebuildReason string) {
-	switch {
+	switch ledger := l.state.GetLosses(); {
+	case !l.mergeReportedLosses(ledger, s).IsEqual(ledger):
+		return "the controllers have yet to record the recoveries that only this disk knows", ""
 	case l.isLate(node) && l.hasUnplacedShards():
 		// The store stays whole in its quarantine directory, where both the import and an export read it.
 		return "", "the node missed a promotion, and offers this store for the shards that are unavailable"

@@ -62,7 +62,7 @@ func (l *Leader) observeAdmittedReport(node *topology.Node, s *session.Session) 
 			s.RecoveredCount = max(s.RecoveredCount, report.RecoveredOffset+uint32(len(report.RecoveredShards)))
 		}
 	}
-	if report.LeaseRequest != 0 && !l.state.IsFenced() && !l.mayHaveForgottenAsyncWrites() {
+	if report.LeaseRequest != 0 && !l.state.IsFenced() {
 		grant := mode.Grant{Node: node.ID, Incarnation: s.Header.Incarnation, Request: report.LeaseRequest}
 		l.modeMachine.RequestLease(l.now, grant)
 	}

@@ -51,17 +51,18 @@ func EncodeMode(state *mode.State) *controlpb.ModeState {
 		Maintenance:  state.Maintenance, LeaseLimits: limits,
 		Sets:  []*controlpb.NodeSet{EncodeNodeSet(state.Sets[0]), EncodeNodeSet(state.Sets[1])},
 		Guard: encodeGuard(state.Guard), PreviousGuards: previousGuards, ForcedId: uint64(state.ForcedID),
-		ProposedSyncId: uint64(state.ProposedSyncID),
+		ProposedSyncId: uint64(state.ProposedSyncID), RequiredAsyncId: uint64(state.RequiredAsyncID),
 		BarrierPending: state.IsBarrierPending, CompleteBarrierId: uint64(state.CompleteBarrierID),
 	}
 }
 
-func decodeMode(stored *controlpb.ModeState) mode.State {
+// DecodeMode is the inverse of EncodeMode.
+func DecodeMode(stored *controlpb.ModeState) mode.State {
 	state := mode.State{
 		ActiveID: base.StateID(stored.GetActiveId()), ConfirmedID: base.StateID(stored.GetConfirmedId()),
 		RelapseCount: int(stored.GetRelapseCount()), Maintenance: stored.GetMaintenance(),
 		Guard: decodeGuard(stored.GetGuard()), ForcedID: base.StateID(stored.GetForcedId()),
-		ProposedSyncID:   base.StateID(stored.GetProposedSyncId()),
+		ProposedSyncID: base.StateID(stored.GetProposedSyncId()), RequiredAsyncID: base.StateID(stored.GetRequiredAsyncId()),
 		IsBarrierPending: stored.GetBarrierPending(), CompleteBarrierID: base.StateID(stored.GetCompleteBarrierId()),
 	}
 	for _, guard := range stored.GetPreviousGuards() {

@@ -43,6 +43,8 @@ type State struct {
 	deltas []topologyDelta
 	// fullUpdate caches the encoded Topology.
 	fullUpdate *controlpb.TopologyUpdate
+	// controlCopy is replaced, never modified.
+	controlCopy *controlpb.ClusterState
 	// legacyLosses caches the result of GetLosses while no ledger is stored.
 	legacyLosses *losses.Ledger
 }
@@ -65,8 +67,9 @@ func DecodeState(stored *controlpb.ClusterState) (*State, error) {
 		return nil, fmt.Errorf("%w: cluster state lacks layouts, roles or a node", codec.ErrMalformed)
 	}
 	stored.Layouts = nil
-	s := &State{Stored: stored, Mode: decodeMode(stored.Mode), Settings: controlpb.DecodeSettings(stored.Settings)}
+	s := &State{Stored: stored, Mode: DecodeMode(stored.Mode), Settings: controlpb.DecodeSettings(stored.Settings)}
 	s.convertAudit()
+	s.controlCopy = s.buildCopy()
 	s.rebuildTopology(layouts)
 	return s, nil
 }
@@ -82,6 +85,7 @@ func (s *State) Encode() *controlpb.ClusterState {
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
 		Audit: stored.Audit, Promotion: stored.Promotion, FormerLayouts: stored.FormerLayouts, PromotionUnixNs: stored.PromotionUnixNs,
 		PromotionPlan: stored.PromotionPlan, Losses: stored.Losses, Stores: stored.Stores, AuditFacts: stored.AuditFacts,
+		CopyVersion: stored.CopyVersion,
 	}
 }
 
@@ -187,7 +191,7 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 		s.Stored.SettingsVersion++
 	}
 	if change.Mode != nil {
-		s.Stored.Mode, s.Mode = change.Mode, decodeMode(change.Mode)
+		s.Stored.Mode, s.Mode = change.Mode, DecodeMode(change.Mode)
 	}
 	if change.Roles != nil {
 		if change.Roles.PrimarySite != s.Stored.Roles.PrimarySite {
@@ -207,6 +211,7 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 		s.Stored.PromotionPlan = change.PromotionPlan
 	}
 	s.appendAudit(change.Events)
+	s.updateCopy()
 	if delta.changesNodes || len(delta.shards) > 0 {
 		s.Stored.TopologyVersion++
 		s.deltas = append(s.deltas[max(0, len(s.deltas)+1-maxDeltaCount):], delta)

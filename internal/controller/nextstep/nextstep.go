@@ -17,6 +17,7 @@ type Action string
 const (
 	DryRun        Action = "dr promote --dry-run"
 	Export        Action = "dr reconcile"
+	ExportRemoved Action = "dr reconcile removed"
 	Apply         Action = "dr reconcile apply"
 	ResumeWrites  Action = "dr resume-writes"
 	Rejoin        Action = "dr rejoin"
@@ -29,7 +30,7 @@ type Step struct {
 	Action Action
 	// Description says when and why, in the imperative and in lower case.
 	Description string
-	// Missing is the recovery that Export, Apply and AcceptLoss concern.
+	// Missing is the recovery that Export, ExportRemoved, Apply and AcceptLoss concern.
 	Missing *twinkvv1.MissingWrites
 }
 
@@ -68,7 +69,7 @@ func ListStepsFor(status *twinkvv1.Status, missing *twinkvv1.MissingWrites) []St
 		return append(serviceSteps, Step{AcceptLoss, "if no further export or apply can put the listed transactions back, accept their loss", missing})
 	case len(steps) == 0:
 		return append(serviceSteps, Step{AcceptLoss, "once the application has accounted for the writes that " + missing.Id + " may have dropped, accept their loss", missing})
-	case steps[len(steps)-1].Action == Apply: // Nothing is gained by postponing it.
+	case slices.ContainsFunc(steps, func(step Step) bool { return step.Action == Apply }): // Nothing is gained by postponing it.
 		return steps
 	}
 	for _, step := range serviceSteps {
@@ -90,6 +91,9 @@ func listRestoringSteps(status *twinkvv1.Status, missing *twinkvv1.MissingWrites
 	}
 	if (missing.HasUnappliedExport || missing.UnappliedRemovalPath != "") && missing.Generation+1 >= status.Generation {
 		steps = append(steps, Step{Apply, applyDescription, missing})
+		if missing.UnappliedRemovalPath != "" {
+			steps = append(steps, Step{ExportRemoved, "if the file of the removed writes is lost, first export them again", missing})
+		}
 	}
 	return steps
 }

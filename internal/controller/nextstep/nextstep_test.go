@@ -44,3 +44,10 @@ func TestStepOrder(t *testing.T) {
 		require.Equal(t, expected, actions, "status=%v", status)
 	}
 }
+
+func TestAdviceNamesExportOfRemovedWrites(t *testing.T) {
+	status := makeStatus(2, losses.StateExported, false)
+	status.MissingWrites[0].UnappliedRemovalPath = "removed.jsonl"
+	require.Equal(t, "Apply the exported writes: `twinkv dr reconcile apply`. "+
+		"Or if the file of the removed writes is lost, first export them again: `twinkv dr reconcile removed`.", FormatAdvice(ListSteps(status)))
+}

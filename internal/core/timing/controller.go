@@ -32,6 +32,12 @@ const (
 	ControllerMTUCheckDuration = 2 * ControllerMTUTimeout
 	// BootstrapEvidenceTimeout is how long a frame of a storage node counts for or against a bootstrap.
 	BootstrapEvidenceTimeout = 8 * ReportInterval
+	// ControllerRecoveryTimeout is how long a recovery of the controllers waits for silent processes. It repeats its query
+	// after StateQueryInterval, and leaves the election the rest of AdminOperationTimeout.
+	ControllerRecoveryTimeout = 2 * FailoverInterval
+	StateQueryInterval        = FailoverInterval
+	// PeerEvidenceTimeout is how long the answers of its peers count for a node that has paused or restarted.
+	PeerEvidenceTimeout = FailoverInterval
 	// BootstrapRetryTimeout is how long a new group may fail to start an election before it is created again.
 	BootstrapRetryTimeout = 3 * FailoverInterval
 )

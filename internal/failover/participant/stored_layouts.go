@@ -7,9 +7,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/node/agent"
 )
 
 // A replica that was replaced while its node was down does not know that, and its log lists outdated members. Only the
@@ -52,4 +54,13 @@ func (p *Participant) describeLayouts() *failoverpb.KnownLayouts {
 	return &failoverpb.KnownLayouts{
 		Generation: uint32(current.Generation), TopologyVersion: current.Version, Layouts: controlpb.PackLayouts(current.Layouts),
 	}
+}
+
+// DescribeStoredState returns the layouts and the promotion record of generation, which must be the node's own.
+func (p *Participant) DescribeStoredState(generation base.Generation) agent.StoredState {
+	state := agent.StoredState{PromotionRecord: p.findRecord(generation)}
+	if known := p.describeLayouts(); known.Generation == uint32(generation) {
+		state.Layouts, state.LayoutsVersion = known.Layouts, known.TopologyVersion
+	}
+	return state
 }

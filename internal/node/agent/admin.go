@@ -136,6 +136,9 @@ func (a *Agent) answerLocally(request proto.Message) (proto.Message, error) {
 			"no controller leader answers, and node %s has never been admitted", a.options.Self.Name)
 	case *twinkvv1.ListShardsRequest:
 		return &twinkvv1.ListShardsResponse{Stale: true}, nil
+	case *twinkvv1.RecoverControllersRequest:
+		return nil, status.Error(codes.Unavailable, "no controller has started a group; start a majority of the primary site's "+
+			"controllers, the lost ones with empty data directories, and repeat the command")
 	default:
 		return nil, status.Error(codes.Unavailable,
 			"no controller leader answered; an action is safe to repeat")

@@ -51,6 +51,8 @@ type Agent struct {
 	// record is the last value passed to the Host, and durableRecord the last one that it has synced. Reports use
 	// only durableRecord. Both are replaced, never modified.
 	record, durableRecord *controlpb.AgentRecord
+	controlCopy           controlCopy
+	peers                 peerEvidence
 	// leaseRequests is indexed by serial number, modulo its length. leaseSerial is the latest number.
 	leaseRequests [leaseRequestCount]leaseRequest
 	leaseSerial   uint64
@@ -150,6 +152,10 @@ func (a *Agent) ReceiveFrame(header wire.Header, payload []byte) {
 		err = a.receiveDirective(&header, &identity, envelope.Directive)
 	case envelope.Evidence != nil:
 		a.receiveEvidence(&header, &identity, envelope.Evidence)
+	case envelope.Query != nil:
+		a.answerQuery(&header, &identity, envelope.Query)
+	case envelope.Answer != nil:
+		err = a.receiveAnswer(&header, &identity, envelope.Answer)
 	case envelope.AdminResponse != nil:
 		a.receiveAdminResponse(envelope.AdminResponse, identity.Fenced && header.Generation == identity.Generation)
 	}
@@ -195,11 +201,19 @@ func (a *Agent) hasMissedAnswer(now env.Instant) bool {
 	return now.Sub(a.leader.heardAt) > timing.DirectiveTimeout
 }
 
-// sendEnvelope sends to the controller leader, or to every controller if no leader has answered lately.
-func (a *Agent) sendEnvelope(now env.Instant, envelope *controlpb.Envelope) {
+func (a *Agent) encodeFrame(envelope *controlpb.Envelope) []byte {
 	header := a.host.MakeHeader(wire.KindControl)
 	envelope.PromotionUnixNs = a.getPromotionUnixNs(header.Generation)
-	frame := wire.EncodeFrame(&header, controlpb.Marshal(envelope))
+	return wire.EncodeFrame(&header, controlpb.Marshal(envelope))
+}
+
+func (a *Agent) sendTo(id base.NodeID, envelope *controlpb.Envelope) {
+	a.environment.SendFrame(id, env.LaneControl, a.encodeFrame(envelope))
+}
+
+// sendEnvelope sends to the controller leader, or to every controller if no leader has answered lately.
+func (a *Agent) sendEnvelope(now env.Instant, envelope *controlpb.Envelope) {
+	frame := a.encodeFrame(envelope)
 	if a.hasLeader(now) {
 		a.environment.SendFrame(a.leader.node, env.LaneControl, frame)
 		return

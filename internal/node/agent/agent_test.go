@@ -54,6 +54,8 @@ func (n *testNode) SendFrame(_ base.NodeID, _ env.Lane, frame []byte) {
 func (n *testNode) GetIdentity() Identity                            { return n.identity }
 func (n *testNode) MakeHeader(kind wire.Kind) wire.Header            { return wire.Header{Kind: kind} }
 func (n *testNode) IsRolledBack(witness base.Witness) bool           { return witness.Sequence > 10 }
+func (n *testNode) SetServingDeadline(env.Instant)                   {}
+func (n *testNode) DescribeStoredState() StoredState                 { return StoredState{} }
 func (n *testNode) MakeDiskReport() *controlpb.DiskReport            { return nil }
 func (n *testNode) ReceiveDiskDirective(*controlpb.DiskDirective)    {}
 func (n *testNode) HandleRollback(base.Witness)                      {}

@@ -14,6 +14,9 @@ import (
 )
 
 func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, directive *controlpb.Directive) error {
+	if a.isFromReplacedGroup(header, directive.Term) {
+		return nil
+	}
 	if base.IncarnationID(directive.Incarnation) != identity.Incarnation {
 		// The sender has no report of this process, so the next one goes to every controller.
 		a.leader.isSuspected, a.poller = true, header.From.GetNode()
@@ -50,6 +53,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if a.admittedGeneration != header.Generation && directive.Admission == nil {
 		return nil
 	}
+	a.saveCopy(directive.Copy)
 	if err := a.updateTopology(header, directive); err != nil {
 		return err
 	}

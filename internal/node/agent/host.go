@@ -1,6 +1,9 @@
 // Package agent is a storage node's side of the controller protocol: admission, topology and state
 // updates, leases, reports and the forwarding of operator requests.
 //
+// It stores a copy of the control state, from which lost controllers are recovered (control_copy.go), and asks
+// its peers if no leader answers (peer_evidence.go).
+//
 // An Agent is part of the node's state machine and runs on its thread. It acknowledges a prepared state,
 // a secondary node set or a lease only after the Host has made it durable. Its steady-state traffic does
 // not depend on the shard count.
@@ -36,6 +39,19 @@ type Identity struct {
 	Incarnation base.IncarnationID
 	Sequence    base.LogSequence
 	Fenced      bool
+	// IsDiskVerified is set if the disk is known to hold all that earlier processes promised.
+	IsDiskVerified bool
+	IsServing      bool
+}
+
+// StoredState is what other parts of a node know of the control state of its generation.
+type StoredState struct {
+	// Layouts are packed. LayoutsVersion is their topology version, or zero if none is known.
+	Layouts        []byte
+	LayoutsVersion uint64
+	PeerWitnesses  []*controlpb.Witness
+	// PromotionRecord is nil unless the node took part in the promotion.
+	PromotionRecord *controlpb.PromotionRecord
 }
 
 // Admission allows the running process to vote, acknowledge and serve.
@@ -157,6 +173,9 @@ type Host interface {
 	Retire()
 	// Admit is called after SetTopology and SetSettings, once for each process and generation.
 	Admit(admission Admission)
+	// SetServingDeadline makes the node's leaders refuse all requests after deadline, unless that is zero.
+	SetServingDeadline(deadline env.Instant)
+	DescribeStoredState() StoredState
 	// AdoptStateID persists and then activates a higher state, and calls Agent.ReportNow once it is durable.
 	AdoptStateID(id base.StateID)
 	// SetTopology replaces the topology. If changed is nil, any layout may have changed.

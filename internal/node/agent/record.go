@@ -87,13 +87,16 @@ func (a *Agent) GetSettings() topology.Settings { return a.settings }
 // GetSettingsVersion returns the controlpb.MembershipRecord.SettingsVersion of GetSettings.
 func (a *Agent) GetSettingsVersion() uint64 { return a.storedSettingsVersion }
 
-// loadRecords restores what the node knew before a restart. The write-ahead log checksums both records.
+// loadRecords restores what the node knew before a restart. The write-ahead log checksums each record.
 func (a *Agent) loadRecords() {
 	a.record = &controlpb.AgentRecord{}
 	var membership controlpb.MembershipRecord
 	a.loadRecord(modeRecordKey, a.record)
 	a.loadRecord(membershipRecordKey, &membership)
 	a.durableRecord = a.record
+	a.controlCopy.saved = &controlpb.ClusterState{}
+	a.loadRecord(copyRecordKey, a.controlCopy.saved)
+	a.controlCopy.durable = a.controlCopy.saved
 	if membership.Topology != nil {
 		identity := &topology.Topology{ClusterID: base.ClusterID(membership.ClusterId),
 			Generation: base.Generation(membership.Generation)}
@@ -109,14 +112,19 @@ func (a *Agent) loadRecord(key string, record proto.Message) {
 	}
 }
 
-func (a *Agent) saveMembership() {
-	membership, clusterVersion := controlpb.EncodeMembership(a.topology), a.topology.ClusterVersion
+func (a *Agent) encodeMembership() *controlpb.MembershipRecord {
+	membership := controlpb.EncodeMembership(a.topology)
 	membership.ShardCount = uint32(a.shardCount)
-	a.unsyncedMembershipCount++
-	a.host.SaveRecord(membershipRecordKey, controlpb.Marshal(&controlpb.MembershipRecord{
+	return &controlpb.MembershipRecord{
 		ClusterId: uint64(a.topology.ClusterID), Generation: uint32(a.topology.Generation), SettingsVersion: a.storedSettingsVersion,
 		Topology: membership, Settings: controlpb.EncodeSettings(a.settings),
-	}), func() {
+	}
+}
+
+func (a *Agent) saveMembership() {
+	clusterVersion := a.topology.ClusterVersion
+	a.unsyncedMembershipCount++
+	a.host.SaveRecord(membershipRecordKey, controlpb.Marshal(a.encodeMembership()), func() {
 		a.storedClusterVersion = uint32(clusterVersion)
 		a.unsyncedMembershipCount--
 	})

@@ -22,6 +22,7 @@ const (
 func (a *Agent) sendReport(now env.Instant) time.Duration {
 	a.detectPause(now)
 	identity := a.host.GetIdentity()
+	a.advancePeerEvidence(now, &identity)
 	report := &controlpb.Report{
 		DiskId: identity.DiskID, Challenge: a.challenge, Fenced: identity.Fenced,
 		Admitted:        a.admittedGeneration != 0 && a.admittedGeneration == identity.Generation,
@@ -30,6 +31,10 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		Alarms:          a.encodeAlarms(), Unanswered: a.leader.node == 0 || now.Sub(a.leader.heardAt) >= timing.ReportTimeout,
 		Configuration: controlpb.EncodeConfiguration(a.drift, a.topology), StoredClusterVersion: a.storedClusterVersion,
 		MembershipStored: a.unsyncedMembershipCount == 0, Receipt: a.receipt,
+		CopyVersion: selectGeneration(a.controlCopy.durable, identity.Generation).GetCopyVersion(),
+	}
+	if !report.Admitted {
+		report.Losses = a.controlCopy.saved.Losses
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()

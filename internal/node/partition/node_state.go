@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -23,6 +24,8 @@ type nodeState struct {
 	tokenGate recoverytoken.Gate
 	// isServing is set while the node takes part in Raft.
 	isServing bool
+	// servingDeadline is the argument of SetServingDeadline.
+	servingDeadline env.Instant
 	// isStopping is set while the node hands its roles over before a planned stop.
 	isStopping bool
 	// isStallAnnounced is set while the node tells its peers that its disk is stalled.

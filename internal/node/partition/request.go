@@ -120,7 +120,7 @@ func (p *Partition) checkLeader(r *replica) command.Code {
 		return command.CodeNotLeader // It hands over as soon as an intact voter is current.
 	case !r.group.HasReachableQuorum():
 		return command.CodeNoMajority
-	case r.awaitsEchoAfterPause():
+	case p.servingDeadline != 0 && p.now > p.servingDeadline, r.awaitsEchoAfterPause():
 		return command.CodeNotServing
 	default:
 		return command.CodeOK

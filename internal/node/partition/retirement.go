@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -49,6 +50,9 @@ func (r *replica) mayBeRetired(store base.StoreID) bool {
 		return remote != nil && remote.announcesRetirement(store) && r.IsReachable(member.ID)
 	})
 }
+
+// SetServingDeadline implements that method of agent.Host.
+func (p *Partition) SetServingDeadline(deadline env.Instant) { p.servingDeadline = deadline }
 
 // retirementNoticeTimeout bounds awaitsEchoAfterPause. It counts from the last echo, without the pause.
 const retirementNoticeTimeout = 3 * timing.HeartbeatInterval

@@ -81,6 +81,23 @@ func (c Client) FetchStatus(ctx context.Context) (*twinkvv1.Status, rpc.Endpoint
 	return current, endpoints, nil
 }
 
+// SelectPrimarySite returns a Client whose endpoints are the storage nodes of the primary site. Without a controller leader,
+// the status does not tell which endpoint reaches that site.
+func (c Client) SelectPrimarySite(ctx context.Context) (Client, error) {
+	current, endpoints, err := c.FetchStatus(ctx)
+	if err != nil || !current.Stale {
+		return c, err
+	}
+	endpoints.Addresses = nil
+	for _, node := range current.Nodes {
+		if node.Role == controlpb.RoleStorage && node.Site == current.PrimarySite && node.State != "removed" {
+			endpoints.Addresses = append(endpoints.Addresses, node.GrpcAddress)
+		}
+	}
+	c.ResolveEndpoints = func() (rpc.Endpoints, error) { return endpoints, nil }
+	return c, nil
+}
+
 // Call makes one call through a node that reaches the controller leader, if there is one.
 func Call[T any](ctx context.Context, c Client, call func(context.Context, twinkvv1.AdminClient) (T, error)) (result T, err error) {
 	_, endpoints, err := c.FetchStatus(ctx)

@@ -11,6 +11,10 @@ func (m *Machine) findImpairment(input *Input) string {
 	if cause := findOperatorCause(&input.State); cause != "" {
 		return cause
 	}
+	// With the manual policy, only a state that an operator has requested can have started.
+	if state := &input.State; state.RequiredAsyncID == state.ActiveID.GetNextAsync() && !state.Guard.IsManual {
+		return "the lost controllers may have started this state on a node that did not answer"
+	}
 	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < timing.ReportTimeout
 	// Order-independent: the loop only accumulates.
 	for _, report := range m.reports {

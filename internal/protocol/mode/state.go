@@ -76,6 +76,8 @@ type State struct {
 	PreviousGuards []Guard
 	// ForcedID is the last async state that an operator has exempted from the guards, or zero.
 	ForcedID base.StateID
+	// RequiredAsyncID is the last async state that lost controllers may have started on nodes that did not answer, or zero.
+	RequiredAsyncID base.StateID
 	// ProposedSyncID is the last sync state for which every shard has committed its recovery marker, or zero. That state
 	// starts only after a majority of each node set has stored the ID, so every promotion knows the last sync state.
 	ProposedSyncID base.StateID

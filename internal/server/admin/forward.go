@@ -107,6 +107,10 @@ func (s *Service) SetMaintenance(ctx context.Context, request *twinkvv1.SetMaint
 	return s.forwardOperation(ctx, request)
 }
 
+func (s *Service) RecoverControllers(ctx context.Context, request *twinkvv1.RecoverControllersRequest) (*outcome, error) {
+	return s.forwardOperation(ctx, request)
+}
+
 func (s *Service) ForceAsync(ctx context.Context, request *twinkvv1.ForceAsyncRequest) (*outcome, error) {
 	return s.forwardOperation(ctx, request)
 }

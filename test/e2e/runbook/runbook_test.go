@@ -16,6 +16,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/dev/history"
@@ -23,10 +24,11 @@ import (
 )
 
 const (
-	primaryLossPage   = "runbook-primary-loss.md"
-	secondaryLossPage = "runbook-secondary-loss.md"
-	majorityLossPage  = "runbook-majority-loss.md"
-	east, west        = devcluster.SiteEast, devcluster.SiteWest
+	primaryLossPage    = "runbook-primary-loss.md"
+	secondaryLossPage  = "runbook-secondary-loss.md"
+	controllerLossPage = "runbook-controller-loss.md"
+	majorityLossPage   = "runbook-majority-loss.md"
+	east, west         = devcluster.SiteEast, devcluster.SiteWest
 )
 
 // A section with commands must be added to a test of this file.
@@ -280,6 +282,21 @@ func TestSecondaryLoss(t *testing.T) {
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, west))
 	f.runSection("2. Replace the site")
 	f.WaitForMode("sync")
+	f.load.VerifyHistory()
+}
+
+func TestControllerLoss(t *testing.T) {
+	f := newFixture(t, controllerLossPage, 6)
+	controllers := []string{"east-controller-1", "west-controller-1"}
+	require.NoError(t, f.Cluster.WipeProcesses(f.Context, controllers...))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, controllers...))
+	time.Sleep(timing.ControllerAbsentAfter)
+	require.Contains(t, f.runSection("1. Confirm the state"), "twinkv dr recover-controllers --confirm-controllers-lost dev")
+	f.RequireRefusal(2, "this cluster is", "dr", "recover-controllers", "--confirm-controllers-lost", "other")
+	require.Contains(t, f.runSection("2. Recover the controllers"), "recovered the controllers from the storage nodes")
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return !status.Degraded && status.StateId == uint64(base.InitialStateID)
+	})
 	f.load.VerifyHistory()
 }
 

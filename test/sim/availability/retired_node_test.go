@@ -1,7 +1,6 @@
 package availability
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -125,8 +124,12 @@ func TestRemovalNeedsInformedMajority(t *testing.T) {
 
 // Both primary replicas hang in async, and resume after `dr recover` has retired them. They are still a majority of their configuration.
 func TestResumedRetiredNodesServeNothing(t *testing.T) {
-	for _, reachesControllers := range []bool{true, false} {
-		t.Run(fmt.Sprint("reachesControllers=", reachesControllers), func(t *testing.T) {
+	for name, isUnreachable := range map[string]func(p *sim.Process, retired []*sim.Process) bool{
+		"all processes": func(*sim.Process, []*sim.Process) bool { return false },
+		"storage nodes": func(p *sim.Process, _ []*sim.Process) bool { return p.Spec.Role == topology.RoleController },
+		"each other":    func(p *sim.Process, retired []*sim.Process) bool { return !slices.Contains(retired, p) },
+	} {
+		t.Run("reach "+name, func(t *testing.T) {
 			t.Parallel()
 			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
 				c.WaitUntilSettled()
@@ -144,9 +147,7 @@ func TestResumedRetiredNodesServeNothing(t *testing.T) {
 				require.NoError(t, err)
 				c.RunFor(time.Minute)
 				simtest.RunPuts(c, 1)
-				if !reachesControllers {
-					defer c.Network.Block(c.GetControllers(), retired)()
-				}
+				defer c.Network.Block(c.SelectProcesses(func(p *sim.Process) bool { return isUnreachable(p, retired) }), retired)()
 				for _, p := range retired {
 					p.Resume()
 				}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
 var printedCommandPattern = regexp.MustCompile("`twinkv ([^`]+)`")
@@ -50,6 +52,7 @@ func runPrintedCommand(c *sim.Cluster, advice string) (result commandResult, err
 	}
 	flags := pflag.NewFlagSet("twinkv", pflag.ContinueOnError)
 	deadNodes, confirmedName := flags.StringSlice("dead-nodes", nil, ""), flags.String("confirm-nodes-dead", "", "")
+	controllersLostName := flags.String("confirm-controllers-lost", "", "")
 	if err := flags.Parse(strings.Fields(match[1])); err != nil {
 		return result, err
 	}
@@ -60,7 +63,20 @@ func runPrintedCommand(c *sim.Cluster, advice string) (result commandResult, err
 		report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 		result.mayLoseWrites = report.GetVerdict() != verdict.NoDataLoss
 		return result, err
+	case "dr recover-controllers":
+		return result, recoverControllers(c, *controllersLostName)
 	default:
 		return result, fmt.Errorf("the simulated operator does not know command=%q", result.name)
 	}
+}
+
+// recoverControllers first starts the lost controllers, whose disks are empty, as the advice says.
+func recoverControllers(c *sim.Cluster, clusterName string) error {
+	for _, p := range c.GetControllers() {
+		simtest.Release(p)
+	}
+	c.RunFor(time.Second)
+	nodes := c.GetSiteNodes(c.GetTopology().PrimarySite)
+	_, err := nodes[slices.IndexFunc(nodes, (*sim.Process).IsRunning)].CallAdmin(&twinkvv1.RecoverControllersRequest{ClusterName: clusterName})
+	return err
 }

@@ -175,7 +175,7 @@ func TestControllersWithoutWitnessesProveNoSync(t *testing.T) {
 }
 
 // No disk is rolled back here, but the leader cannot know that.
-func TestKnownIssueShortCutWithoutLeasesStartsAsync(t *testing.T) {
+func TestShortCutWithoutLeasesStaysInSync(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
 		restartControllersWithoutWitnesses(c, t, false)
@@ -184,7 +184,7 @@ func TestKnownIssueShortCutWithoutLeasesStartsAsync(t *testing.T) {
 		c.RunFor(2500 * time.Millisecond)
 		heal()
 		c.RunFor(5 * time.Second)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, base.InitialStateID, c.GetStateID()) })
+		require.Equal(t, base.InitialStateID, c.GetStateID())
 	})
 }
 

@@ -1,0 +1,60 @@
+package agent
+
+import (
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/statequery"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+const copyRecordKey = "agent/control-copy"
+
+// controlCopy is the node's part of the control state; see metadata.State.GetCopy.
+type controlCopy struct {
+	// saved is the last one passed to the Host, and durable the last one that it has synced. Either may be of an earlier generation.
+	saved, durable *controlpb.ClusterState
+}
+
+func selectGeneration(state *controlpb.ClusterState, generation base.Generation) *controlpb.ClusterState {
+	if generation == 0 || state.GetGeneration() != uint32(generation) {
+		return nil
+	}
+	return state
+}
+
+// saveCopy ignores next unless it is later than the saved one.
+func (a *Agent) saveCopy(next *controlpb.ClusterState) {
+	if next.GetCopyVersion() <= selectGeneration(a.controlCopy.saved, base.Generation(next.GetGeneration())).GetCopyVersion() {
+		return
+	}
+	a.controlCopy.saved = next
+	a.host.SaveRecord(copyRecordKey, controlpb.Marshal(next), func() { a.controlCopy.durable = next })
+}
+
+// isFromReplacedGroup reports whether `dr recover-controllers` has replaced the sender of a directive with term.
+func (a *Agent) isFromReplacedGroup(header *wire.Header, term uint64) bool {
+	return base.Term(term).GetRecoveryNumber() < selectGeneration(a.controlCopy.saved, header.Generation).GetRecoveryNumber()
+}
+
+// answerQuery sends nothing before the node's first admission.
+func (a *Agent) answerQuery(header *wire.Header, identity *Identity, query *controlpb.StateQuery) {
+	if identity.Generation == 0 || a.topology == nil || a.topology.Generation != identity.Generation {
+		return
+	}
+	isAdmitted := a.admittedGeneration == identity.Generation
+	answer := statequery.MakeAnswer(query, a.topology, header.From.GetNode())
+	answer.Fenced, answer.HasLeader = identity.Fenced, a.hasLeader(a.environment.GetInstant())
+	answer.DiskIntact, answer.Informed = isAdmitted || identity.IsDiskVerified, isAdmitted && identity.IsServing && !a.hasPaused()
+	if query.WithDetails {
+		stored, membership := a.host.DescribeStoredState(), a.encodeMembership()
+		membership.Topology.Layouts = &controlpb.LayoutChanges{Layouts: stored.Layouts}
+		answer.Details = &controlpb.StateDetails{
+			Membership: membership, LayoutsVersion: stored.LayoutsVersion, Copy: selectGeneration(a.controlCopy.saved, identity.Generation),
+			Admitted: isAdmitted, PeerWitnesses: stored.PeerWitnesses, PromotionRecord: stored.PromotionRecord,
+			Witness: &controlpb.Witness{
+				DiskId: identity.DiskID, Store: uint32(identity.Store), Incarnation: uint64(identity.Incarnation), Sequence: uint64(identity.Sequence),
+			},
+		}
+	}
+	a.sendTo(header.From.GetNode(), &controlpb.Envelope{Answer: answer})
+}

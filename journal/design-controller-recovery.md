@@ -1,0 +1,44 @@
+# Replacing the controllers
+
+This analysis is model-labelled. The options were rejected by argument unless a test is named.
+
+## Problem
+
+The loss of two controller disks could only be repaired by stopping a healthy site. Until then a link cut failed every write, and a restarted node stayed out.
+The record of a `dr recover` behind a cut link was lost with that site's controllers.
+
+## Where the state comes from
+
+| Option | Result |
+|---|---|
+| Force the Raft configuration of one survivor | It does not cover the loss of all six, and a lagging survivor knows less than the nodes |
+| Use only what nodes already stored | Primary nodes lack the secondary node set and its guard, which a recovery behind a cut link needs. None has the ledger |
+| Send each node the whole state | Witnesses change every 2 s, and the audit log has megabytes |
+| Nodes store a control copy, and answer a query | Chosen. It travels in the directive of the change that it records, so a node that acts on a change has it |
+
+The new group uses the bootstrap of a promotion. It needs a majority of the same controllers, so the two groups never both have a quorum, and its voters count
+leases from their own start. The command therefore needs no fence.
+
+## State IDs
+
+A jump to unused IDs is wrong behind a cut link: a promotion computes the missing states from the secondary's knowledge, and would not name the new one. IDs follow
+a fixed sequence, so continuing it is safe unless the group is behind. A silent node can be ahead by the next async state, so the group passes through that.
+Until the leases have expired, its directives name the earlier state, which no node adopts. A node that is further ahead stops the leader, and a second run adopts its state.
+
+A change that reached only silent nodes is lost. To prevent that, every change would have to wait for a majority of the nodes, including the switch to async.
+
+## Admission by peers
+
+A restart with a verified disk is equivalent to a pause, except for the promise that a stopped site stays out after a promotion. Unfenced majorities keep that promise.
+
+A rebooted disk is not admitted. It relies on the controllers' witness to trust its own record of a detachment, and on their reservation of an epoch.
+For the same reason, two nodes that have detached attach only through the controllers: the evidence of the detachment is in their state.
+
+Controllers that restart behind a cut link used to admit no node, even if all nodes had kept serving. A running majority of the site's nodes now counts as a site that has not stopped.
+
+## Limits that this does not remove
+
+| Test | Two histories that look the same |
+|---|---|
+| `TestKnownIssueOneRunningNodeReadmitsOldPrimary` | Behind a cut link, two nodes restart, with or without a promotion. Peers of both sites would refuse both, and so every restart during an outage |
+| `TestKnownIssueRolledBackControllerForgetsAsyncState` | All witnesses of the async state are down, or it never started. `TestShortCutWithoutLeasesStaysInSync` requires sync in the second |
