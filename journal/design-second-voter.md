@@ -24,4 +24,4 @@ was cut at once. All shards served in async, and 4 s of load at 1,000 requests/s
 
 - A shard whose only survivors are in the secondary site needs the link until a primary node has copied it.
 - With only two voters, the loss of either needs another recovery. That is the price of a second disk for each write.
-- A node that resumes a shard by itself after a promotion has no coordinator, and starts as the only voter.
+- A node that resumes a shard by itself has no coordinator. Its leader adds a log-only member instead, and refuses writes until that votes, for at most 5 s.

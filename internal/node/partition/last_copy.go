@@ -29,16 +29,19 @@ func (s *lastCopySurvey) pinCommitIndex(leader *replica, startedAt env.Instant) 
 	return cmp.Or(s.commitIndexes[leader.shard], leader.group.GetLastID().Index)
 }
 
-// appendLastCopyNodes extends nodes by those to be removed that may hold the last copy of a committed entry in their site (I11).
-// A node that waits with a new disk is exempt: only its admission can give the site a copy again.
+// appendLastCopyNodes extends nodes by the surveyed ones that may hold the last copy of a committed entry in their site (I11).
+// A node with an empty directory waits only for a replica of its site that is catching up. Without one, only its admission
+// can give the site a copy again.
 func (r *replica) appendLastCopyNodes(nodes []uint32, startedAt env.Instant, isRemaining func(base.ReplicaID) bool) []uint32 {
 	p := r.partition
 	for _, id := range p.disk.SurveyedNodes {
 		node := p.topology.FindNode(id)
-		if node == nil || slices.Contains(p.disk.ReplacementNodes, id) || slices.Contains(nodes, uint32(id)) || !r.mayHaveCopyOn(node) {
+		if node == nil || slices.Contains(nodes, uint32(id)) || !r.mayHaveCopyOn(node) {
 			continue
 		}
-		if !detachment.HasCopyInSite(r.listCopies(isRemaining), node.Site, p.lastCopySurvey.pinCommitIndex(r, startedAt)) {
+		copies := r.listCopies(isRemaining)
+		mayWait := !slices.Contains(p.disk.ReplacementNodes, id) || detachment.HasCopyInSite(copies, node.Site, 1)
+		if mayWait && !detachment.HasCopyInSite(copies, node.Site, p.lastCopySurvey.pinCommitIndex(r, startedAt)) {
 			nodes = append(nodes, uint32(id))
 		}
 	}

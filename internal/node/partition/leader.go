@@ -14,7 +14,8 @@ import (
 
 // leadership is the state that a replica has while it leads one term.
 type leadership struct {
-	term base.Term
+	term      base.Term
+	startedAt env.Instant
 	// See visit_countdown.go for these two.
 	isRoutine, hasCountdown bool
 	requestQueues

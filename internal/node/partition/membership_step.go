@@ -184,6 +184,7 @@ func (r *replica) buildView() *membership.View {
 		Leader: r.group.GetID(), Members: view.Members[:0], NextSerial: config.NextSerial,
 		IsTwoSite: r.group.IsTwoSiteRuleActive(),
 		IsAsync:   r.GetStateID().GetMode() == base.ModeAsync, HasBareMajority: r.leadership.hasBareMajority,
+		IsImportedAlone: r.isImportedAlone(),
 	}
 	for _, member := range config.Members {
 		view.Members = append(view.Members, membership.Member{

@@ -228,7 +228,7 @@ func (r *replica) updateLeadership() {
 	}
 	if isLeader && r.leadership == nil {
 		r.partition.assertSerial()
-		r.leadership = &leadership{term: r.group.GetTerm(), retriedAt: r.partition.now}
+		r.leadership = &leadership{term: r.group.GetTerm(), startedAt: r.partition.now, retriedAt: r.partition.now}
 		r.timerAt, r.attemptCount = 0, 0
 		r.markTermUnconfirmed()
 		r.partition.leaderCount++

@@ -132,7 +132,7 @@ func (r *replica) checkAppend() command.Code {
 	switch {
 	case r.lacksLeaseToAppend():
 		return command.CodeNotLeader
-	case r.group.GetConfig().NeedsPartner(), !r.hasRecentEchoes():
+	case r.group.GetConfig().NeedsPartner(), !r.hasRecentEchoes(), r.awaitsSecondVoter():
 		return command.CodeNoMajority
 	default:
 		return command.CodeOK

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -81,4 +82,21 @@ func (c *secondVoterCreation) createReplicas() {
 		c.provided = append(c.provided, log)
 	}
 	p.log.CallAfterSync(func() { c.done(c.provided) })
+}
+
+// secondVoterTimeout bounds awaitsSecondVoter, because no host may have room.
+const secondVoterTimeout = 5 * timing.FailoverInterval
+
+// isImportedAlone reports whether r is the only voter of an imported shard. A late node resumes its shards like that,
+// because no command has created their second voters.
+func (r *replica) isImportedAlone() bool {
+	config := r.group.GetConfig()
+	count := len(config.Recoveries)
+	return count > 0 && config.Recoveries[count-1].Kind == raft.RecoveryImport &&
+		!slices.ContainsFunc(config.Members, func(member raft.Member) bool { return member.Voter && member.ID != r.group.GetID() })
+}
+
+// awaitsSecondVoter reports whether a write would be on one disk only, although the leader is about to get a second.
+func (r *replica) awaitsSecondVoter() bool {
+	return r.isImportedAlone() && r.partition.now.Sub(r.leadership.startedAt) < secondVoterTimeout && len(r.listHosts()) > 0
 }

@@ -85,6 +85,8 @@ type View struct {
 	IsAsync bool
 	// HasBareMajority is set once the shard has been unable to lose another voter for longer than a brief fault lasts.
 	HasBareMajority bool
+	// IsImportedAlone is set while the leader is the only voter of an imported shard.
+	IsImportedAlone bool
 	// Host is a store of the primary site that can take a log-only member, or zero; see NeedsHost.
 	Host base.StoreID
 }

@@ -19,6 +19,9 @@ const voterCount = topology.SlotLearner
 
 // NeedsHost reports whether the shard should add a log-only member, for which PlanStep needs View.Host.
 func NeedsHost(view *View) bool {
+	if view.IsImportedAlone { // The member gives new writes a second disk, long before a copy of the data could.
+		return view.countMembers(func(m *Member) bool { return m.ID != view.Leader && view.isAvailable(m) && (m.LogOnly || m.IsCurrent) }) == 0
+	}
 	// With one current replica, the entries before the new member's first would have no second copy.
 	if view.countMembers(func(m *Member) bool { return m.Voter && m.IsCurrent && !m.LacksData }) < 2 {
 		return false

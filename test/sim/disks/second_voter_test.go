@@ -228,3 +228,24 @@ func TestSnapshotsContinueAfterRecoveryOfAllPrimaryNodes(t *testing.T) {
 		c.CreateSnapshot(20 * time.Second)
 	})
 }
+
+// No command creates its second voter, and no image arrives that would make the new member of its layout one.
+func TestResumedShardAcknowledgesNoWriteAlone(t *testing.T) {
+	simtest.RunLateNodeTest(t, func(c *sim.Cluster, voter, learner *sim.Process) {
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.Lane != env.LaneBulk || frame.To.Spec.ID != c.GetTopology().Layouts[0][topology.SlotPrimaryVoter]
+		}
+		simtest.Release(learner)
+		simtest.Release(voter)
+		for c.FindLeader(0) == nil {
+			require.Less(t, c.GetTime(), 5*time.Minute)
+			c.RunResumers(100*time.Millisecond, nil)
+		}
+		put := c.NewPut(0, 2)
+		c.RunOperations(4*time.Second, put)
+		entry := put.Attempts[len(put.Attempts)-1].Entry
+		holders := slices.DeleteFunc(c.GetSiteNodes(simtest.West), func(p *sim.Process) bool { return !p.HoldsEntry(0, entry) })
+		require.GreaterOrEqual(t, len(holders), 2)
+		c.Network.Filter = nil
+	}, 0)
+}

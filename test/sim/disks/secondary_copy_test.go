@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
@@ -230,5 +232,36 @@ func TestPowerLossDuringReplacementKeepsCopy(t *testing.T) {
 		require.Greater(t, p.GetShardState(0).Applied.Index, index)
 		c.RestoreSite(simtest.East)
 		c.Converge()
+	})
+}
+
+// unmountOnlyHolder restarts the secondary voter without its volume in async, after a sync write that the learner has missed.
+// It reports whether the controllers then retire the voter's disk.
+func unmountOnlyHolder(c *sim.Cluster, layout simtest.ShardLayout) (isRetired func() bool) {
+	voter := layout[topology.SlotSecondaryVoter]
+	store := voter.GetNode().GetIdentity().Store
+	simtest.RunPuts(c, 1)
+	c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+	simtest.WaitForState(c, 2)
+	voter.UnmountDisk()
+	voter.Start()
+	return func() bool { return c.GetTopology().FindNode(voter.Spec.ID).GetStore() != store }
+}
+
+func TestEmptyDirectoryWaitsForOtherCopyInItsSite(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		simtest.DropReplicationTo(c, layout[topology.SlotLearner])
+		isRetired := unmountOnlyHolder(c, layout)
+		require.False(t, c.RunUntil(5*time.Second, isRetired))
+		c.Network.Filter = nil
+		c.PollUntil("the admission", time.Minute, isRetired)
+	})
+}
+
+func TestKnownIssueEmptyDirectoryRetiresLastSecondaryCopy(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		layout[topology.SlotLearner].HoldDown()
+		isRetired := c.RunUntil(5*time.Second, unmountOnlyHolder(c, layout))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isRetired) })
 	})
 }
