@@ -42,19 +42,6 @@ func (l *Leader) findCompletionBlocker(request proto.Message) string {
 		}
 	case *twinkvv1.FinalizeUpgradeRequest:
 		return l.findUnstoredVersion(request)
-	case *twinkvv1.PlaceShardsRequest, *controlpb.RecordSalvageRequest, *twinkvv1.RecoverControllersRequest:
-		return l.findUnstoredCopy()
-	}
-	return ""
-}
-
-// findUnstoredCopy names a node of the primary site that is up without the current control copy. A recovery drops writes
-// only after its record can outlast the controllers.
-func (l *Leader) findUnstoredCopy() string {
-	for node, s := range l.sessions.IterateStorageNodes {
-		if node.Site == l.state.Topology.PrimarySite && l.sessions.IsUp(s) && s.Report.CopyVersion < l.state.Stored.CopyVersion {
-			return node.Name + " has not stored that; check that node"
-		}
 	}
 	return ""
 }

@@ -98,10 +98,10 @@ func (s *Sources) checkAnswers() error {
 	// No sync-recover state starts without a majority of each node set, so that bounds the states of the silent nodes.
 	hasBound := modeState.HasMajorities(s.hasAnswered) && slices.ContainsFunc(primary.Nodes, s.hasAnswered)
 	isSwitching := s.controlCopy.Roles.SwitchoverSite != nil // The voters of the earlier group may then be in either site.
-	if hasBound || primary.HasMajority(s.hasAnswered) && !isSwitching {
+	if hasBound || primary.IntersectsEveryMajority(s.hasAnswered) && !isSwitching {
 		return nil
 	}
-	expected := "a majority of the primary site, or one of its nodes and a majority of the secondary site"
+	expected := "half of the primary site, or one of its nodes and a majority of the secondary site"
 	if isSwitching {
 		expected = "a majority of each site, because a switchover is running"
 	}

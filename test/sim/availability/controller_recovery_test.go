@@ -207,7 +207,7 @@ func TestRecoveryOfControllersIsRefused(t *testing.T) {
 		"do not answer": func(c *sim.Cluster, east []*sim.Process) {
 			wipeControllers(c, east...)
 			c.Network.CutLink()
-			simtest.HoldDownNodes(c.GetSiteNodes(simtest.East)[:2]...)
+			simtest.HoldDownNodes(c.GetSiteNodes(simtest.East)[:3]...)
 		},
 		"is fenced": func(c *sim.Cluster, east []*sim.Process) {
 			wipeControllers(c, east...)
