@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
@@ -206,30 +208,49 @@ func TestImportCombinesCorruptStoreWithShorterLog(t *testing.T) {
 	}, 0)
 }
 
-// Both primary voters stop in async. No replica can read key 0, only the running ones key 1, and only the stopped ones have key 2.
+// damageAndStopPrimaryVoters stops both in async. No replica can read key 0, only the running ones key 1, and only the stopped ones have key 2.
+func damageAndStopPrimaryVoters(c *sim.Cluster, asyncWriteCount int) (lostWrite, before *sim.Operation) {
+	c.WaitUntilSettled()
+	layout, lostWrite := c.GetLayout(0), c.NewPut(0, 0)
+	c.RunOperations(5*time.Second, lostWrite)
+	c.RunOperations(5*time.Second, c.NewPut(0, 1))
+	c.RunFor(time.Second)
+	heal, before := c.Network.CutLink(), c.NewScan(0)
+	simtest.WaitForState(c, 2)
+	for range asyncWriteCount {
+		c.RunOperations(5*time.Second, c.NewPut(0, 2))
+	}
+	c.RunOperations(5*time.Second, before)
+	for index, p := range layout {
+		if index < 2 {
+			p.DamageValue(0, 1)
+		}
+		p.DamageValue(0, 0)
+	}
+	layout[0].HoldDown()
+	layout[1].HoldDown()
+	heal()
+	c.RunFor(5 * time.Second)
+	c.HasChangedNodes, c.AllowsRebuilds = true, true
+	return lostWrite, before
+}
+
+// Checkpoints have trimmed the stopped logs, so only the history can show that key 1 is unchanged. It lists changes by epoch.
+func TestKnownIssueSalvageOmitsKeyOfLaggingReplica(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1, CheckpointSize: 2 << 10}, func(c *sim.Cluster) {
+		damageAndStopPrimaryVoters(c, 300)
+		report, _ := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
+		lost := report.Shards[0].LostRecords
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Len(t, lost, 1) })
+	})
+}
+
+// No checkpoint trims the entries that the running replicas lack.
 func TestImportSalvagesShardWithoutIntactReplica(t *testing.T) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
-		c.WaitUntilSettled()
-		layout, lostWrite := c.GetLayout(0), c.NewPut(0, 0)
-		c.RunOperations(5*time.Second, lostWrite, c.NewPut(0, 1))
-		c.RunFor(time.Second)
-		heal, before := c.Network.CutLink(), c.NewScan(0)
-		simtest.WaitForState(c, 2)
-		c.RunOperations(5*time.Second, c.NewPut(0, 2))
-		c.RunOperations(5*time.Second, before)
-		for index, p := range layout {
-			if index < 2 {
-				p.DamageValue(0, 1)
-			}
-			p.DamageValue(0, 0)
-		}
-		layout[0].HoldDown()
-		layout[1].HoldDown()
-		heal()
-		c.RunFor(5 * time.Second)
-		c.HasChangedNodes, c.AllowsRebuilds = true, true
-
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
+		lostWrite, before := damageAndStopPrimaryVoters(c, 1)
 		options := c.MakeImportOptions()
 		options.ConfirmLoss = "0123"
 		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
