@@ -80,10 +80,13 @@ func TestStepAfterApplyFollowsCurrentStatus(t *testing.T) {
 		{AwaitingRejoin: true}: {"dr", "rejoin"},
 		{}:                     {"status"},
 		{AwaitingRejoin: true, Settings: &twinkvv1.Settings{WritesHeld: new(true)}}: {"dr", "resume-writes"},
-		{Generation: 3, MissingWrites: []*twinkvv1.MissingWrites{unapplied}}:        {"dr", "reconcile", "apply", "it's removed"},
 	} {
 		steps := listRecoverySteps(command, current)
 		require.Len(t, steps, 1)
 		require.Equal(t, expected, listStepArguments(t, steps[0]))
 	}
+	steps := listRecoverySteps(command, &twinkvv1.Status{Generation: 3, MissingWrites: []*twinkvv1.MissingWrites{unapplied}})
+	require.Len(t, steps, 2)
+	require.Equal(t, []string{"dr", "reconcile", "apply", "it's removed"}, listStepArguments(t, steps[0]))
+	require.Equal(t, []string{"dr", "reconcile", "removed", "--generation", "2"}, listStepArguments(t, steps[1]))
 }
