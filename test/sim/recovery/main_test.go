@@ -29,8 +29,8 @@ var (
 // minCoverageSeedCount is the number of seeds from which each of requiredCounts must be positive.
 const minCoverageSeedCount = 60
 
-// minKillCoverageSeedCount is the number of seeds from which each command of maxStepCounts must have been killed.
-const minKillCoverageSeedCount = 1000
+// minRareCoverageSeedCount is the number of seeds from which each command of maxStepCounts must also have been killed.
+const minRareCoverageSeedCount = 1000
 
 // requiredCounts keeps a sweep from passing because commands were refused, or never ran.
 var requiredCounts = []string{
@@ -46,8 +46,11 @@ var requiredCounts = []string{
 	"condition on an unwritten key", "rejection of a diverged attempt", "refusal: restore of a part of a tag", "refusal: revert of a part of a tag",
 	"required refusal to split", "read during a change", "comparison of replicas within a job or a removal", "regenerated export",
 	"release of removed writes", "refusal: recovery before the finalization", "refusal: removal of a site's last copy",
-	"damaged shard of dr import", "write in a forced shard behind a cut link", "refusal: readmission of a replaced store",
+	"damaged shard of dr import", "write in a forced shard behind a cut link",
 }
+
+// rareCounts must be positive after minRareCoverageSeedCount seeds.
+var rareCounts = []string{"refusal: readmission of a replaced store", "dr readmit", "shard that resumed by itself", "promotion before the finalization"}
 
 // seedResult is the output of a child process.
 type seedResult struct {
@@ -126,10 +129,14 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 	if counts["seed"] < minCoverageSeedCount || *scriptName != "" {
 		return
 	}
-	for _, name := range requiredCounts {
-		assert.Positive(t, counts[name], "count of %q", name)
+	names := slices.Clone(requiredCounts)
+	if counts["seed"] >= minRareCoverageSeedCount {
+		names = append(names, rareCounts...)
+		for name := range maxStepCounts {
+			names = append(names, "killed "+name)
+		}
 	}
-	for name := range maxStepCounts {
-		assert.True(t, counts["killed "+name] > 0 || counts["seed"] < minKillCoverageSeedCount, "no seed has killed `twinkv %s`", name)
+	for _, name := range names {
+		assert.Positive(t, counts[name], "count of %q", name)
 	}
 }

@@ -94,7 +94,7 @@ func (s *scenario) runMajorityLoss() {
 			}
 		}
 	}
-	if s.DrawChance(0.3) {
+	if s.DrawChance(0.7) {
 		s.checkPrimaryMajority(l, primaryShards)
 	}
 	s.Schedule(s.DrawDuration(0, 5*time.Second), unblockImages)
@@ -200,8 +200,9 @@ func (s *scenario) checkPrimaryMajority(l *majorityLoss, primaryShards []base.Sh
 	})
 	s.WaitUntil("a leader of each forced shard", time.Minute, func() bool { // A forced configuration may start in the secondary site.
 		return !slices.ContainsFunc(s.accounts, func(a *account) bool {
-			leader := s.FindLeader(s.computeShard(a))
-			return leader == nil || !leader.GetGroup(s.computeShard(a)).HasCommittedInTerm()
+			shard, leader := s.computeShard(a), s.FindLeader(s.computeShard(a))
+			return leader == nil || !leader.GetGroup(shard).HasCommittedInTerm() ||
+				slices.ContainsFunc(s.GetNodes(), func(p *sim.Process) bool { return computeLastVersion(p, shard) > computeLastVersion(leader, shard) })
 		})
 	})
 	if len(s.accounts) > 0 {

@@ -104,6 +104,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	undecidedShards, logs := s.findUndecidedShards(o.primarySite), s.listLogRanges(o.primarySite)
 	s.DestroySite(o.primarySite)
 	stoppedAt := s.GetTime()
+	o.lastStateID = s.GetStateID()
 	s.abandonCalls()
 	s.recordOutdatedStores()
 	knownStores := s.listKnownStores(o.primarySite.GetOther())
@@ -241,7 +242,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 	}
 	for isConsistent := s.DrawChance(0.6); isConsistent; {
 		s.recordLastReplicatedSnapshot()
-		result := s.runWithFaults(append(promote, "--consistent")...)
+		result := o.runPromotion(fence, append(promote, "--consistent"))
 		refusal := findRefusal(result)
 		if refusal != nil {
 			s.CheckRefusal(p.fencedSite.GetOther(), s.commandStartedAt, refusal)
@@ -274,8 +275,21 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 		}
 	}
 	s.recordLastReplicatedSnapshot()
-	s.requireSuccess(s.runWithFaults(promote...), &p.report)
+	s.requireSuccess(o.runPromotion(fence, promote), &p.report)
 	s.counts["plain promotion"]++
+}
+
+// runPromotion fences again without evidence if a switchover has left the controller leader in the surviving site, and that has
+// started a state after the time in the evidence.
+func (o *outage) runPromotion(fence, promote []string) commandResult {
+	result := o.runWithFaults(promote...)
+	if !o.isDuringSwitchover || !strings.Contains(result.stderr, proof.ErrEvidenceRefused.Error()) || o.GetStateID() == o.lastStateID {
+		return result
+	}
+	o.counts["refusal: evidence before a state of the surviving controllers"]++
+	fence[slices.IndexFunc(fence, func(flag string) bool { return strings.HasPrefix(flag, "--primary-stopped-at") })] = "--no-evidence"
+	o.requireSuccess(o.runWithSignals(fence...), nil)
+	return o.runWithFaults(promote...)
 }
 
 // findRefusal returns the documented refusal of a consistent promotion that result names, or nil.
