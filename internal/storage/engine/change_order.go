@@ -38,7 +38,24 @@ func (l *changeLog) compareItems(a, b sortItem) int {
 }
 
 // itemSorter keeps its arrays between uses.
-type itemSorter struct{ items, spare []sortItem }
+type itemSorter struct {
+	items, spare []sortItem
+	// job, unless it is nil, may end its step during a sort. The caller checks job.err afterwards.
+	job *job
+}
+
+const (
+	// A pass over the items costs 1 for each, and is charged every passChunkLength items.
+	passChunkLength = 8 << 10
+	// keyOrderCost is the cost of ordering one item among those with its prefix.
+	keyOrderCost = 16
+)
+
+func (s *itemSorter) addCost(cost int) {
+	if s.job != nil {
+		_ = s.job.addCost(cost)
+	}
+}
 
 // sortItems puts s.items into the order of compareItems. It reads keys only to order the items with equal prefixes.
 func (s *itemSorter) sortItems(log *changeLog) {
@@ -49,6 +66,7 @@ func (s *itemSorter) sortItems(log *changeLog) {
 		for end < len(s.items) && s.items[end].prefix == s.items[start].prefix {
 			end++
 		}
+		s.addCost((end - start) * keyOrderCost)
 		if loadedCount < end {
 			for ; loadedCount < min(end+prefetchCount, len(s.items)); loadedCount++ {
 				prefetchSum += log.data[s.items[loadedCount].keyStart] + log.data[s.items[loadedCount].keyEnd-1]
@@ -79,10 +97,13 @@ func (s *itemSorter) sortByPrefix() {
 		for digit, count := range &offsets {
 			offsets[digit], total = total, total+count
 		}
-		for _, item := range s.items {
-			offset := &offsets[byte(item.prefix>>shift)]
-			s.spare[*offset] = item
-			*offset++
+		for chunk := range slices.Chunk(s.items, passChunkLength) {
+			s.addCost(len(chunk))
+			for _, item := range chunk {
+				offset := &offsets[byte(item.prefix>>shift)]
+				s.spare[*offset] = item
+				*offset++
+			}
 		}
 		s.items, s.spare = s.spare, s.items
 	}
@@ -96,6 +117,9 @@ func (s *itemSorter) listFinalChanges(list *ChangeList, kind *Kind) []sortItem {
 		return nil
 	}
 	for index := range list.changes {
+		if index%passChunkLength == passChunkLength-1 {
+			s.addCost(passChunkLength)
+		}
 		if c := &list.changes[index]; byte(c.prefix>>56) == kind.Prefix && !c.isReplaced && !c.isRangeDeletion {
 			s.items = append(s.items, list.makeItem(index))
 		}

@@ -160,7 +160,11 @@ func (f *flush) finishValueFiles(writeErr error) error {
 // writeRun returns nil if the segment has no change of the Kind, or only deletions of absent keys.
 func (f *flush) writeRun(current *version, kindIndex int) (*run, error) {
 	kind, scratch := &f.database.options.Kinds[kindIndex], &f.database.flushScratches[kindIndex]
+	scratch.sorter.job = f.job
 	items := scratch.sorter.listFinalChanges(&f.sealed.ChangeList, kind)
+	if f.err != nil {
+		return nil, f.err
+	}
 	var deleted []KeyRange
 	for _, deletion := range f.sealed.listRangeDeletions(kind.getRange().Start, len(f.sealed.changes)) {
 		deleted = append(deleted, f.sealed.getRange(deletion))
