@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -201,15 +202,32 @@ func (c *Cluster) checkSecondaryMajority(controller *Process, action string, sta
 	if summary := c.GetSummary(); summary != nil && summary.PrimarySite == SiteNames[secondary] {
 		secondary = secondary.GetOther()
 	}
-	count := 0
-	for _, p := range c.GetSiteNodes(secondary) {
-		if p.IsDamaged || holds(p.InspectDisk()) {
+	if c.HasChangedNodes {
+		return
+	}
+	nodes := c.GetSiteNodes(secondary)
+	others := slices.DeleteFunc(slices.Clone(nodes), func(p *Process) bool { return p.IsDamaged || holds(p.InspectDisk()) })
+	if members := findNewestNodeSet(nodes).GetNodes(); 2*countSetMembers(members, others) >= len(members) {
+		c.Failf("I5: only %d of the secondary nodes %v have %s stateID=%d", len(members)-countSetMembers(members, others), members, action, stateID)
+	}
+	// A promotion uses the newest node set of its own nodes, which can be an earlier one.
+	getSet := func(p *Process) *controlpb.NodeSet { return p.InspectDisk().GetAgentRecord().GetSet() }
+	for _, newest := range others {
+		set := getSet(newest)
+		quorum := slices.DeleteFunc(slices.Clone(others), func(p *Process) bool { return getSet(p).GetVersion() > set.GetVersion() })
+		if 2*countSetMembers(set.GetNodes(), quorum) > len(set.GetNodes()) {
+			c.Failf("I5: %v are a majority of node set {%v}, and none has %s stateID=%d", quorum, set, action, stateID)
+		}
+	}
+}
+
+func countSetMembers(members []uint32, nodes []*Process) (count int) {
+	for _, p := range nodes {
+		if slices.Contains(members, uint32(p.Spec.ID)) {
 			count++
 		}
 	}
-	if 2*count <= c.Options.NodeCount && !c.HasChangedNodes {
-		c.Failf("I5: only %d secondary nodes have %s stateID=%d", count, action, stateID)
-	}
+	return count
 }
 
 func (c *Cluster) checkMarkers(markerID base.StateID) {

@@ -1,12 +1,15 @@
 package leader
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -25,14 +28,14 @@ func (l *Leader) decideMode() *controlpb.Change {
 	return change
 }
 
-// makeModeInput returns the input of the mode machine. A site's first set has all of its nodes. A node that is
-// added later joins with its first admission.
+// makeModeInput returns the input of the mode machine. A site's first set has all of its nodes. A member leaves
+// once it is down and repaired, and any other node joins while it is up.
 func (l *Leader) makeModeInput() *mode.Input {
 	input := &mode.Input{
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
 		Arbiter:      l.arbiter.GetReply(l.now),
-		LaggingCount: l.countLaggingShards(),
+		LaggingCount: l.countLaggingShards(), ConfirmsSets: l.state.Topology.ClusterVersion >= version.V5,
 	}
 	roles := l.state.Stored.Roles
 	var siteNodes [base.SiteCount][]base.NodeID
@@ -48,9 +51,10 @@ func (l *Leader) makeModeInput() *mode.Input {
 			}
 		case node.Site == l.state.Topology.PrimarySite && roles.SwitchoverSite == nil:
 			input.BarrierNodes = append(input.BarrierNodes, node.ID)
+		case l.isRepairedNode(node.ID):
 		default:
 			siteNodes[node.Site] = append(siteNodes[node.Site], node.ID)
-			if record.DiskId != 0 || l.state.Mode.Sets[node.Site].Contains(node.ID) {
+			if set := l.state.Mode.Sets[node.Site]; set.Contains(node.ID) || record.DiskId != 0 && l.sessions.IsUp(l.sessions.Get(node.ID)) {
 				input.TargetSets[node.Site] = append(input.TargetSets[node.Site], node.ID)
 			}
 		}
@@ -61,6 +65,11 @@ func (l *Leader) makeModeInput() *mode.Input {
 		}
 	}
 	return input
+}
+
+// isRepairedNode reports whether a storage node is down, and the layouts have replaced it.
+func (l *Leader) isRepairedNode(id base.NodeID) bool {
+	return slices.Contains(l.movePlanner.repairedNodes, id) && !l.sessions.IsUp(l.sessions.Get(id))
 }
 
 // countLaggingShards returns the number of shards that no leader reports as current in both sites.

@@ -23,6 +23,8 @@ type movePlanner struct {
 	description string
 	repair      repairProgress
 	withdrawals placement.WithdrawalPolicy
+	// repairedNodes are those of nodes that are down and leaving, and that no layout names.
+	repairedNodes []base.NodeID
 	// filledVersion is a topology version in which no shard lacked secondary nodes.
 	filledVersion uint64
 	// majorityAt is the last time that most of the secondary site had not joined.
@@ -52,10 +54,13 @@ func (m *movePlanner) updateProgress(now env.Instant, plan *placement.Plan) {
 	}
 }
 
-// countUpNodes counts the storage nodes of site that are not removed, and those of them that are up.
+// countUpNodes counts the storage nodes of site that are not removed, and those of them that are up. It omits a node that has
+// been admitted, is down, and has left its node set after a repair.
 func (l *Leader) countUpNodes(site base.SiteID) (upCount, count int) {
+	set := l.state.Mode.Sets[site]
 	for node, s := range l.sessions.IterateStorageNodes {
-		if node.Site == site {
+		hasLeftSet := len(set.Nodes) > 0 && !set.Contains(node.ID) && l.state.FindRecord(node.ID).AdmissionCount > 0
+		if node.Site == site && (!hasLeftSet || l.sessions.IsUp(s)) {
 			count++
 			if l.sessions.IsUp(s) {
 				upCount++
@@ -93,6 +98,19 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		setDiskSpace(&nodes[len(nodes)-1], load, replicaSize, len(l.state.Topology.Layouts))
 	}
 	return nodes
+}
+
+// listRepairedNodes omits the nodes of a site that has yet to receive its replicas after a promotion.
+func (l *Leader) listRepairedNodes(nodes []placement.Node) (ids []base.NodeID) {
+	hasReplicas := func(site base.SiteID) bool {
+		return slices.ContainsFunc(nodes, func(node placement.Node) bool { return node.Site == site && node.IsUp && l.isAssigned(node.ID) })
+	}
+	for _, node := range nodes {
+		if !node.IsUp && node.IsLeaving && !l.isAssigned(node.ID) && hasReplicas(node.Site) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 // collectServedShards returns, for each shard, whether a node that is up serves it as its leader.
@@ -146,6 +164,7 @@ func (l *Leader) decideMoves() *controlpb.Change {
 		return nil
 	}
 	m.input, m.nodes, m.servedByShard = input, nodes, servedByShard
+	m.repairedNodes = l.listRepairedNodes(nodes)
 	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.isSync && !input.isRepairing && !isSwitching, isServed)
 	m.updateProgress(l.now, &plan)
 	if len(plan.Moves) == 0 {

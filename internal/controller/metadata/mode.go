@@ -45,11 +45,16 @@ func EncodeMode(state *mode.State) *controlpb.ModeState {
 	for _, guard := range state.PreviousGuards {
 		previousGuards = append(previousGuards, encodeGuard(guard))
 	}
+	var sets []*controlpb.NodeSet
+	for site, set := range state.Sets {
+		sets = append(sets, EncodeNodeSet(set))
+		sets[site].Confirmed = set.IsConfirmed
+	}
 	return &controlpb.ModeState{
 		ActiveId: uint64(state.ActiveID), ConfirmedId: uint64(state.ConfirmedID),
 		RelapseCount: uint32(state.RelapseCount),
 		Maintenance:  state.Maintenance, LeaseLimits: limits,
-		Sets:  []*controlpb.NodeSet{EncodeNodeSet(state.Sets[0]), EncodeNodeSet(state.Sets[1])},
+		Sets:  sets,
 		Guard: encodeGuard(state.Guard), PreviousGuards: previousGuards, ForcedId: uint64(state.ForcedID),
 		ProposedSyncId: uint64(state.ProposedSyncID), RequiredAsyncId: uint64(state.RequiredAsyncID),
 		BarrierPending: state.IsBarrierPending, CompleteBarrierId: uint64(state.CompleteBarrierID),
@@ -70,7 +75,7 @@ func DecodeMode(stored *controlpb.ModeState) mode.State {
 	}
 	for site, set := range stored.GetSets() {
 		nodes := controlpb.ConvertIDs[base.NodeID](set.Nodes)
-		state.Sets[site%base.SiteCount] = mode.NodeSet{Version: set.Version, Nodes: nodes}
+		state.Sets[site%base.SiteCount] = mode.NodeSet{Version: set.Version, Nodes: nodes, IsConfirmed: set.Confirmed}
 	}
 	for _, limit := range stored.GetLeaseLimits() {
 		state.LeaseLimits = append(state.LeaseLimits,

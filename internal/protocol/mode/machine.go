@@ -60,6 +60,8 @@ type Input struct {
 	RemoteContact env.Instant
 	// TargetSets holds, sorted and by site, the nodes that each set should have.
 	TargetSets [base.SiteCount][]base.NodeID
+	// ConfirmsSets is set if every controller stores NodeSet.IsConfirmed.
+	ConfirmsSets bool
 	// RemovedNodes are gone for good, so a change of a set does not wait for them.
 	RemovedNodes []base.NodeID
 	Arbiter      ArbiterReply
@@ -407,17 +409,21 @@ func (m *Machine) decideEntryIntoSync(input *Input) (*State, string) {
 	return &state, "every shard committed its recovery marker in both sites"
 }
 
-// decideSets takes a node set one step towards its target.
+// decideSets takes a node set one step towards its target, or confirms one that has reached it.
 func (m *Machine) decideSets(input *Input) *State {
 	state := input.State
 	for site, set := range state.Sets {
 		target := input.TargetSets[site]
 		switch {
 		case slices.Equal(set.Nodes, target):
+			if input.ConfirmsSets && !set.IsConfirmed && len(set.Nodes) > 0 && m.isSetPersisted(set, input) {
+				state.Sets[site].IsConfirmed = true
+				return &state
+			}
 		case len(target) == 0:
 			state.replaceSet(site, NodeSet{Version: set.Version + 1}, input.Settings.AsyncAfter)
 			return &state
-		case m.isSetPersisted(set, input):
+		case set.IsConfirmed || m.isSetPersisted(set, input):
 			state.replaceSet(site, set.stepTowards(target), input.Settings.AsyncAfter)
 			return &state
 		}

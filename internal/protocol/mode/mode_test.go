@@ -198,6 +198,29 @@ func TestNodeSetChangesByOneNodeAfterMajorityPersists(t *testing.T) {
 	require.True(t, l.machine.AreSetsSettled(&l.Input))
 }
 
+func TestOnlyConfirmedSetChangesWithoutMajority(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		l := newTestLeader(2)
+		l.ConfirmsSets, l.State.Maintenance = true, true
+		l.State.Sets[1], l.TargetSets[1] = NodeSet{Version: 2, Nodes: []base.NodeID{11, 12, 13, 14}}, []base.NodeID{11, 12, 13, 14}
+		l.setSecondaries(Report{SetVersion: 2}, 13, 14)
+		if isConfirmed {
+			l.setSecondaries(Report{SetVersion: 2}, 12)
+		}
+		l.runFor(time.Second)
+		require.Equal(t, isConfirmed, l.State.Sets[1].IsConfirmed)
+
+		delete(l.reports, 12)
+		l.machine, l.TargetSets[1] = NewMachine(l.Now, 0, 2, l.grantor), []base.NodeID{13, 14}
+		l.runFor(5 * time.Second)
+		if isConfirmed {
+			require.Equal(t, NodeSet{Version: 3, Nodes: []base.NodeID{12, 13, 14}}, l.State.Sets[1])
+		} else {
+			require.EqualValues(t, 2, l.State.Sets[1].Version)
+		}
+	}
+}
+
 func TestRecoverDelayDoublesAndDecays(t *testing.T) {
 	var delays []time.Duration
 	for count := range 8 {

@@ -14,6 +14,9 @@ type NodeSet struct {
 	// replaces the Guard.
 	Version uint64
 	Nodes   []base.NodeID // Sorted.
+	// IsConfirmed is set once a majority of Nodes is known to have persisted a version with these Nodes. No promotion can then
+	// rely on earlier ones, so the next step needs no answer from members that have been lost since.
+	IsConfirmed bool
 }
 
 // Contains reports whether node is a member.
