@@ -9,6 +9,7 @@
 #define NODE_COUNT 3
 #define MAX_INDEX 5
 #define NO_VOTER NODE_COUNT
+#define NEXT(node) (((node) + 1) % NODE_COUNT)
 #define HAS(set, node) ((set) >> (node) & 1)
 
 /* Of each entry: the members that can vote, which excludes suspended ones. */
@@ -138,6 +139,24 @@ end:
       check_listing();
       members = 1 << node; voter = (is_noticed -> node : NO_VOTER); append_entry(members);
       config_index = last_index; forced_index = last_index
+    }
+    /* A forced recovery from the log of node, with the next node as its partner and a representative of the primary site. */
+    :: d_step {
+      last_index < MAX_INDEX && held_index[node] == last_index && dropped_count[node] == 0 &&
+      held_index[NEXT(node)] > 0 && dropped_count[NEXT(node)] == 0 && MAY_RETURN(NEXT(node)) ->
+      members = 1 << node | 1 << NEXT(node);
+      is_noticed = true;
+#ifndef WITHOUT_LISTED_PAIR
+      for (other : 0 .. NODE_COUNT - 1) {
+        is_noticed = is_noticed && (other == node || held_index[other] == 0 || (members & ~listed[held_index[other]] & ~(1 << other)) == 0)
+      }
+      /* The partner will pass through these entries. */
+      for (other : commit_index .. last_index) {
+        is_noticed = is_noticed && HAS(listed[other], node)
+      }
+#endif
+      voter = (is_noticed -> node : NO_VOTER); append_entry(members);
+      held_index[node] = last_index; config_index = last_index; forced_index = last_index
     }
     /* The release of a detached replica. */
     :: d_step {

@@ -135,14 +135,15 @@ func (c *Coordinator) RunStep(
 	return succeeded, errors.Join(failures...)
 }
 
-// ReadLogs returns the ranked logs of each shard on nodes, which must all answer in generation.
-func (c *Coordinator) ReadLogs(view *ClusterView, nodes []NodeResponse, generation uint32) ([][]lineage.ReplicaLog, error) {
+// ReadLogs returns the responses of nodes, which must all answer, and the ranked logs of each shard on them.
+func (c *Coordinator) ReadLogs(view *ClusterView, nodes []NodeResponse) ([]NodeResponse, [][]lineage.ReplicaLog, error) {
 	nodes, err := c.RunStep(view, nodes,
-		&failoverpb.Request{Generation: generation, Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true}}})
+		&failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true}}})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return GroupLogs(nodes, view.ShardCount)
+	logsByShard, err := GroupLogs(nodes, view.ShardCount)
+	return nodes, logsByShard, err
 }
 
 // GroupLogs returns the ranked logs of each shard.

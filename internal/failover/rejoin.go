@@ -26,7 +26,7 @@ func (c *Coordinator) DetectUnrecordedRejoin(view *ClusterView) error {
 	if view.ClusterVersion >= version.V4 || !view.IsAwaitingRejoin() {
 		return nil
 	}
-	logsByShard, err := c.ReadLogs(view, view.ListIntact(0, 1), uint32(view.Generation))
+	_, logsByShard, err := c.ReadLogs(view, view.ListIntact(0, 1))
 	isInFencedSite := func(member raft.Member) bool { return member.Site != view.PrimarySite && !member.LogOnly }
 	view.hasRejoinedMember = slices.ContainsFunc(slices.Concat(logsByShard...), func(log lineage.ReplicaLog) bool {
 		return !lineage.PrecedesGeneration(log.GetLastID().Term, view.Generation) && slices.ContainsFunc(log.ComputeLatest().Config.Members, isInFencedSite)

@@ -111,22 +111,59 @@ func CountMembers(set *controlpb.NodeSet, nodes []NodeResponse) (count int) {
 	return count
 }
 
-// HasQuorum reports whether present may decide a step. A rolled-back node may have forgotten a plan that it
-// accepted, so it counts only if the whole set answers: no absent node can then be executing another plan.
-func (v *ClusterView) HasQuorum(present []NodeResponse) (intactCount int, hasQuorum bool) {
+// HasMajority reports whether present are a majority of the newest node set that they know. A rolled-back node may have forgotten
+// a plan that it accepted, so it counts only if the whole set answers: no absent node can then be executing another plan.
+func (v *ClusterView) HasMajority(present []NodeResponse) bool {
 	set := FindNewestSet(present)
 	size := len(set.GetNodes())
-	intactCount = CountMembers(set, slices.DeleteFunc(slices.Clone(present), v.IsRolledBack))
-	return intactCount, 2*intactCount > size || size > 0 && CountMembers(set, present) == size
+	return 2*v.countIntactMembers(present) > size || size > 0 && CountMembers(set, present) == size
 }
 
-// CheckMajority fails unless present are a majority of the newest secondary node set that they know.
-func (v *ClusterView) CheckMajority(present []NodeResponse, cause error) error {
-	count, hasQuorum := v.HasQuorum(present)
-	if hasQuorum {
+func (v *ClusterView) countIntactMembers(present []NodeResponse) int {
+	return CountMembers(FindNewestSet(present), slices.DeleteFunc(slices.Clone(present), v.IsRolledBack))
+}
+
+// hasEveryLiveNode reports whether present are all storage nodes of their site except DeadNodes, which are of that site too.
+// A later quorum of either kind then includes one of them, unless it consists of dead nodes.
+func (v *ClusterView) hasEveryLiveNode(present []NodeResponse) bool {
+	if len(FindNewestSet(present).GetNodes()) == 0 {
+		return false
+	}
+	site := present[0].Site
+	isDeadInSite := func(node topology.Node) bool { return node.Site == site && slices.Contains(v.DeadNodes, node.Name) }
+	isLive := func(name string) bool { return !slices.Contains(v.DeadNodes, name) }
+	return slices.ContainsFunc(v.Nodes, isDeadInSite) && !slices.ContainsFunc(v.ListMissing(site, present), isLive)
+}
+
+// HasQuorum reports whether present, which are nodes of one site, may decide a step of a fence or a promotion.
+func (v *ClusterView) HasQuorum(present []NodeResponse) bool {
+	return v.HasMajority(present) || v.hasEveryLiveNode(present)
+}
+
+// QuorumError is the ErrNoMajority of one step.
+type QuorumError struct {
+	ClusterName, Site string
+	Generation        base.Generation
+	// IntactCount counts the members of the node set that took part.
+	IntactCount  int
+	MissingNodes []string
+}
+
+func (e *QuorumError) Error() string {
+	return fmt.Sprintf("%v: %d nodes of site %s answered with an intact disk in generation %d; missing: %s",
+		ErrNoMajority, e.IntactCount, e.Site, e.Generation, strings.Join(e.MissingNodes, ", "))
+}
+
+func (e *QuorumError) Unwrap() error { return ErrNoMajority }
+
+// CheckQuorum joins a QuorumError with cause unless HasQuorum holds for present.
+func (v *ClusterView) CheckQuorum(present []NodeResponse, cause error) error {
+	if v.HasQuorum(present) {
 		return nil
 	}
 	site := v.GetSecondarySite()
-	return errors.Join(fmt.Errorf("%w: %d nodes of site %s answered with an intact disk in generation %d; missing: %s",
-		ErrNoMajority, count, v.SiteNames[site], v.Generation, strings.Join(v.ListMissing(site, present), ", ")), cause)
+	return errors.Join(&QuorumError{
+		ClusterName: v.Name, Site: v.SiteNames[site], Generation: v.Generation,
+		IntactCount: v.countIntactMembers(present), MissingNodes: v.ListMissing(site, present),
+	}, cause)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,7 +96,13 @@ func explainRecoveryError(err error) error {
 		err = fmt.Errorf("%w\nAdd the data directories of their other replicas. To import them without the listed records, "+
 			"pass --confirm-loss %s", err, unconfirmed.Token)
 	}
+	if quorum, found := errors.AsType[*failover.QuorumError](err); found && quorum.IntactCount > 0 && len(quorum.MissingNodes) > 0 {
+		return fmt.Errorf("%w\nStart the missing nodes. If they are stopped for good and were not promoted, run 'twinkv dr fence' with "+
+			"--dead-nodes %s --confirm-data-loss %s", err, strings.Join(quorum.MissingNodes, ","), quorum.ClusterName)
+	}
 	switch {
+	case errors.Is(err, promotion.ErrMinorityUnconfirmed):
+		return fmt.Errorf("%w\nStart those nodes, or pass --confirm-data-loss CLUSTER_NAME", err)
 	case errors.Is(err, failover.ErrUnreachable):
 		return cmdutil.AttachExitCode(cmdutil.ExitUnreachable, err)
 	case errors.Is(err, promotion.ErrNotFenced):
@@ -112,6 +119,8 @@ func explainRecoveryError(err error) error {
 		return fmt.Errorf("%w\nThe shards keep their removed writes. Once the cause is fixed, export them with 'twinkv dr reconcile removed'", err)
 	case errors.Is(err, shardrecovery.ErrLogDisconnected):
 		return fmt.Errorf("%w\nStart a dead node or run 'twinkv dr import' on its disk, if either is possible. Otherwise pass --confirm-data-loss CLUSTER_NAME", err)
+	case errors.Is(err, shardrecovery.ErrLinkNeeded):
+		return fmt.Errorf("%w\nThe cluster continues by itself; 'twinkv status' shows what it waits for", err)
 	case errors.Is(err, shardrecovery.ErrCopiesIncomplete):
 		return fmt.Errorf("%w\nAdd the current data directories of the other voters, or start the stopped nodes. If they are lost, pass --confirm-data-loss CLUSTER_NAME", err)
 	default:

@@ -44,7 +44,9 @@ func newFenceCommand(globals *cmdutil.Globals) *cobra.Command {
 	stoppedAt := command.Flags().String("primary-stopped-at", "", "RFC 3339 time by which the primary site had stopped")
 	highestAcked := command.Flags().Uint64("highest-acked-state-id", 0, "highest state ID in any acknowledgment that any client received")
 	command.Flags().Bool("no-evidence", false, "state that neither is known")
-	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards")
+	command.Flags().StringSliceVar(&options.DeadNodes, "dead-nodes", nil,
+		"secondary storage nodes that are stopped for good and were not promoted; all others then suffice without a majority")
+	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards, or no majority")
 	noPromotionConfirmation := command.Flags().String("confirm-no-promotion", "",
 		"the cluster's name, to confirm that a site that was lost during a switchover has not been promoted")
 	_ = command.MarkFlagRequired("confirm-primary-fenced") // It fails only for an unknown flag.
@@ -88,7 +90,7 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "promote",
 		Short: "Make the secondary site the primary after a fence, and report what may be lost",
-		Long:  "Promote needs a majority of the secondary site's storage nodes. It is safe to run again after any failure.",
+		Long:  "Promote needs a majority of the secondary site's storage nodes, or all that the fence has not named as dead.\nIt is safe to run again after any failure.",
 		Args:  cobra.NoArgs,
 	}
 	flags := addCoordinatorFlags(command, globals)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,14 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/ops/salvage"
+)
+
+const (
+	copyPollInterval = time.Second
+	// copyTimeout bounds the wait in which the primary site completes the copy of no shard.
+	copyTimeout = 5 * time.Minute
 )
 
 // addRecoverFlags adds the flags of the commands that force shards, and connects options to the controller.
@@ -63,6 +71,7 @@ func newRecoverCommand(globals *cmdutil.Globals) *cobra.Command {
 	var options shardrecovery.RecoverOptions
 	flags := addRecoverFlags(command, globals, &options)
 	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "delete a running third voter's entries that connect to no surviving replica")
+	isWaitSkipped := command.Flags().Bool("no-wait", false, "do not wait for the primary site to copy the shards that only the secondary site holds")
 	_ = command.MarkFlagRequired("dead-nodes") // It fails only for an unknown flag.
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		coordinator, err := flags.newCoordinator(command)
@@ -70,12 +79,26 @@ func newRecoverCommand(globals *cmdutil.Globals) *cobra.Command {
 			return err
 		}
 		report, err := shardrecovery.RecoverShards(coordinator, options)
+		if err == nil && !options.DryRun && !*isWaitSkipped && len(report.Shards) > 0 {
+			err = waitForPrimaryMajority(command, coordinator, report)
+		}
 		if report == nil {
 			return explainRecoveryError(err)
 		}
 		return errors.Join(printRecoveryReport(globals, command, report), explainRecoveryError(err))
 	}
 	return command
+}
+
+// waitForPrimaryMajority prints each change of the number of remaining shards.
+func waitForPrimaryMajority(command *cobra.Command, coordinator *failover.Coordinator, report *twinkvv1.ShardRecoveryReport) error {
+	waitForRetry := retry.MakeWaitFunc(command.Context(), copyPollInterval, copyTimeout)
+	return shardrecovery.WaitForPrimaryMajority(coordinator, report, func(shardCount, failureCount int) bool {
+		if failureCount == 1 {
+			command.PrintErrf("The shards are forced. %d need the link until the primary site has copied them.\n", shardCount)
+		}
+		return waitForRetry(failureCount)
+	})
 }
 
 func newImportCommand(globals *cmdutil.Globals) *cobra.Command {
@@ -142,9 +165,11 @@ func newReadmitCommand(globals *cmdutil.Globals) *cobra.Command {
 			"Readmit continues it from the named nodes alone. Writes that only an absent node holds are dropped.",
 		Args: cobra.MinimumNArgs(1), PostRun: printStatusStep,
 	}
+	var lossConfirmation string
+	cmdutil.AddDataLossFlag(command, &lossConfirmation, "continue from a store of an earlier release, which is not proven to be its node's last one")
 	command.Flags().Bool("confirm-exported", false, "has no effect, because a readmitted node keeps its earlier store")
 	command.RunE = func(command *cobra.Command, names []string) error {
-		response, err := globals.MakeAdminClient().ReadmitNodes(command.Context(), names, func() ([]uint32, error) {
+		response, err := globals.MakeAdminClient().ReadmitNodes(command.Context(), names, lossConfirmation, func() ([]uint32, error) {
 			coordinator, err := (&coordinatorFlags{Globals: globals, probeTimeout: failover.DefaultProbeTimeout}).newCoordinator(command)
 			if err != nil {
 				return nil, err

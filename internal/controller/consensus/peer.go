@@ -146,6 +146,9 @@ func (r *Replica) addChallenge(other *peer, message *controlpb.PeerMessage) {
 		audit := r.listFinalEvents()
 		message.AuditTail = audit[max(0, len(audit)-auditTailCount):]
 		message.Losses = r.mergeFinalLosses().Encode()
+		for _, record := range r.state.Stored.Nodes {
+			message.FinalNodes = append(message.FinalNodes, record.Node)
+		}
 	}
 }
 

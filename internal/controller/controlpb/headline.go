@@ -178,9 +178,35 @@ func chooseUnavailableAdvice(status *twinkvv1.Status) string {
 	case status.SwitchoverRunning:
 		return restartAdvice + " If a whole site is lost, fence it and promote the other: " +
 			"see docs/operating/runbook-primary-loss.md."
+	case len(listDeadNodeNames(status)) > 0:
+		return fmt.Sprintf("%s If that is impossible, make sure that they stay down and run `twinkv dr recover --dead-nodes %s --confirm-nodes-dead %s`. "+
+			"If one of their disks is readable, first see %s.", restartAdvice, strings.Join(listDeadNodeNames(status), ","), status.ClusterName, page)
 	default:
 		return restartAdvice + " If the shards stay unavailable and those disks are lost, see " + page + "."
 	}
+}
+
+// listDeadNodeNames returns the value of --dead-nodes: the storage nodes that are down, with the name of a site for all of its nodes.
+func listDeadNodeNames(status *twinkvv1.Status) (names []string) {
+	for _, site := range []string{status.PrimarySite, status.SecondarySite} {
+		var downNames []string
+		count := 0
+		for _, node := range status.Nodes {
+			if node.Site == site && node.Role == RoleStorage && node.State != "removed" {
+				if count++; node.Health == HealthDown {
+					downNames = append(downNames, node.Name)
+				}
+			}
+		}
+		switch {
+		case status.AwaitingRejoin && site == status.SecondarySite:
+		case len(downNames) == count:
+			names = append(names, site)
+		default:
+			names = append(names, downNames...)
+		}
+	}
+	return names
 }
 
 func chooseAdvice(status *twinkvv1.Status) string {

@@ -122,7 +122,7 @@ func classifyRecovery(request proto.Message) lossespb.Cause {
 	switch placement, _ := request.(*twinkvv1.PlaceShardsRequest); {
 	case isSalvage:
 		return lossespb.Cause_CAUSE_SALVAGE
-	case len(placement.GetForcedLogs()) > 0:
+	case len(placement.GetForcedLogs()) > 0 && !placement.Complete:
 		return lossespb.Cause_CAUSE_RECOVER
 	case len(placement.GetShards()) > 0:
 		return lossespb.Cause_CAUSE_IMPORT

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -33,6 +35,8 @@ type shardOffer struct {
 	isIncomplete   bool
 	// isReplaced is set if the node or the table of stores cannot rule out a later store than that of logs. It implies isIncomplete.
 	isReplaced bool
+	// isUnproven is set if a later store would have left no record.
+	isUnproven bool
 }
 
 // offerTable is the leader's volatile knowledge of the late nodes' stores.
@@ -81,7 +85,7 @@ func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (
 		earlierStore != 0 && l.state.GetStores().ClassifyStore(earlierStore, l.state.Topology.Generation-1) != stores.StatusCurrent
 	l.lateNodes.offers[from] = &shardOffer{
 		store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards,
-		isIncomplete: message.Incomplete || isReplaced, isReplaced: isReplaced,
+		isIncomplete: message.Incomplete || isReplaced, isReplaced: isReplaced, isUnproven: message.MayHaveUnrecordedSuccessor,
 	}
 	l.lateNodes.isChanged = true
 	shards := findGrant(l.state.Stored.Promotion, store).GetShards()
@@ -227,8 +231,13 @@ func (l *Leader) grantImports(
 }
 
 // readmitNodes grants the shards that the named late nodes hold, without waiting for the nodes that neither
-// report nor are among runningNodes.
-func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb.Change, string, error) {
+// report nor are among running_nodes.
+func (l *Leader) readmitNodes(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
+	isConfirmed, err := l.parseConfirmation(request.ConfirmDataLoss)
+	if err != nil {
+		return nil, "", err
+	}
+	names, runningNodes := request.LateNodes, request.RunningNodes
 	var ids []base.NodeID
 	for _, name := range names {
 		node, _, err := l.findNamedNode(name)
@@ -270,6 +279,11 @@ func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb
 			return slices.Contains(ids, log.ID.GetNode())
 		})
 	})
+	if unproven := l.listUnprovenSources(change); len(unproven) > 0 && !isConfirmed {
+		return nil, "", status.Errorf(codes.FailedPrecondition, "the stores of %s are from an earlier release, which records no successor, so they "+
+			"may lack the sync writes since a rebuild; run `twinkv dr import` on the directories of all replicas, including those of the fenced site, "+
+			"or pass --confirm-data-loss CLUSTER_NAME", strings.Join(unproven, ", "))
+	}
 	if shardCount == 0 && replacedCount > 0 {
 		return nil, "", status.Errorf(codes.FailedPrecondition, "the best offered log of %d shards is in a store that may have been replaced "+
 			"before the promotion; run `twinkv dr import` on the directories of all replicas, including those of the fenced site", replacedCount)
@@ -284,6 +298,17 @@ func (l *Leader) readmitNodes(names []string, runningNodes []uint32) (*controlpb
 			"keep the old site's disks for `twinkv dr reconcile`"
 	}
 	return change, detail, nil
+}
+
+// listUnprovenSources returns the nodes to which change, a result of grantImports, grants shards from a store that isUnproven.
+func (l *Leader) listUnprovenSources(change *controlpb.Change) (names []string) {
+	for _, grant := range change.GetPromotion().GetGrants() {
+		store := base.StoreID(grant.Store)
+		if len(grant.Shards) > len(findGrant(l.state.Stored.Promotion, store).GetShards()) && l.lateNodes.offers[store.GetNode()].isUnproven {
+			names = append(names, l.state.Topology.FindNode(store.GetNode()).Name)
+		}
+	}
+	return names
 }
 
 // describeRecoveryStep returns what the cluster waits for after a promotion, with the operator's command, or "".

@@ -22,7 +22,7 @@ import (
 func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
 	current := l.state.Topology
 	if len(request.LateNodes) > 0 {
-		return l.readmitNodes(request.LateNodes, request.RunningNodes)
+		return l.readmitNodes(request)
 	}
 	if len(request.ForcedLogs) > 0 {
 		return l.recordForcedShards(request)

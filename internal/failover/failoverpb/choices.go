@@ -44,6 +44,7 @@ func DecodeChoices(message *Choices, shardCount int) ([]*lineage.Choice, error) 
 		if i < len(message.SecondVoters) {
 			choices[log.Shard].SecondVoter = base.ReplicaID(message.SecondVoters[i])
 		}
+		choices[log.Shard].IsComplete = i < len(message.Complete) && message.Complete[i]
 		if i < len(message.MinRecoveryNumbers) {
 			choices[log.Shard].MinRecoveryNumber = message.MinRecoveryNumbers[i]
 		}

@@ -2383,7 +2383,9 @@ type Choices struct {
 	// Empty, or parallel to partners: a further replica that stays a member, or zero.
 	Learners []uint64 `protobuf:"varint,6,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// Empty, or parallel to partners: a result of SecondVoters, or zero.
-	SecondVoters  []uint64 `protobuf:"varint,210,rep,packed,name=second_voters,json=secondVoters,proto3" json:"second_voters,omitempty"`
+	SecondVoters []uint64 `protobuf:"varint,210,rep,packed,name=second_voters,json=secondVoters,proto3" json:"second_voters,omitempty"`
+	// Empty, or parallel to partners: lineage.Choice.IsComplete.
+	Complete      []bool `protobuf:"varint,211,rep,packed,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2463,6 +2465,13 @@ func (x *Choices) GetLearners() []uint64 {
 func (x *Choices) GetSecondVoters() []uint64 {
 	if x != nil {
 		return x.SecondVoters
+	}
+	return nil
+}
+
+func (x *Choices) GetComplete() []bool {
+	if x != nil {
+		return x.Complete
 	}
 	return nil
 }
@@ -2846,7 +2855,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x12retained_snapshots\x18\x14 \x01(\v2\".twinkv.recovery.RetainedSnapshotsR\x11retainedSnapshots\"=\n" +
 	"\x11RetainedSnapshots\x12\x14\n" +
 	"\x05first\x18\x01 \x03(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x03(\x04R\x04last\"\xf7\x01\n" +
+	"\x04last\x18\x02 \x03(\x04R\x04last\"\x94\x02\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
@@ -2854,7 +2863,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x14min_recovery_numbers\x18\x04 \x03(\rR\x12minRecoveryNumbers\x12\x1b\n" +
 	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x04R\blearners\x12$\n" +
-	"\rsecond_voters\x18\xd2\x01 \x03(\x04R\fsecondVoters\"\x90\x04\n" +
+	"\rsecond_voters\x18\xd2\x01 \x03(\x04R\fsecondVoters\x12\x1b\n" +
+	"\bcomplete\x18\xd3\x01 \x03(\bR\bcomplete\"\x90\x04\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +

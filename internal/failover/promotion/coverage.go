@@ -101,7 +101,8 @@ func checkCoverage(view *failover.ClusterView, coverage SiteCoverage, confirmati
 		ErrShardsUncovered, coverage, coverage.ShardCount-coverage.CoveredCount)
 }
 
-// resolveFencedSite makes view.PrimarySite the site that is, or is to be, fenced.
+// resolveFencedSite makes view.PrimarySite the site that is, or is to be, fenced. Unless view has dead nodes, it gets
+// those of the latest fence.
 //
 // It differs from the nominal primary only in a switchover, during which both sites have a node set and either one
 // can be promoted. The nominal secondary is then the lost site if it lacks a majority, or if its nodes have
@@ -115,11 +116,14 @@ func resolveFencedSite(c *failover.Coordinator, view *failover.ClusterView) erro
 		if fence.FencedSite != view.SiteNames[primary] {
 			view.PrimarySite = secondary
 		}
+		if len(view.DeadNodes) == 0 {
+			view.DeadNodes = fence.DeadNodes
+		}
 		return nil
 	}
-	hasMajority := func(site base.SiteID) bool { return view.CheckMajority(view.ListIntact(site), nil) == nil }
+	hasMajority := func(site base.SiteID) bool { return view.HasQuorum(view.ListIntact(site)) }
 	if !hasMajority(primary) {
-		isPromotable := func(site base.SiteID) bool { return view.CheckMajority(view.ListSiteSurvivors(site), nil) == nil }
+		isPromotable := func(site base.SiteID) bool { return view.HasQuorum(view.ListSiteSurvivors(site)) }
 		if isPromotable(primary) && !isPromotable(secondary) {
 			view.PrimarySite = secondary
 		}

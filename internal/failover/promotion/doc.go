@@ -6,8 +6,9 @@
 //  3. Each node accepts the plan and starts the new generation (package participant). The controllers follow.
 //
 // Guarantees:
-//   - Promotion needs a fence and a majority of the secondary site's storage nodes, but no controller.
-//   - One generation has one plan. A majority agrees on it by single-decree Paxos before any node acts
+//   - Promotion needs a fence and a quorum, but no controller. That is a majority of the secondary node set, or every node
+//     of the site that the operator has not named as dead (dead_nodes.go).
+//   - One generation has one plan. A quorum agrees on it by single-decree Paxos before any node acts
 //     on it, so a procedure can be rerun after a crash at any step, or concurrently.
 //   - A plan removes surviving writes only if their shards store them, and none that may have been acknowledged in
 //     sync or as in both sites. The undo is forced together with the configuration, so it precedes every write.

@@ -21,12 +21,14 @@ type FenceOptions struct {
 	ClusterName         string
 	PrimaryStoppedAt    time.Time
 	HighestAckedStateID base.StateID
-	// ConfirmDataLoss is the cluster's name, to proceed although the secondary site lacks shards.
+	// ConfirmDataLoss is the cluster's name, to proceed although the secondary site lacks shards. DeadNodes need it too.
 	ConfirmDataLoss string
+	// DeadNodes becomes twinkvv1.Fence.DeadNodes. If it is empty, those of the previous fence stay.
+	DeadNodes []string
 }
 
 // FencePrimary ends the current generation on every node that it reaches, and stores the confirmation on a
-// majority of the secondary site. It fences no node unless that majority is reachable, holds every shard
+// quorum of the secondary site. It fences no node unless that quorum is reachable, holds every shard
 // and agrees with the evidence. After a promotion that no site has rejoined yet, it returns that promotion's fence.
 func FencePrimary(c *failover.Coordinator, options FenceOptions) (*twinkvv1.Fence, error) {
 	probedAt := c.GetWallTime()
@@ -41,6 +43,7 @@ func FencePrimary(c *failover.Coordinator, options FenceOptions) (*twinkvv1.Fenc
 	if err := c.DetectUnrecordedRejoin(view); err != nil {
 		return nil, err
 	}
+	view.DeadNodes = options.DeadNodes
 	if err := resolveFencedSite(c, view); err != nil {
 		return nil, err
 	}
@@ -51,7 +54,10 @@ func FencePrimary(c *failover.Coordinator, options FenceOptions) (*twinkvv1.Fenc
 	participants := fenceParticipants{coordinator: c, view: view, nodes: view.ListSurvivors()}
 	participants.storeObservation(probedAt)
 	secondaries, primaries := view.ListSurvivors(), view.ListIntact(view.PrimarySite)
-	if err := view.CheckMajority(secondaries, nil); err != nil {
+	if err := checkDeadNodes(view, secondaries, options); err != nil {
+		return nil, err
+	}
+	if err := view.CheckQuorum(secondaries, nil); err != nil {
 		return nil, err
 	}
 	if err := checkNoPromotion(view, secondaries, c.ConfirmNoPromotion); err != nil {
@@ -82,7 +88,7 @@ func FencePrimary(c *failover.Coordinator, options FenceOptions) (*twinkvv1.Fenc
 	fence.Arbiter = fenceArbiter(c, view, secondaries)
 	notePrimaries(fence, view, primaries)
 	secondaries, err = c.RunStep(view, participants.nodes, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
-	if err := view.CheckMajority(secondaries, err); err != nil {
+	if err := view.CheckQuorum(secondaries, err); err != nil {
 		return nil, err
 	}
 	if err := proof.CheckEvidence(view, fence, secondaries); err != nil {
@@ -101,6 +107,7 @@ func makeFence(c *failover.Coordinator, view *failover.ClusterView, secondaries,
 		Revision: findNextRevision(secondaries), Operator: c.Operator, ConfirmedAt: timestamppb.New(c.GetWallTime()),
 		HighestAckedStateId: uint64(options.HighestAckedStateID), PrimaryStateId: previous.GetPrimaryStateId(),
 		SecondaryNodes: failover.ListNames(participants), MissingNodes: view.ListMissing(view.GetSecondarySite(), participants),
+		DeadNodes: view.DeadNodes,
 	}
 	// A fenced node stays fenced, so the proof of an earlier run holds after the primary site is switched off.
 	if previous.GetPrimaryComplete() {
@@ -162,7 +169,7 @@ func (f *fenceParticipants) reserveRevision(revision uint32) error {
 	f.nodes = slices.DeleteFunc(targets, func(node failover.NodeResponse) bool {
 		return !failover.ContainsNode(reserved, node.ID) && !errors.Is(f.failures, failover.NodeError{Name: node.Name, Cause: failoverpb.ErrRevisionReserved})
 	})
-	return f.view.CheckMajority(reserved, f.failures)
+	return f.view.CheckQuorum(reserved, f.failures)
 }
 
 // findLatestFence returns the confirmation with the highest revision, or nil.

@@ -31,9 +31,9 @@ func (f *fenceParticipants) readLogs() {
 	f.logResponses = f.nodes
 }
 
-// checkPromotable applies CheckMajority and checkCoverage to the remaining nodes.
+// checkPromotable applies CheckQuorum and checkCoverage to the remaining nodes.
 func (f *fenceParticipants) checkPromotable(confirmation string) error {
-	if err := f.view.CheckMajority(f.nodes, f.failures); err != nil {
+	if err := f.view.CheckQuorum(f.nodes, f.failures); err != nil {
 		return err
 	}
 	responses := slices.DeleteFunc(slices.Clone(f.logResponses), func(node failover.NodeResponse) bool { return !failover.ContainsNode(f.nodes, node.ID) })

@@ -14,7 +14,7 @@ var ErrPromotionPossible = errors.New("an earlier promotion cannot be ruled out"
 // mayFencedSiteBePromoted reports whether survivors know of a switchover, and too few nodes of the other site answer to
 // show that it has chosen no plan.
 func mayFencedSiteBePromoted(view *failover.ClusterView, survivors []failover.NodeResponse) bool {
-	_, isRuledOut := view.HasQuorum(slices.DeleteFunc(view.ListIntact(view.PrimarySite), func(node failover.NodeResponse) bool {
+	isRuledOut := view.HasMajority(slices.DeleteFunc(view.ListIntact(view.PrimarySite), func(node failover.NodeResponse) bool {
 		return node.State.AcceptedGeneration > node.State.Generation
 	}))
 	return !isRuledOut && slices.ContainsFunc(survivors, func(node failover.NodeResponse) bool {

@@ -153,7 +153,7 @@ func resumePromotion(c *failover.Coordinator, view *failover.ClusterView, option
 func chooseProposal(c *failover.Coordinator, view *failover.ClusterView, options PromoteOptions) (*failoverpb.Proposal, error) {
 	view.AreDisksAttested = options.ConfirmDisksIntact
 	survivors := view.ListSurvivors()
-	if err := view.CheckMajority(survivors, nil); err != nil {
+	if err := view.CheckQuorum(survivors, nil); err != nil {
 		return nil, err
 	}
 	fence := findLatestFence(survivors)
@@ -173,7 +173,7 @@ func chooseProposal(c *failover.Coordinator, view *failover.ClusterView, options
 		request.Step = &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true, Proposal: true}}
 	}
 	survivors, cause := c.RunStep(view, survivors, request)
-	if err := view.CheckMajority(survivors, cause); err != nil {
+	if err := view.CheckQuorum(survivors, cause); err != nil {
 		return nil, fmt.Errorf("%w: %w", errBallotFailed, err)
 	}
 	if accepted := findAcceptedProposal(survivors, proposal.Generation); accepted != nil {
@@ -190,7 +190,7 @@ func chooseProposal(c *failover.Coordinator, view *failover.ClusterView, options
 				storeSerial := base.StoreID(view.FindState(node.ID).GetStore()).GetStoreSerial()
 				return node.Name == name && (storeSerial == 0 || storeSerial >= node.StoreSerial)
 			})
-			return slices.Contains(names, name) || !isMember
+			return slices.Contains(names, name) || slices.Contains(fence.DeadNodes, name) || !isMember
 		})
 		if len(missing) > 0 && !options.AllowMissingNodes {
 			return nil, errors.Join(fmt.Errorf("%w: %s; nothing is promoted",
@@ -210,7 +210,7 @@ func chooseProposal(c *failover.Coordinator, view *failover.ClusterView, options
 		return proposal, nil
 	}
 	request = &failoverpb.Request{Step: &failoverpb.Request_Accept{Accept: proposal}}
-	if err := view.CheckMajority(c.RunStep(view, survivors, request)); err != nil {
+	if err := view.CheckQuorum(c.RunStep(view, survivors, request)); err != nil {
 		return nil, fmt.Errorf("%w: %w", errBallotFailed, err)
 	}
 	return proposal, nil

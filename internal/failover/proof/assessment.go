@@ -57,7 +57,7 @@ func (a *Assessment) ComputeVerdict(successors map[uint32][]string) *twinkvv1.Pr
 // fenced generation can have used (I5).
 func (a *Assessment) ChooseFirstStateID() (base.StateIDGaps, base.StateID) {
 	firstStateID := (a.facts.highestUsed + 1).GetNextAsync()
-	if a.facts.isHighestUsedEstimated {
+	if a.facts.isHighestUsedEstimated || a.facts.isMinority { // The dead nodes may have started a generation too.
 		return a.view.StateIDGaps.SkipStateIDs(firstStateID)
 	}
 	return a.view.StateIDGaps, firstStateID

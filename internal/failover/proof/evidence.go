@@ -31,7 +31,7 @@ const noBound base.StateID = math.MaxUint64
 // evidence is everything that is known about the states of the fenced generation.
 type evidence struct {
 	fence *twinkvv1.Fence
-	// survivors are a majority of the nodes of the site to promote.
+	// survivors are a quorum of the site to promote.
 	survivors []*failoverpb.NodeState
 	// leases has one element for each survivor, aligned by AlignLease, or nil if it holds no lease.
 	leases []*failoverpb.Lease
@@ -46,6 +46,9 @@ type evidence struct {
 	hasCurrentMajority bool
 	// mayLackPreparedState is set if the nodes without a current disk are a majority by themselves.
 	mayLackPreparedState bool
+	// isMinority is set if the survivors are a quorum only by the fence's dead nodes. It implies mayLackPreparedState, even with
+	// half of set: the dead nodes can have stored later sets.
+	isMinority bool
 	// survivorsControlMode is set if a switchover has already made the surviving site the primary, or has not yet
 	// moved the controllers' voters away from it. Its own controllers then start states after the other site has stopped.
 	survivorsControlMode bool
@@ -105,6 +108,8 @@ type stateBounds struct {
 	consentedSyncID, completeBarrierID base.StateID
 	// mayLackConsent is set if every survivor that consented to a later sync state can have an old disk.
 	mayLackConsent bool
+	// isMinority is that of the evidence.
+	isMinority bool
 }
 
 // computeBounds combines all limits and observations.
@@ -112,6 +117,10 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 	bounds := e.computeCeiling()
 	proven, attested := bounds.highestUsed, noBound
 	var sentences []string
+	if e.isMinority {
+		sentences = append(sentences, fmt.Sprintf("No majority of the site answered. The operator stated that %s are dead, and were not promoted.",
+			strings.Join(e.fence.DeadNodes, ", ")))
+	}
 	if e.fence.PrimaryStoppedAt == nil && e.fence.HighestAckedStateId == 0 {
 		sentences = append(sentences, "The operator gave no evidence of when the primary site stopped.")
 	}
@@ -139,7 +148,7 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 	bounds.isUnbounded = bounds.isHighestUsedEstimated && attested == noBound
 	conclusion := fmt.Sprintf("Therefore no write was acknowledged with a state ID above %d.", bounds.highestAcked)
 	if bounds.isUnbounded {
-		conclusion = "Most disks may be old copies, so nothing limits the state IDs that the primary site used."
+		conclusion = "Most disks are missing or may be old copies, so nothing limits the state IDs that the primary site used."
 	}
 	if bounds.isHighestUsedEstimated {
 		// The new generation starts above highestUsed, and amendments can name only the IDs below its start.
@@ -154,7 +163,7 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 // of the secondary nodes has prepared it. The survivors intersect that majority, so the primary has reached at
 // most the next async state.
 func (e *evidence) computeCeiling() stateBounds {
-	bounds := stateBounds{mayLackConsent: e.mayLackPreparedState}
+	bounds := stateBounds{mayLackConsent: e.mayLackPreparedState, isMinority: e.isMinority}
 	for _, state := range e.survivors {
 		bounds.active = max(bounds.active, base.StateID(state.ActiveStateId))
 		bounds.last = max(bounds.last, bounds.active, base.StateID(state.PreparedStateId))
@@ -249,7 +258,8 @@ func collectEvidence(view *failover.ClusterView, fence *twinkvv1.Fence, survivor
 		}
 	}
 	set := failover.FindNewestSet(survivors)
-	e.mayLackPreparedState = 2*failover.CountMembers(set, current) < len(set.GetNodes())
+	e.isMinority = !view.HasMajority(survivors) && len(fence.DeadNodes) > 0
+	e.mayLackPreparedState = e.isMinority || 2*failover.CountMembers(set, current) < len(set.GetNodes())
 	e.set, e.hasCurrentMajority = set, 2*failover.CountMembers(set, current) > len(set.GetNodes())
 	for _, node := range view.ListNodes() {
 		if state := view.FindState(node.ID); state.GetGeneration() == fence.Generation {

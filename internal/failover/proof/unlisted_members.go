@@ -32,7 +32,7 @@ func (f *siteFacts) nameUnlistedMembers(
 		}
 		marker, _ := f.findMissingMembers(logsByShard[affected.Shard])
 		asyncID := marker + 2
-		isBelowFloor := base.Epoch(survey.chosen[affected.Shard].GetComplete()) < survey.floorEpoch
+		isBelowFloor := f.isMinority || base.Epoch(survey.chosen[affected.Shard].GetComplete()) < survey.floorEpoch
 		mayLackPromisedWrite := slices.ContainsFunc(affected.PossiblyMissingStateIds, func(id uint64) bool {
 			return base.StateID(id) >= asyncID && (isBelowFloor || base.StateID(id).GetMode() == base.ModeSync)
 		})

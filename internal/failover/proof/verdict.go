@@ -126,7 +126,7 @@ func (f *siteFacts) computeVerdict(
 		RestartedNodes: f.unverifiedNodes, RolledBackNodes: f.rolledBackNodes,
 		LaterStatesPossiblyMissing: f.isUnbounded, SkippedStateIds: controlpb.EncodeStateIDGaps(f.stateIDGaps),
 	}
-	if f.isAttested || f.areDisksAttested && len(f.unverifiedNodes) > 0 {
+	if f.isAttested || f.isMinority || f.areDisksAttested && len(f.unverifiedNodes) > 0 {
 		report.Basis = verdict.BasisAttested
 	}
 	if f.isConfinedToSurvivors(f.highestAcked) {
@@ -193,6 +193,9 @@ func collectSiteFacts(view *failover.ClusterView, survivors []failover.NodeRespo
 	facts := &siteFacts{
 		stateBounds: bounds, site: view.GetSecondarySite(), stores: map[base.StoreID]bool{},
 		areDisksAttested: view.AreDisksAttested, stateIDGaps: view.StateIDGaps,
+	}
+	if bounds.isMinority { // The site can have had nodes of which no survivor has heard.
+		facts.completeFrom = noBound
 	}
 	for _, node := range survivors {
 		facts.stores[node.GetStore()] = view.IsDiskCurrent(node)

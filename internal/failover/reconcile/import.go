@@ -38,6 +38,7 @@ func ReadStoppedStore(source offline.Source) (shardrecovery.StoppedStore, error)
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
 		stopped.IsDamaged, stopped.IsRolledBack = store.LogDamage != nil, source.IsRolledBack
 		stopped.History, stopped.LastSequence, stopped.Witnesses = store.Identity.History, store.GetLastSequence(), store.Witnesses
+		stopped.ClusterVersion = store.ClusterVersion
 		stopped.Logs, err = listLogs(store)
 		return errors.Join(store.StateDamage, err)
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
@@ -126,7 +127,7 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 		return nil, err
 	}
 	offer.EarlierStore, offer.Incomplete = uint32(r.fenced.ID), r.fenced.status != sourceCurrent || r.fenced.IsRolledBack
-	offer.MayBeReplaced = r.fenced.mayBeReplaced()
+	offer.MayBeReplaced, offer.MayHaveUnrecordedSuccessor = r.fenced.mayBeReplaced(), r.fenced.ClusterVersion < version.V5
 	offer.Logs = lineage.EncodeLogs(listUnplacedLogs(cluster, r.fenced.Logs)...)
 	return offer, nil
 }

@@ -68,11 +68,11 @@ func listRecoveredShards(
 			continue
 		}
 		affected := &twinkvv1.AffectedShard{
-			Shard: uint32(shard), RetainedVersions: lineage.RemoveDroppedVersions(lineage.ListRecoveredVersions(last), recoveries[:len(recoveries)-1]),
+			Shard: uint32(shard), Complete: last.IsComplete, RetainedVersions: lineage.RemoveDroppedVersions(lineage.ListRecoveredVersions(last), recoveries[:len(recoveries)-1]),
 			LastRetainedVersion: new(lineage.ComputeEntryVersion(last.GetLastID())), LastCommittedVersion: new(lineage.ComputeEntryVersion(last.Committed)),
 		}
 		for _, voter := range last.Voters {
-			if base.StoreID(view.States[voter.GetNode()].GetStore()) != voter && kind == raft.RecoveryMajorityLoss {
+			if base.StoreID(view.States[voter.GetNode()].GetStore()) != voter && kind == raft.RecoveryMajorityLoss && !last.IsComplete {
 				affected.MissingMembers = append(affected.MissingMembers, view.GetNodeName(voter.GetNode()))
 			}
 		}
@@ -86,8 +86,12 @@ func addEarlierRecoveries(report *twinkvv1.ShardRecoveryReport, shards []*twinkv
 	merged := slices.Concat(report.Shards, shards)
 	slices.SortStableFunc(merged, func(a, b *twinkvv1.AffectedShard) int { return cmp.Compare(a.Shard, b.Shard) })
 	merged = slices.CompactFunc(merged, func(a, b *twinkvv1.AffectedShard) bool { return a.Shard == b.Shard })
-	if count := len(merged) - len(report.Shards); count > 0 {
-		report.Shards, report.Verdict = merged, verdict.PossibleDataLoss
+	count := len(merged) - len(report.Shards)
+	if incompleteCount := count - countCompleteShards(merged) + countCompleteShards(report.Shards); incompleteCount > 0 {
+		report.Verdict = verdict.PossibleDataLoss
 		report.Summary += fmt.Sprintf(" An earlier run has continued %d shards, which may lack writes and are listed too.", count)
+	} else if count > 0 {
+		report.Summary += fmt.Sprintf(" An earlier run has continued %d shards without a loss, which are listed too.", count)
 	}
+	report.Shards = merged
 }

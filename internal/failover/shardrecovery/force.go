@@ -10,10 +10,11 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 // forceChoices has the controllers record choices and reserve their recovery numbers, and then has the nodes execute them.
-func forceChoices(c *failover.Coordinator, view *failover.ClusterView, choices []lineage.Choice, options RecoverOptions, reason string) (failure error) {
+func forceChoices(c *failover.Coordinator, view *failover.ClusterView, choices []lineage.Choice, options RecoverOptions, report *twinkvv1.ShardRecoveryReport) (failure error) {
 	ends := make([]lineage.ReplicaLog, len(choices))
 	for index := range choices { // The chosen replica has the tail itself.
 		log := &choices[index].Log
@@ -24,7 +25,9 @@ func forceChoices(c *failover.Coordinator, view *failover.ClusterView, choices [
 	}
 	var minEpoch base.Epoch
 	for _, logs := range lineage.SplitLogs(ends) {
-		response, err := options.PlaceShards(&twinkvv1.PlaceShardsRequest{ForcedLogs: lineage.EncodeLogs(logs...), Reason: reason})
+		response, err := options.PlaceShards(&twinkvv1.PlaceShardsRequest{
+			ForcedLogs: lineage.EncodeLogs(logs...), Reason: describeReason(c, report), Complete: report.Verdict == verdict.NoDataLoss,
+		})
 		if err != nil {
 			return errors.Join(failure, fmt.Errorf("record the recovery in the controllers: %w", err))
 		}
@@ -43,6 +46,7 @@ func forceChoices(c *failover.Coordinator, view *failover.ClusterView, choices [
 		addSecondVoters(c, view, batch)
 		for _, choice := range batch {
 			message.Learners = append(message.Learners, uint64(choice.Learner))
+			message.Complete = append(message.Complete, choice.IsComplete)
 			message.SecondVoters = append(message.SecondVoters, uint64(choice.SecondVoter))
 		}
 		failoverpb.AddChoices(message, batch)

@@ -27,6 +27,6 @@ func TestRecoveryOfEveryShardStaysBelowMessageLimits(t *testing.T) {
 		logs, err := lineage.DecodeLogs(request.ForcedLogs, config.MaxShardCount)
 		return &twinkvv1.OperationResponse{RecoveryEpochs: make([]uint32, len(logs))}, err
 	}}
-	require.NoError(t, forceChoices(coordinator, view, choices, options, ""))
+	require.NoError(t, forceChoices(coordinator, view, choices, options, &twinkvv1.ShardRecoveryReport{}))
 	require.Equal(t, len(choices), node.ForcedCount)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -30,6 +31,8 @@ type StoppedStore struct {
 	Generation base.Generation
 	ID         base.StoreID
 	Logs       []lineage.ReplicaLog
+	// ClusterVersion is the highest at which the store has run.
+	ClusterVersion version.Version
 	// IsDamaged is set if Logs may lack their last entries.
 	IsDamaged bool
 	// IsRolledBack is set if the store's own node has found that.
@@ -76,10 +79,11 @@ type importPlan struct {
 // ImportShards continues each shard that has no majority from a stopped store, unless a running node has the
 // best log by RankLogs. Its preconditions are those of RecoverShards.
 func ImportShards(c *failover.Coordinator, options ImportOptions) (*twinkvv1.ShardRecoveryReport, error) {
-	view, deadNodes, liveLogs, err := surveyShards(c, options.RecoverOptions)
+	survey, err := surveyShards(c, options.RecoverOptions)
 	if err != nil {
 		return nil, err
 	}
+	view, deadNodes, liveLogs := survey.view, survey.deadNodes, survey.logsByShard
 	servedNumbers, err := readServedNumbers(c, view, options.RecoverOptions)
 	if err != nil {
 		return nil, err
@@ -173,7 +177,7 @@ func planImport(
 			plan.shardsByStore[storeIndex] = append(plan.shardsByStore[storeIndex], best.Shard)
 			plan.copies[best.Shard] = listCopies(ranked, storeIndexes)
 			plan.copies[best.Shard].isMinority = !isComplete
-			plan.copies[best.Shard].learner = lineage.ChooseSecondaryReplica(&best, live, view.GetSecondarySite())
+			plan.copies[best.Shard].learner = lineage.ChooseFollower(&best, live, view.GetSecondarySite())
 			report.Shards = append(report.Shards, lineage.DescribeShard(shard, ranked))
 		}
 	}
@@ -235,12 +239,12 @@ func executeImport(c *failover.Coordinator, view *failover.ClusterView, plan *im
 	}
 	announceResumedLogs(c, view, plan.logs)
 	// No returning node starts to import these shards any more, but one may have finished since the survey.
-	_, _, liveLogs, err := surveyShards(c, options.RecoverOptions)
+	survey, err := surveyShards(c, options.RecoverOptions)
 	if err != nil {
 		return err
 	}
 	for _, affected := range plan.report.Shards {
-		if live := liveLogs[affected.Shard]; len(live) > 0 && lineage.CanElectLeader(live) {
+		if live := survey.logsByShard[affected.Shard]; len(live) > 0 && lineage.CanElectLeader(live) {
 			return fmt.Errorf("shard=%d has resumed meanwhile, and nothing is imported; run the command again",
 				affected.Shard)
 		}

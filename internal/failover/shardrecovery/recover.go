@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -35,10 +37,11 @@ type RecoverOptions struct {
 // be named as dead. It can be rerun after a crash, but two runs must not overlap. It returns a report with an error if it
 // may have forced some of the shards.
 func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.ShardRecoveryReport, error) {
-	view, deadNodes, logsByShard, err := surveyShards(c, options)
+	survey, err := surveyShards(c, options)
 	if err != nil {
 		return nil, err
 	}
+	view, deadNodes, logsByShard := survey.view, survey.deadNodes, survey.logsByShard
 	isConfirmed, err := view.ParseConfirmation(options.ConfirmDataLoss)
 	if err != nil {
 		return nil, err
@@ -46,7 +49,11 @@ func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.S
 	if err := readLogStarts(c, view, logsByShard); err != nil {
 		return nil, err
 	}
-	report, choices, err := planRecovery(view, logsByShard)
+	completeness, err := proof.ProveCompleteness(c, view, survey.nodes, logsByShard, survey.startedAt)
+	if err != nil {
+		return nil, err
+	}
+	report, choices, err := planRecovery(view, logsByShard, completeness)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +68,7 @@ func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.S
 		if err := retireDeadNodes(c, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
 			return nil, err
 		}
-		if err = forceChoices(c, view, choices, options, describeReason(c, report)); err != nil {
+		if err = forceChoices(c, view, choices, options, report); err != nil {
 			report.Summary += unfinishedSummary
 			err = errors.Join(errors.New("some shards are not forced yet"), err)
 		}
@@ -87,28 +94,39 @@ func describeReason(c *failover.Coordinator, report *twinkvv1.ShardRecoveryRepor
 	return fmt.Sprintf("%s forced a recovery: %s. %s", c.Operator, report.Verdict, report.Summary)
 }
 
-// surveyShards returns the names of the dead nodes, and the ranked logs of each shard on the others.
-func surveyShards(
-	c *failover.Coordinator, options RecoverOptions,
-) (view *failover.ClusterView, deadNodes []string, logsByShard [][]lineage.ReplicaLog, err error) {
-	view, err = c.ProbeCluster()
+// shardSurvey is what the running nodes hold.
+type shardSurvey struct {
+	view *failover.ClusterView
+	// startedAt precedes the probe.
+	startedAt time.Time
+	deadNodes []string
+	// nodes have returned logsByShard, which is ranked.
+	nodes       []failover.NodeResponse
+	logsByShard [][]lineage.ReplicaLog
+}
+
+// surveyShards fails unless every node answers or is dead.
+func surveyShards(c *failover.Coordinator, options RecoverOptions) (*shardSurvey, error) {
+	startedAt := c.GetWallTime()
+	view, err := c.ProbeCluster()
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, err
 	}
 	if options.ClusterName != view.Name {
-		return nil, nil, nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q",
-			options.ClusterName, view.Name)
+		return nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q", options.ClusterName, view.Name)
 	}
 	if err := view.CheckGenerationCurrent(); err != nil {
-		return nil, nil, nil, err
+		return nil, err
 	}
-	survivors := view.ListIntact(0, 1)
-	deadNodes, err = resolveDeadNodes(view, options.DeadNodes, survivors)
+	if err := omitIsolatedSite(c, view, options.DeadNodes); err != nil {
+		return nil, err
+	}
+	deadNodes, err := resolveDeadNodes(view, options.DeadNodes, view.ListIntact(0, 1))
 	if err != nil {
-		return nil, nil, nil, err
+		return nil, err
 	}
-	logsByShard, err = c.ReadLogs(view, survivors, uint32(view.Generation))
-	return view, deadNodes, logsByShard, err
+	nodes, logsByShard, err := c.ReadLogs(view, view.ListIntact(0, 1))
+	return &shardSurvey{view: view, startedAt: startedAt, deadNodes: deadNodes, nodes: nodes, logsByShard: logsByShard}, err
 }
 
 func retireDeadNodes(c *failover.Coordinator, options RecoverOptions, names []string, reason string) error {
@@ -161,7 +179,9 @@ func resolveDeadNodes(view *failover.ClusterView, names []string, survivors []fa
 	return dead, nil
 }
 
-func planRecovery(view *failover.ClusterView, logsByShard [][]lineage.ReplicaLog) (*twinkvv1.ShardRecoveryReport, []lineage.Choice, error) {
+func planRecovery(
+	view *failover.ClusterView, logsByShard [][]lineage.ReplicaLog, completeness proof.CompletenessProof,
+) (*twinkvv1.ShardRecoveryReport, []lineage.Choice, error) {
 	report := &twinkvv1.ShardRecoveryReport{Verdict: verdict.NoDataLoss,
 		Summary: "No shard has lost its majority, so nothing is forced."}
 	var choices []lineage.Choice
@@ -180,23 +200,41 @@ func planRecovery(view *failover.ClusterView, logsByShard [][]lineage.ReplicaLog
 		if choice.HasUnlistedVoter(logs, view.Topology) {
 			choice.Partner = 0
 		}
-		if id := lineage.ChooseSecondaryReplica(&choice.Log, logs, view.GetSecondarySite()); !choice.IsVoter(id) {
+		if id := lineage.ChooseFollower(&choice.Log, logs, view.GetSecondarySite()); !choice.IsVoter(id) {
 			choice.Learner = id
 		}
+		others := slices.DeleteFunc(slices.Clone(logs), func(log lineage.ReplicaLog) bool { return choice.IsVoter(log.ID) })
+		choice.SpareMember = lineage.ChooseFollower(&choice.Log, others, view.PrimarySite)
 		affected = lineage.DescribeShard(shard, []lineage.ReplicaLog{choice.Log})
 		if err := lineage.CheckRecoveryLimit(shard, choice.ComputeTerm(view.Generation), view.Generation); err != nil {
 			return nil, nil, err
 		}
-		deadVoters, _ := lineage.FindDeadVoters(logs)
-		for _, id := range append(deadVoters, choice.ListDisconnectedVoters(logs)...) {
-			affected.MissingMembers = append(affected.MissingMembers, view.GetNodeName(id))
+		choice.IsComplete = completeness.IsComplete(logs) && len(choice.ListDisconnectedVoters(logs)) == 0
+		affected.Complete, choice.NeedsRepresentative = choice.IsComplete, choice.CanAddRepresentative(logs, view.Topology)
+		if deadVoters, _ := lineage.FindDeadVoters(logs); !choice.IsComplete {
+			for _, id := range append(deadVoters, choice.ListDisconnectedVoters(logs)...) {
+				affected.MissingMembers = append(affected.MissingMembers, view.GetNodeName(id))
+			}
 		}
 		choices, report.Shards = append(choices, choice), append(report.Shards, affected)
 	}
-	if len(report.Shards) > 0 {
+	switch completeCount := countCompleteShards(report.Shards); {
+	case completeCount < len(report.Shards):
 		report.Verdict = verdict.PossibleDataLoss
-		report.Summary = fmt.Sprintf("%d of %d shards lost their majority, and may lack the last writes that only the dead nodes held. %d more have no surviving replica and are unavailable.",
-			len(choices), len(logsByShard), report.UnavailableShardCount)
+		report.Summary = fmt.Sprintf("%d of %d shards lost their majority, and %d of those may lack the last writes that only the dead nodes held. "+
+			"%d more have no surviving replica and are unavailable.", len(choices), len(logsByShard), len(choices)-completeCount, report.UnavailableShardCount)
+	case completeCount > 0:
+		report.Summary = fmt.Sprintf("No acknowledged write is lost. %d of %d shards lost their majority while every write needed both sites, "+
+			"and each of their secondary replicas that can have voted answered with an intact disk.", len(choices), len(logsByShard))
 	}
 	return report, choices, nil
+}
+
+func countCompleteShards(shards []*twinkvv1.AffectedShard) (count int) {
+	for _, shard := range shards {
+		if shard.Complete {
+			count++
+		}
+	}
+	return count
 }

@@ -13,11 +13,12 @@ import (
 // A forced shard with one voter in the primary site would commit on one disk, or need the link for its majority, until another
 // node of that site has copied it. So the coordinator first has such a node create a log-only replica at the end of the chosen
 // log, and the forced configuration names it as a second voter. It needs no leader to exist, and so can vote in the first election.
+// A shard whose voters are all in the secondary site gets such a voter too. It represents the primary site, so the cluster stays in sync (I19).
 
 // maxHostRoundCount bounds the nodes that are asked for one shard. Without a host, the shard is forced without a second voter.
 const maxHostRoundCount = 4
 
-// secondVoterNeed is a shard whose forced configuration has only the voter on firstNode in the primary site.
+// secondVoterNeed is a shard whose forced configuration has only the voter on firstNode in the primary site, or none if that is zero.
 type secondVoterNeed struct {
 	log        *lineage.ReplicaLog
 	forcedTerm base.Term
@@ -29,11 +30,11 @@ type secondVoterNeed struct {
 // chooseHost returns one of hosts, in another rack than the first voter if possible, or zero.
 func (n *secondVoterNeed) chooseHost(hosts []failover.NodeResponse, cluster *topology.Topology) base.NodeID {
 	var sameRack, otherRacks []base.NodeID
-	rack := cluster.FindNode(n.firstNode).Rack
+	first := cluster.FindNode(n.firstNode)
 	for i := range hosts {
 		switch host := &hosts[i]; {
 		case host.ID == n.firstNode || slices.Contains(n.excludedNodes, host.ID):
-		case host.Rack == rack:
+		case first != nil && host.Rack == first.Rack:
 			sameRack = append(sameRack, host.ID)
 		default:
 			otherRacks = append(otherRacks, host.ID)
@@ -47,11 +48,16 @@ func (n *secondVoterNeed) chooseHost(hosts []failover.NodeResponse, cluster *top
 	return 0
 }
 
+// listHosts returns the running nodes of the primary site that accept new replicas.
+func listHosts(view *failover.ClusterView) []failover.NodeResponse {
+	return slices.DeleteFunc(view.ListIntact(view.PrimarySite), func(node failover.NodeResponse) bool { return node.Node.State != topology.NodeActive })
+}
+
 // createSecondVoters returns the durable replica of each of needs for which a node is available. A node that fails, or exceeds
 // timing.PromotionStepTimeout, is not asked again.
 func createSecondVoters(c *failover.Coordinator, view *failover.ClusterView, needs []*secondVoterNeed) map[base.ShardID]base.ReplicaID {
 	voters := map[base.ShardID]base.ReplicaID{}
-	hosts := slices.DeleteFunc(view.ListIntact(view.PrimarySite), func(node failover.NodeResponse) bool { return node.Node.State != topology.NodeActive })
+	hosts := listHosts(view)
 	for range maxHostRoundCount {
 		needsByHost := map[base.NodeID][]*secondVoterNeed{}
 		for _, need := range needs {
@@ -106,13 +112,17 @@ func addSecondVoters(c *failover.Coordinator, view *failover.ClusterView, choice
 	var needs []*secondVoterNeed
 	for index := range choices {
 		choice := &choices[index]
-		if node := choice.FindOnlyPrimaryVoter(view.Topology); node != 0 {
+		if node := choice.FindOnlyPrimaryVoter(view.Topology); node != 0 || choice.NeedsRepresentative {
 			needs = append(needs, &secondVoterNeed{&choice.Log, choice.ComputeTerm(view.Generation), node, choice.ExcludedHosts})
 		}
 	}
 	voters := createSecondVoters(c, view, needs)
 	for index := range choices {
-		choices[index].SecondVoter = voters[choices[index].Log.Shard]
+		choice := &choices[index]
+		choice.SecondVoter = voters[choice.Log.Shard]
+		if choice.SecondVoter == 0 && choice.FindOnlyPrimaryVoter(view.Topology) != 0 {
+			choice.SecondVoter = choice.SpareMember // Its node hosts no log-only replica beside it.
+		}
 	}
 }
 

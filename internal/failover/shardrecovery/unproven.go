@@ -18,6 +18,9 @@ import (
 func explainRejections(report *twinkvv1.ShardRecoveryReport) (text string) {
 	unprovenCount := 0
 	for _, shard := range report.Shards {
+		if shard.Complete { // It has every committed rejection too.
+			continue
+		}
 		if !shard.Unavailable {
 			text = verdict.LateCallWarning
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/detachment"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // lastCopySurvey has the commit index of each led shard at the first answer to the survey that began at startedAt. The surveyed
@@ -49,10 +48,10 @@ func (r *replica) appendLastCopyNodes(nodes []uint32, startedAt env.Instant, isR
 }
 
 // mayHaveCopyOn reports whether the store of node has a member with data, or may have a detached replica that its site needs.
-// Package membership removes a member only after its site has another copy, so such a replica follows a forced recovery.
+// Package membership removes a member only after its site has another copy, so such a replica is one that a forced recovery has recorded.
 func (r *replica) mayHaveCopyOn(node *topology.Node) bool {
 	config := r.group.GetConfig()
-	if count := len(config.Recoveries); count > 0 && config.Recoveries[count-1].Kind != raft.RecoveryPromotion {
+	if slices.Contains(config.ListDetachedStores(), node.GetStore()) {
 		return true
 	}
 	member := config.FindNode(node.ID)

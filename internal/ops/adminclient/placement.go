@@ -47,10 +47,10 @@ func (c Client) PlaceShards(ctx context.Context, request *twinkvv1.PlaceShardsRe
 // ReadmitNodes continues the unavailable shards from the named nodes. checkLateNodes returns the nodes that answer although
 // no controller hears them. It is called only with an unavailable shard, because no node offers its store otherwise.
 func (c Client) ReadmitNodes(
-	ctx context.Context, names []string, checkLateNodes func() (runningNodes []uint32, err error),
+	ctx context.Context, names []string, lossConfirmation string, checkLateNodes func() (runningNodes []uint32, err error),
 ) (*twinkvv1.OperationResponse, error) {
 	return c.sendPlacement(ctx, func() (*twinkvv1.PlaceShardsRequest, error) {
-		request := &twinkvv1.PlaceShardsRequest{LateNodes: names}
+		request := &twinkvv1.PlaceShardsRequest{LateNodes: names, ConfirmDataLoss: lossConfirmation}
 		current, _, err := c.FetchStatus(ctx)
 		if err == nil && (current.Stale || current.GetUnavailableShardCount() > 0) {
 			request.RunningNodes, err = checkLateNodes()

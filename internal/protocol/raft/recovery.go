@@ -35,7 +35,18 @@ type Recovery struct {
 	FirstRemoved base.Version
 	// Voters are the stores of the earlier voters that the forced configuration lacks.
 	Voters []base.StoreID
+	// Detached are the stores whose replicas with data this or an earlier recovery of the generation has omitted. Only the last
+	// Recovery of a configuration has them.
+	Detached []base.StoreID
+	// IsComplete is set if the log was proven to have every committed entry.
+	IsComplete bool
 }
+
+// The encoded kind of a Recovery can have these bits, from cluster version 5 on.
+const (
+	recoveryDetachedBit = 1 << (7 - iota)
+	recoveryCompleteBit
+)
 
 // GetLastID returns the entry that precedes the forced one.
 func (r *Recovery) GetLastID() EntryID {
@@ -62,34 +73,73 @@ func HasDroppedEntry(recoveries []Recovery, id EntryID) bool {
 
 // AppendRecovery returns the Recoveries of a forced configuration that replaces c.
 func (c *Config) AppendRecovery(recovery Recovery) []Recovery {
-	return append(slices.Clone(c.Recoveries[max(0, len(c.Recoveries)+1-maxRecoveryCount):]), recovery)
+	earlier := slices.Clone(c.Recoveries[max(0, len(c.Recoveries)+1-maxRecoveryCount):])
+	for index := range earlier {
+		earlier[index].Detached = nil
+	}
+	return append(earlier, recovery)
+}
+
+// ListDetachedStores returns the Detached of the last recovery.
+func (c *Config) ListDetachedStores() []base.StoreID {
+	if len(c.Recoveries) == 0 {
+		return nil
+	}
+	return c.Recoveries[len(c.Recoveries)-1].Detached
 }
 
 func appendRecoveries(buffer []byte, recoveries []Recovery) []byte {
 	buffer = codec.AppendUvarint(buffer, len(recoveries))
 	for _, recovery := range recoveries {
-		buffer = AppendEntryID(codec.AppendUvarint(append(buffer, byte(recovery.Kind)), recovery.Term), recovery.Committed)
+		flaggedKind := byte(recovery.Kind)
+		if len(recovery.Detached) > 0 {
+			flaggedKind |= recoveryDetachedBit
+		}
+		if recovery.IsComplete {
+			flaggedKind |= recoveryCompleteBit
+		}
+		buffer = AppendEntryID(codec.AppendUvarint(append(buffer, flaggedKind), recovery.Term), recovery.Committed)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, recovery.FirstRemoved), len(recovery.TermEnds))
 		for _, end := range recovery.TermEnds {
 			buffer = AppendEntryID(buffer, end)
 		}
-		buffer = codec.AppendUvarint(buffer, len(recovery.Voters))
-		for _, store := range recovery.Voters {
-			buffer = codec.AppendUvarint(buffer, store)
+		buffer = appendStores(buffer, recovery.Voters)
+		if len(recovery.Detached) > 0 {
+			buffer = appendStores(buffer, recovery.Detached)
 		}
 	}
 	return buffer
 }
 
+func appendStores(buffer []byte, stores []base.StoreID) []byte {
+	buffer = codec.AppendUvarint(buffer, len(stores))
+	for _, store := range stores {
+		buffer = codec.AppendUvarint(buffer, store)
+	}
+	return buffer
+}
+
+func readStores(reader *codec.Reader, maxCount uint64) (stores []base.StoreID) {
+	for range reader.ReadBounded(maxCount) {
+		stores = append(stores, base.StoreID(reader.ReadBounded(math.MaxUint32)))
+	}
+	return stores
+}
+
 func readRecoveries(reader *codec.Reader) (recoveries []Recovery) {
 	for range reader.ReadBounded(maxRecoveryCount) {
-		recovery := Recovery{Kind: RecoveryKind(reader.ReadUint8()), Term: base.Term(reader.ReadUvarint()), Committed: ReadEntryID(reader)}
+		flaggedKind := reader.ReadUint8()
+		recovery := Recovery{
+			Kind: RecoveryKind(flaggedKind &^ (recoveryDetachedBit | recoveryCompleteBit)), IsComplete: flaggedKind&recoveryCompleteBit != 0,
+			Term: base.Term(reader.ReadUvarint()), Committed: ReadEntryID(reader),
+		}
 		recovery.FirstRemoved = base.Version(reader.ReadUvarint())
 		for range reader.ReadBounded(uint64(reader.GetRemaining())) {
 			recovery.TermEnds = append(recovery.TermEnds, ReadEntryID(reader))
 		}
-		for range reader.ReadBounded(MaxMemberCount) {
-			recovery.Voters = append(recovery.Voters, base.StoreID(reader.ReadBounded(math.MaxUint32)))
+		recovery.Voters = readStores(reader, MaxMemberCount)
+		if flaggedKind&recoveryDetachedBit != 0 {
+			recovery.Detached = readStores(reader, uint64(reader.GetRemaining()))
 		}
 		recoveries = append(recoveries, recovery)
 	}

@@ -23,11 +23,18 @@ type Choice struct {
 	Log ReplicaLog
 	// Partner is the best other survivor with data, or zero.
 	Partner base.ReplicaID
-	// Learner is the result of ChooseSecondaryReplica unless that is a voter. It is zero in a promotion.
+	// Learner is the result of ChooseFollower unless that is a voter. It is zero in a promotion.
 	Learner base.ReplicaID
-	// SecondVoter is a further, log-only voter, or zero; see second_voter.go. It is on none of ExcludedHosts.
+	// SecondVoter is a further voter in the primary site, or zero. It is a log-only replica on none of ExcludedHosts, or else
+	// SpareMember.
 	SecondVoter   base.ReplicaID
 	ExcludedHosts []base.NodeID
+	// SpareMember is a member with data in the primary site that is neither Log nor Partner, or zero. It is not sent to a node.
+	SpareMember base.ReplicaID
+	// NeedsRepresentative is the result of CanAddRepresentative. Like ExcludedHosts, it is not sent to a node.
+	NeedsRepresentative bool
+	// IsComplete is raft.Recovery.IsComplete.
+	IsComplete bool
 	// Undo, unless zero, removes the writes that a consistent promotion does not keep.
 	Undo command.Undo
 	// FirstRemoved is raft.Recovery.FirstRemoved.
@@ -46,12 +53,12 @@ func MakeChoice(ranked []ReplicaLog) Choice {
 	return choice
 }
 
-// ChooseSecondaryReplica returns the best of the ranked logs in secondarySite that can follow chosen, or zero. As a
+// ChooseFollower returns the best of the ranked logs in site that can follow chosen, or zero. As a
 // member of the forced configuration it needs only the later entries, whereas a new one would copy the shard across the link.
-func ChooseSecondaryReplica(chosen *ReplicaLog, ranked []ReplicaLog, secondarySite base.SiteID) base.ReplicaID {
+func ChooseFollower(chosen *ReplicaLog, ranked []ReplicaLog, site base.SiteID) base.ReplicaID {
 	config := chosen.ComputeLatest().Config
 	for _, log := range ranked {
-		if member := config.FindMember(log.ID); member != nil && member.Site == secondarySite && !log.Committed.IsLogOnly &&
+		if member := config.FindMember(log.ID); member != nil && member.Site == site && !log.Committed.IsLogOnly &&
 			canFollowLog(&log, chosen) {
 			return log.ID
 		}
@@ -110,14 +117,14 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: c.IsVoter(id), LogOnly: id == c.Log.ID && group.IsLogOnly()})
 		}
 	}
-	appendSecondVoter(config, c.SecondVoter, cluster)
+	member := group.GetConfig().FindMember(c.SecondVoter)
+	appendSecondVoter(config, c.SecondVoter, member == nil || member.LogOnly, cluster)
 	if err := config.Validate(); err != nil {
 		return fmt.Errorf("shard=%d: %w", c.Log.Shard, err)
 	}
 	log, _ := DescribeLog(c.Log.Shard, group)
-	config.Recoveries = log.AppendRecovery(kind, term)
-	recovery := &config.Recoveries[len(config.Recoveries)-1]
-	recovery.FirstRemoved = c.FirstRemoved
+	recovery := log.RecordRecovery(config, kind, term, cluster)
+	recovery.FirstRemoved, recovery.IsComplete = c.FirstRemoved, c.IsComplete
 	recovery.Voters = slices.DeleteFunc(recovery.Voters, func(voter base.StoreID) bool {
 		return voter == c.Log.ID.GetStore() || voter == c.Partner.GetStore()
 	})

@@ -28,12 +28,12 @@ func (s *ImportedShard) MakeConfig(id base.ReplicaID, cluster *topology.Topology
 	config := &raft.Config{
 		Members:    []raft.Member{{ID: id, Site: cluster.FindNode(id.GetNode()).Site, Voter: true}},
 		NextSerial: id.GetSerial() + 1,
-		Recoveries: s.Log.AppendRecovery(raft.RecoveryImport, s.Term),
 	}
 	if node := cluster.FindNode(s.Learner.GetNode()); node != nil && node.ID != id.GetNode() {
 		config.Members = append(config.Members, raft.Member{ID: s.Learner, Site: node.Site})
 	}
-	appendSecondVoter(config, s.SecondVoter, cluster)
+	appendSecondVoter(config, s.SecondVoter, true, cluster)
+	s.Log.RecordRecovery(config, raft.RecoveryImport, s.Term, cluster)
 	return config
 }
 

@@ -53,6 +53,12 @@ func FindDeadVoters(ranked []ReplicaLog) (dead []base.NodeID, hasMajority bool) 
 	return findAbsentVoters(longest.ComputeLatest().Config, ranked)
 }
 
+// HasMajority reports whether the replicas of logs are a majority of config.
+func HasMajority(config *raft.Config, logs []ReplicaLog) bool {
+	_, hasMajority := findAbsentVoters(config, logs)
+	return hasMajority
+}
+
 func findAbsentVoters(config *raft.Config, logs []ReplicaLog) (dead []base.NodeID, hasMajority bool) {
 	// Each margin is the number of live voters less the number of dead ones.
 	var incomingMargin, outgoingMargin int

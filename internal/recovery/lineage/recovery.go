@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"fmt"
+	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -32,8 +33,8 @@ func (l *ReplicaLog) HasDroppedEntry(id raft.EntryID) bool {
 	return raft.HasDroppedEntry(l.ListRecoveries(), id)
 }
 
-// AppendRecovery returns the raft.Config.Recoveries of a configuration that continues the log in forcedTerm.
-func (l *ReplicaLog) AppendRecovery(kind raft.RecoveryKind, forcedTerm base.Term) []raft.Recovery {
+// RecordRecovery sets the Recoveries of forced, a configuration that continues the log in forcedTerm. It returns the last of them.
+func (l *ReplicaLog) RecordRecovery(forced *raft.Config, kind raft.RecoveryKind, forcedTerm base.Term, cluster *topology.Topology) *raft.Recovery {
 	recovery, config := raft.Recovery{Kind: kind, Term: forcedTerm, Committed: l.Committed.EntryID}, l.ComputeLatest().Config
 	for i := range l.Tail {
 		if i+1 == len(l.Tail) || l.Tail[i+1].Term != l.Tail[i].Term {
@@ -45,7 +46,24 @@ func (l *ReplicaLog) AppendRecovery(kind raft.RecoveryKind, forcedTerm base.Term
 			recovery.Voters = append(recovery.Voters, member.ID.GetStore())
 		}
 	}
-	return config.AppendRecovery(recovery)
+	if kind != raft.RecoveryPromotion { // A promotion deletes the replicas that it omits.
+		recovery.Detached = l.listDetachedStores(forced, cluster)
+	}
+	forced.Recoveries = config.AppendRecovery(recovery)
+	return &forced.Recoveries[len(forced.Recoveries)-1]
+}
+
+// listDetachedStores returns raft.Recovery.Detached for forced. It omits the stores that cluster shows to be replaced.
+func (l *ReplicaLog) listDetachedStores(forced *raft.Config, cluster *topology.Topology) []base.StoreID {
+	stores := slices.Clone(l.ComputeLatest().Config.ListDetachedStores())
+	for _, member := range l.ListMembers() { // A log-only member may have copied the data.
+		stores = append(stores, member.ID.GetStore())
+	}
+	slices.Sort(stores)
+	return slices.DeleteFunc(slices.Compact(stores), func(store base.StoreID) bool {
+		node, member := cluster.FindNode(store.GetNode()), forced.FindNode(store.GetNode())
+		return node == nil || node.GetStore() > store || member != nil && !member.LogOnly
+	})
 }
 
 // ListRecoveredVersions is listRetainedVersions for the log from which recovery continued, without earlier recoveries.

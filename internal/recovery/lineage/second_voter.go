@@ -39,10 +39,35 @@ func (c *Choice) FindOnlyPrimaryVoter(cluster *topology.Topology) base.NodeID {
 	return nodes[0]
 }
 
-// appendSecondVoter makes id, unless it is zero, a log-only voter of the forced config.
-func appendSecondVoter(config *raft.Config, id base.ReplicaID, cluster *topology.Topology) {
+// CanAddRepresentative reports whether the choice has no voter in the primary site, and may stay in sync with a log-only one there.
+// A promotion from any other of the ranked logs must miss the voters (I8), also while the partner passes through the chosen log.
+// IsComplete rules out a suspension that has committed without a secondary replica.
+func (c *Choice) CanAddRepresentative(ranked []ReplicaLog, cluster *topology.Topology) bool {
+	voters := slices.DeleteFunc([]base.ReplicaID{c.Log.ID, c.Partner}, func(id base.ReplicaID) bool { return id == 0 })
+	isInPrimarySite := func(id base.ReplicaID) bool { return cluster.FindNode(id.GetNode()).Site == cluster.PrimarySite }
+	lacksVoter := func(log ReplicaLog) bool {
+		return log.ID != c.Log.ID && !log.Committed.IsLogOnly &&
+			slices.ContainsFunc(voters, func(id base.ReplicaID) bool { return id != log.ID && !log.canAlwaysVote(id) })
+	}
+	return c.IsComplete && !c.Log.Committed.IsLogOnly && !slices.ContainsFunc(voters, isInPrimarySite) &&
+		c.Log.canAlwaysVote(c.Log.ID) && !slices.ContainsFunc(ranked, lacksVoter)
+}
+
+// canAlwaysVote reports whether each configuration from the commit index onward has id as a member that is not suspended.
+func (l *ReplicaLog) canAlwaysVote(id base.ReplicaID) bool {
+	canVote := func(config *raft.Config) bool {
+		member := config.FindMember(id)
+		return member != nil && !member.Suspended
+	}
+	return canVote(l.Committed.Config) && !slices.ContainsFunc(l.Tail, func(entry raft.Entry) bool {
+		return entry.Kind == raft.EntryConfig && !canVote(entry.DecodeConfig())
+	})
+}
+
+// appendSecondVoter makes id, unless it is zero, a voter of the forced config.
+func appendSecondVoter(config *raft.Config, id base.ReplicaID, isLogOnly bool, cluster *topology.Topology) {
 	if node := cluster.FindNode(id.GetNode()); node != nil {
-		config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true, LogOnly: true})
+		config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true, LogOnly: isLogOnly})
 		config.NextSerial = max(config.NextSerial, id.GetSerial()+1)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -101,6 +102,8 @@ func openFiles(path string) (disk.FS, engine.Engine, func(), error) {
 // Store is a Source in memory. Its changes never reach the files.
 type Store struct {
 	Identity raftlog.Identity
+	// ClusterVersion is the highest of the write-ahead log.
+	ClusterVersion version.Version
 	// Witnesses has what the node last saved about the disk of each peer.
 	Witnesses map[base.NodeID]base.Witness
 	// A read of State that meets damage fails with kv.ErrCorrupt. All other keys and shards stay readable.
@@ -158,6 +161,7 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine) (err error)
 	default:
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}
+	s.ClusterVersion = contents.Version
 	s.Identity, err = raftlog.DecodeIdentity(contents.Records)
 	if err != nil {
 		return errors.Join(s.LogDamage, s.StateDamage, err)

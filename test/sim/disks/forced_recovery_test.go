@@ -75,7 +75,7 @@ func TestRecoveryForcesLeaderThatHasAppendedSinceTheSurvey(t *testing.T) {
 
 func TestInterruptedRecoveryAndItsRerunListForcedShards(t *testing.T) {
 	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
-		deadNodes := simtest.HoldDownNodes(layout[:2]...)
+		deadNodes := simtest.HoldDownNodes(layout[:3]...)
 		bystander := c.GetNodes()[slices.IndexFunc(c.GetNodes(), func(p *sim.Process) bool { return !slices.Contains(layout[:], p) })]
 		c.RunFor(3 * time.Second)
 		report, err := shardrecovery.RecoverShards(c.NewCoordinator(func(request *failoverpb.Request) bool {
@@ -94,6 +94,7 @@ func TestInterruptedRecoveryAndItsRerunListForcedShards(t *testing.T) {
 		require.ElementsMatch(t, deadNodes, repeated.MissingMembers)
 
 		c.RestoreSite(simtest.East)
+		c.RestoreSite(simtest.West)
 		c.Converge()
 		later, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(simtest.HoldDownNodes(c.GetLayout(0)[0])...))
 		require.NoError(t, err)
@@ -104,7 +105,7 @@ func TestInterruptedRecoveryAndItsRerunListForcedShards(t *testing.T) {
 func TestRecoveryAfterRemovalIsAudited(t *testing.T) {
 	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
 		store := layout[0].GetNode().GetIdentity().Store
-		deadNodes := simtest.HoldDownNodes(layout[:2]...)
+		deadNodes := simtest.HoldDownNodes(layout[:3]...)
 		c.RunFor(3 * time.Second)
 		for _, name := range deadNodes {
 			c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: name, ConfirmDataLoss: sim.ClusterName})
@@ -332,7 +333,9 @@ func TestRandomForcedRecoveries(t *testing.T) {
 func TestRecoveryUnderManualPolicyNamesForceAsync(t *testing.T) {
 	for name, recoverShard := range map[string]func(*sim.Cluster, simtest.ShardLayout) (*twinkvv1.ShardRecoveryReport, error){
 		"recover from two replicas": func(c *sim.Cluster, layout simtest.ShardLayout) (*twinkvv1.ShardRecoveryReport, error) {
-			return shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(simtest.HoldDownNodes(layout[:2]...)...))
+			coordinator := c.NewCoordinator(nil)
+			coordinator.GetWallTime = func() time.Time { return c.GetWallTime().Add(time.Minute) } // No lease proves the logs complete.
+			return shardrecovery.RecoverShards(coordinator, c.MakeRecoverOptions(simtest.HoldDownNodes(layout[:2]...)...))
 		},
 		"recover from the learner": func(c *sim.Cluster, layout simtest.ShardLayout) (*twinkvv1.ShardRecoveryReport, error) {
 			return shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(simtest.HoldDownNodes(layout[:3]...)...))

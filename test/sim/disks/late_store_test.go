@@ -10,12 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
@@ -137,13 +136,16 @@ func TestReplacedStoresDoNotLetOutdatedReplicasResumeShard(t *testing.T) {
 // runUnknownReplacementTest calls script once the late voter has lost its last store. The survivors were down during
 // the rebuild, so only the learner's log names that store.
 func runUnknownReplacementTest(t *testing.T, script func(c *sim.Cluster, voter *sim.Process)) {
-	runUnwitnessedReplacementTest(t, func(*sim.Cluster) []*sim.Process { return nil }, script)
+	runUnwitnessedReplacementTest(t, version.Range{}, func(*sim.Cluster) []*sim.Process { return nil }, script)
 }
 
 // runUnwitnessedReplacementTest is runUnknownReplacementTest in which the result of listAbsent misses the replacement too.
-func runUnwitnessedReplacementTest(t *testing.T, listAbsent func(*sim.Cluster) []*sim.Process, script func(c *sim.Cluster, voter *sim.Process)) {
+// The binary has versions until the disaster.
+func runUnwitnessedReplacementTest(
+	t *testing.T, versions version.Range, listAbsent func(*sim.Cluster) []*sim.Process, script func(c *sim.Cluster, voter *sim.Process),
+) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 9, ShardCount: 1}, func(c *sim.Cluster) {
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 9, ShardCount: 1, Versions: versions}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		layout := c.GetLayout(0)
 		survivors := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(simtest.West)), func(p *sim.Process) bool { return slices.Contains(layout[:], p) })
@@ -154,6 +156,9 @@ func runUnwitnessedReplacementTest(t *testing.T, listAbsent func(*sim.Cluster) [
 		c.RunFor(3 * time.Second)
 		simtest.HoldDownNodes(layout[2:]...)
 		evidence := c.DestroySite(simtest.East)
+		for _, p := range c.GetSite(simtest.West) {
+			p.Versions = version.Range{}
+		}
 		for _, p := range survivors {
 			simtest.Release(p)
 		}
@@ -401,17 +406,20 @@ func TestReadmissionRefusesReplacedStoreKnownOnlyToControllers(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReadmissionGrantsStoreReplacedUnderEarlierRelease(t *testing.T) {
+// No disk of the promoted site shows whether the offered store has had a successor.
+func TestReadmissionOfEarlierReleaseStoreNeedsConfirmation(t *testing.T) {
 	listControllers := func(c *sim.Cluster) []*sim.Process { return simtest.ListSiteControllers(c, simtest.West) }
-	runUnwitnessedReplacementTest(t, listControllers, func(c *sim.Cluster, voter *sim.Process) {
+	runUnwitnessedReplacementTest(t, version.Range{Min: version.V4, Max: version.V4}, listControllers, func(c *sim.Cluster, voter *sim.Process) {
 		voter.Admissions = nil // An earlier release records none.
 		simtest.Release(voter)
 		c.RunResumers(10*time.Second, nil)
-		err := simtest.ReadmitNode(c, voter)
-		if err != nil {
-			require.ErrorContains(t, err, "dr import")
-		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, err) })
+		require.ErrorContains(t, simtest.ReadmitNode(c, voter), "--confirm-data-loss")
+		require.Zero(t, c.GetTopology().Layouts[0])
+		_, err := voter.CallAdmin(&twinkvv1.PlaceShardsRequest{
+			LateNodes: []string{voter.Spec.Name}, RunningNodes: []uint32{uint32(voter.Spec.ID)}, ConfirmDataLoss: sim.ClusterName,
+		})
+		require.NoError(t, err)
+		require.NotZero(t, c.GetTopology().Layouts[0])
 	})
 }
 

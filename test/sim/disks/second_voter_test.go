@@ -5,15 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+
 	"github.com/stretchr/testify/require"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -85,7 +84,7 @@ func TestRecoveryBehindCutLinkResumesShard(t *testing.T) {
 }
 
 // Two voters die while a primary replica moves. Its successor has the data but no vote, and no other primary node is left.
-func TestKnownIssueRecoveryOmitsPrimaryLearner(t *testing.T) {
+func TestPrimaryLearnerBecomesSecondVoter(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -100,8 +99,7 @@ func TestKnownIssueRecoveryOmitsPrimaryLearner(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		simtest.RecoverShards(c, t, deadNodes)
 		c.Network.CutLink()
-		c.RunFor(20 * time.Second)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, c.FindLeader(0)) })
+		requireWriteOnTwoPrimaryDisks(c, t)
 	})
 }
 
@@ -199,20 +197,63 @@ func TestUnusedSecondVoterNeedsNoConfirmation(t *testing.T) {
 	})
 }
 
-// The command succeeds before the primary site has any copy of the shard.
-func TestKnownIssueRecoveryFromSecondaryReplicasNeedsLink(t *testing.T) {
+// recoverFromSecondaryReplicas loses both primary replicas of shard 0 at once.
+func recoverFromSecondaryReplicas(c *sim.Cluster, t *testing.T, layout simtest.ShardLayout) *twinkvv1.ShardRecoveryReport {
+	deadNodes := simtest.HoldDownNodes(layout[:topology.SlotSecondaryVoter]...)
+	c.RunFor(2 * time.Second)
+	report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(deadNodes...))
+	require.NoError(t, err)
+	return report
+}
+
+func waitForPrimaryMajority(c *sim.Cluster, report *twinkvv1.ShardRecoveryReport) error {
+	return shardrecovery.WaitForPrimaryMajority(c.NewCoordinator(nil), report, func(_, failureCount int) bool { return c.WaitForLeaders(failureCount) })
+}
+
+func TestRecoveryFromSecondaryReplicasSurvivesLinkCut(t *testing.T) {
 	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
-		deadNodes := simtest.HoldDownNodes(layout[:topology.SlotSecondaryVoter]...)
-		c.RunFor(2 * time.Second)
-		simtest.RecoverShards(c, t, deadNodes)
-		heal := c.Network.CutLink()
-		c.RunFor(time.Minute)
-		leader := c.FindLeader(0)
-		isServing := leader != nil && leader.GetGroup(0).HasCommittedInTerm()
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServing) })
-		heal()
-		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		require.NoError(t, waitForPrimaryMajority(c, recoverFromSecondaryReplicas(c, t, layout)))
+		c.Network.CutLink()
+		requireWriteOnTwoPrimaryDisks(c, t)
 	})
+}
+
+// I19: a log-only voter represents the primary site until that has the data.
+func TestRecoveryFromSecondaryReplicasStaysInSync(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		blockPrimaryCopies(c)
+		report := recoverFromSecondaryReplicas(c, t, layout)
+		simtest.RunPuts(c, 1)
+		require.ErrorIs(t, waitForPrimaryMajority(c, report), shardrecovery.ErrLinkNeeded)
+		c.Network.Filter = nil
+		require.NoError(t, waitForPrimaryMajority(c, report))
+		c.RunFor(10 * time.Second)
+		simtest.RunPuts(c, 1)
+		require.EqualValues(t, base.InitialStateID, c.GetSummary().StateId)
+	})
+}
+
+// One secondary replica receives no entry after its return, and is then the only survivor.
+func TestPromotionAfterRecoveryFromSecondaryReplicasNamesLostWrites(t *testing.T) {
+	for name, slot := range map[string]int{"voter": topology.SlotSecondaryVoter, "learner": topology.SlotLearner} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+				absent := layout[slot]
+				absent.HoldDown()
+				c.RunFor(4 * time.Second)
+				simtest.RunPuts(c, 1)
+				simtest.HoldDownNodes(layout[:topology.SlotSecondaryVoter]...)
+				simtest.Release(absent)
+				simtest.DropEntriesTo(c, absent)
+				recoverFromSecondaryReplicas(c, t, layout)
+				c.RunOperations(20*time.Second, c.NewPut(0, 1))
+				evidence := c.DestroySite(simtest.East)
+				layout[topology.SlotSecondaryVoter+topology.SlotLearner-slot].HoldDown()
+				_, lost := c.Promote(evidence)
+				require.NotEmpty(t, lost)
+			})
+		})
+	}
 }
 
 func TestSnapshotsContinueAfterRecoveryOfAllPrimaryNodes(t *testing.T) {

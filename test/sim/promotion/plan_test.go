@@ -6,13 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
@@ -185,7 +184,7 @@ func TestShardPromotedFromOneReplicaRaisesAlarmAndGainsVoter(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePromotionForgetsNodeRemoval(t *testing.T) {
+func TestRejoinRepeatsNodeChangesOfOutage(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 		restoreLink := simtest.CutLinkUntilAsync(s.Cluster)
 		removed := simtest.WaitForThirdVoter(s.Cluster)
@@ -193,11 +192,19 @@ func TestKnownIssuePromotionForgetsNodeRemoval(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		s.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name})
 		require.Equal(t, topology.NodeRemoved, s.GetTopology().FindNode(removed.Spec.ID).State)
+		added := s.AddProcess(topology.RoleStorage, simtest.East)
+		s.HasChangedNodes = true
+		s.RunAdmin(&twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&added.Spec)})
+		added.Start()
+		s.RunFor(5 * time.Second)
 		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+		s.RunFor(sim.RecordDelay)
+		require.Nil(t, s.GetTopology().FindNode(added.Spec.ID))
 		restoreLink()
 		s.Rejoin(simtest.East)
 		s.RunFor(time.Minute)
-		state := s.GetTopology().FindNode(removed.Spec.ID).State
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, topology.NodeRemoved, state) })
+		require.Equal(t, topology.NodeRemoved, s.GetTopology().FindNode(removed.Spec.ID).State)
+		require.True(t, added.GetNode().IsServing())
+		require.EqualValues(t, 2, added.GetNode().GetIdentity().Generation)
 	})
 }

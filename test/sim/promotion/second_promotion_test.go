@@ -187,16 +187,12 @@ func TestVersion3NodesNeedSilentSiteThatHasRejoined(t *testing.T) {
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
 		simtest.PromoteAndRejoin(c)
 		c.DestroySite(simtest.East)
-		deadNodes := simtest.HoldDownNodes(c.FindLeader(0))
+		c.FindLeader(0).HoldDown()
 		c.RunFor(time.Second)
-		coordinator, options := c.NewCoordinator(nil), c.MakeImportOptions()
-		coordinator.Caller, options.DeadNodes = version3Caller{coordinator.Caller}, deadNodes
+		coordinator := c.NewCoordinator(nil)
+		coordinator.Caller = version3Caller{coordinator.Caller}
 
-		_, err := shardrecovery.RecoverShards(coordinator, options.RecoverOptions)
-		require.ErrorContains(t, err, "not named as dead")
-		_, err = shardrecovery.ImportShards(coordinator, options)
-		require.ErrorContains(t, err, "not named as dead")
-		_, err = promotion.FencePrimary(coordinator, simtest.NoEvidence)
+		_, err := promotion.FencePrimary(coordinator, simtest.NoEvidence)
 		require.ErrorIs(t, err, failover.ErrNoMajority)
 		_, err = promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
 		require.ErrorIs(t, err, failover.ErrNoMajority)

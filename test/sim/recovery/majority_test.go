@@ -91,6 +91,9 @@ func (s *scenario) runMajorityLoss() {
 			if affected.LastRetainedVersion >= replicatedVersions[affected.Shard] { // Otherwise it describes an earlier recovery.
 				l.report.Shards = append(l.report.Shards, affected)
 				s.counts["shard of dr "+arguments[1]]++
+				if affected.Complete {
+					s.counts["complete shard of dr recover"]++
+				}
 			}
 		}
 	}
@@ -177,15 +180,11 @@ func (s *scenario) listRunningNodes(site base.SiteID) []*sim.Process {
 	return slices.DeleteFunc(s.GetSiteNodes(site), func(p *sim.Process) bool { return !p.IsRunning() })
 }
 
-// listPrimaryShards returns the shards whose longest surviving log is on a primary replica with data, if another primary node can
-// host a second voter. One with data cannot; see TestKnownIssueRecoveryOmitsPrimaryLearner.
+// listPrimaryShards returns the shards whose longest surviving log is on a primary replica with data, if another primary node runs.
 func (s *scenario) listPrimaryShards() (shards []base.ShardID) {
 	s.visitReplicas(func(p *sim.Process, shard base.ShardID) {
 		isLonger := func(other *sim.Process) bool { return computeLastVersion(other, shard) > computeLastVersion(p, shard) }
-		canHost := func(other *sim.Process) bool {
-			return other.GetGroup(shard) == nil || other.GetGroup(shard).IsLogOnly()
-		}
-		if p.Spec.Site == s.getPrimarySite() && slices.ContainsFunc(s.listRunningNodes(p.Spec.Site), canHost) && !slices.ContainsFunc(s.GetNodes(), isLonger) {
+		if p.Spec.Site == s.getPrimarySite() && len(s.listRunningNodes(p.Spec.Site)) > 1 && !slices.ContainsFunc(s.GetNodes(), isLonger) {
 			shards = append(shards, shard)
 		}
 	})
@@ -251,6 +250,9 @@ func (s *scenario) checkMajorityLoss(l *majorityLoss) {
 			}
 			if isLost != (e.result.Version > affected.LastRetainedVersion) {
 				s.Failf("I8: %s has lost=%t, but the report has %+v", e, isLost, affected)
+			}
+			if isLost && affected.Complete {
+				s.Failf("I8: %s is lost, but the report has %+v", e, affected)
 			}
 			if isLost {
 				s.recordOnlyCopies(e, slices.DeleteFunc(slices.Clone(l.deadNodes), func(p *sim.Process) bool { return l.lastVersions[p][shard] < e.result.Version }))

@@ -36,6 +36,7 @@ type affectedShard struct {
 	LastRetainedVersion     base.Version   `json:"last_retained_version"`
 	RetainedVersions        []versionRange `json:"retained_versions"`
 	RemovedVersions         versionRange   `json:"removed_versions"`
+	Complete                bool
 }
 
 type versionRange struct{ First, Last base.Version }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -80,12 +82,23 @@ func RunRecoveryTest(t *testing.T, script func(c *sim.Cluster, layout ShardLayou
 	})
 }
 
-// RecoverShards runs `dr recover`, which must list shard 0.
+// RecoverShards runs `dr recover`, which must list shard 0. A verdict of no-data-loss must retain each write from before the first
+// recovery.
 func RecoverShards(c *sim.Cluster, t *testing.T, deadNodes []string) *twinkvv1.AffectedShard {
 	report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(deadNodes...))
 	require.NoError(t, err)
-	require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
 	require.Len(t, report.Shards, 1)
+	if !report.Shards[0].Complete {
+		require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
+		return report.Shards[0]
+	}
+	require.Equal(t, verdict.NoDataLoss, report.Verdict)
+	for _, operation := range c.Operations {
+		if response := operation.Response; operation.Command != nil && response != nil && response.Code == command.CodeOK && !response.Result.Replayed {
+			isLater := uint64(response.Result.Version) >= uint64(base.ComputeVersion(base.MakeRecoveryTerm(1), 0))
+			require.True(t, isLater || sim.ContainsVersion(response, report.Shards[0].RetainedVersions...), "I8: %+v", response)
+		}
+	}
 	return report.Shards[0]
 }
 
