@@ -4,5 +4,6 @@
 - **Trigger.** A primary node is replaced with `node add`, `node drain` and `node remove` behind a cut link. The runbook for a lost primary site follows.
 - **Symptom.** `dr rejoin` finished without the new node, and the removed one was active and down, so the switchover was refused. With the replacement before the cut, the runbook succeeded.
 - **Cause.** From reading: only the controllers of the lost site stored the changes. Their rejoin returns the audit events, but not the membership, and the runbook does not say so.
-- **Status.** Open, and no fix was attempted.
-- **Test.** `TestKnownIssuePromotionForgetsNodeRemoval`.
+- **Status.** Fixed: a returning controller sends its node table, and the leader repeats the additions and removals before it admits that controller.
+  If no old controller returns with its disk, the history does not list those commands either, and the operator repeats them.
+- **Test.** `TestRejoinRepeatsNodeChangesOfOutage`.

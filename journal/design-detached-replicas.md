@@ -28,6 +28,6 @@ Likewise, a recovery keeps voters in both sites only if the other logs show that
 
 - A node that starts on an empty directory passes the test of `node remove` only if another replica of its site is catching up. A site whose disks are all lost could otherwise
   never get a copy without an operator, and it looks the same as one whose volumes are not mounted.
-- A leader does not know where detached replicas are. After a forced recovery it presumes one on any node, so `node remove` may need a confirmation that a full record would spare.
+- A forced configuration records the stores that it omits, and `node remove` presumes a detached replica on those. Presuming one on every node asked for needless confirmations.
 - The simulation checks each deletion and removal, and scripted tests catch the removal of either rule. Random schedules rarely reach them: 100 seeds of forced recoveries
   passed with immediate deletion, and 150 seeds of operator errors without the test of `node remove`.

@@ -22,6 +22,6 @@ was cut at once. All shards served in async, and 4 s of load at 1,000 requests/s
 
 ## Limits
 
-- A shard whose only survivors are in the secondary site needs the link until a primary node has copied it.
+- A shard whose only survivors are in the secondary site needs the link until a primary node has copied it. No protocol can avoid that, so the command waits for the copy.
 - With only two voters, the loss of either needs another recovery. That is the price of a second disk for each write.
 - A node that resumes a shard by itself has no coordinator. Its leader adds a log-only member instead, and refuses writes until that votes, for at most 5 s.

@@ -41,4 +41,4 @@ Store A of a secondary node is quarantined. Every node and controller that later
 2. In the other the primary site is lost before any store replaces A.
 
 The disks of the promoted site are the same in both. `dr readmit` must refuse A in the first, and accept it in the second, where A is the node's last store.
-Always refusing would disable the command for every store that an earlier release quarantined. So it accepts, and its output says which writes may be missing.
+Always refusing would disable the command for every store that an earlier release quarantined. So it asks for `--confirm-data-loss` if A has never run at cluster version 5. After that, no earlier release can have run B.
