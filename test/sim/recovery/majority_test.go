@@ -81,10 +81,12 @@ func (s *scenario) runMajorityLoss() {
 		s.damageDeadDisks(l)
 	}
 	unblockImages, primaryShards := func() {}, s.listPrimaryShards()
+	commands := l.listCommands()
 	if s.DrawChance(0.3) { // A detached replica must outlast the wait for its successor.
 		unblockImages = s.blockImages(s.getPrimarySite().GetOther())
+		commands[len(commands)-1] = append(commands[len(commands)-1], "--no-wait") // No request for a copy reaches that site either.
 	}
-	for _, arguments := range l.listCommands() {
+	for _, arguments := range commands {
 		var report promotionReport
 		s.requireSuccess(run(arguments...), &report)
 		for _, affected := range report.Shards {
