@@ -25,7 +25,7 @@
 /* The controllers' committed log. */
 byte sets[MAX_VERSION + 1] = ALL_NODES;
 byte version, state_id = 1;
-bool is_confirmed;
+bool is_confirmed = true; /* The first set has no predecessor. */
 
 /* The disks. known_id is the higher of the active and the prepared ID. */
 byte node_version[NODE_COUNT], known_id[NODE_COUNT] = 1;

@@ -416,14 +416,14 @@ func (m *Machine) decideSets(input *Input) *State {
 		target := input.TargetSets[site]
 		switch {
 		case slices.Equal(set.Nodes, target):
-			if input.ConfirmsSets && !set.IsConfirmed && len(set.Nodes) > 0 && m.isSetPersisted(set, input) {
+			if input.ConfirmsSets && !set.hasNoPredecessor() && len(set.Nodes) > 0 && m.isSetPersisted(set, input) {
 				state.Sets[site].IsConfirmed = true
 				return &state
 			}
 		case len(target) == 0:
 			state.replaceSet(site, NodeSet{Version: set.Version + 1}, input.Settings.AsyncAfter)
 			return &state
-		case set.IsConfirmed || m.isSetPersisted(set, input):
+		case set.hasNoPredecessor() || m.isSetPersisted(set, input):
 			state.replaceSet(site, set.stepTowards(target), input.Settings.AsyncAfter)
 			return &state
 		}

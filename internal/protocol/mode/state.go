@@ -19,6 +19,9 @@ type NodeSet struct {
 	IsConfirmed bool
 }
 
+// hasNoPredecessor reports whether no promotion can rely on an earlier set. The first version of a generation has none.
+func (s NodeSet) hasNoPredecessor() bool { return s.IsConfirmed || s.Version == 1 }
+
 // Contains reports whether node is a member.
 func (s NodeSet) Contains(node base.NodeID) bool { return slices.Contains(s.Nodes, node) }
 

@@ -69,6 +69,11 @@ func TestRepairedSiteIsPromotedWithoutItsDeadNodes(t *testing.T) {
 // The new controller leader has no report of the dead nodes, and the others are no majority.
 func TestSyncReturnsAfterRepairOfHalfOfSite(t *testing.T) {
 	runRepairTest(t, 4, func(c *sim.Cluster, secondaries []*sim.Process) {
+		// The first version of a set needs no confirmation, and a change of the policy makes another.
+		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{AsyncPolicy: "manual"}})
+		c.RunFor(time.Second)
+		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{AsyncPolicy: "automatic"}})
+		c.RunFor(time.Second)
 		layout := c.GetLayout(0)
 		simtest.HoldDownNodes(layout[2:]...)
 		controllers := simtest.ListSiteControllers(c, simtest.East)
