@@ -73,3 +73,19 @@ func TestLaterPromotionToSameGenerationFencesEarlierOne(t *testing.T) {
 	require.Contains(t, f.RunCommand("get", "key"), " east\n")
 	f.RunCommand("put", "key", "next")
 }
+
+// The refusal of the fence prints the flags with which half of the secondary site is promoted.
+func TestMinorityIsPromotedWithPrintedFlags(t *testing.T) {
+	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 8, ControllersPerSite: 1})
+	f.WaitUntilSettled()
+	f.RunCommand("put", "key", "before")
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-1"))
+	const printedFlags = "--dead-nodes west-1 --confirm-data-loss dev"
+	fence := []string{"dr", "fence", "--confirm-primary-fenced=dev", "--no-evidence"}
+	f.RequireRefusal(1, printedFlags, fence...)
+	f.RunCommand(append(fence, strings.Fields(printedFlags)...)...)
+	require.Contains(t, f.RunCommand("dr", "promote"), "west-1 are dead")
+	f.RunCommand("put", "key", "after")
+	require.Contains(t, f.RunCommand("get", "key"), " after\n")
+}
