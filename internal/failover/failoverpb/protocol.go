@@ -32,6 +32,9 @@ type Reply struct {
 	Err      error
 }
 
+// ErrBallotTaken refuses a ballot that is not above the promised one. A Caller must preserve it.
+var ErrBallotTaken = errors.New("another promotion is running")
+
 // ErrNoPromotion reports that no reachable node took part in the promotion of the newest generation.
 var ErrNoPromotion = errors.New("no reachable node holds a promotion report for the current generation")
 

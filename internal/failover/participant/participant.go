@@ -327,8 +327,8 @@ func (p *Participant) prepareBallot(
 ) {
 	// Each ballot is promised once, so two coordinators never both get a majority for it.
 	if prepare.GetBallot() <= p.record.PromisedBallot {
-		done(fmt.Errorf("ballot=%d is not above the promised ballot=%d: another promotion is running",
-			prepare.GetBallot(), p.record.PromisedBallot))
+		done(fmt.Errorf("ballot=%d is not above the promised ballot=%d: %w",
+			prepare.GetBallot(), p.record.PromisedBallot, failoverpb.ErrBallotTaken))
 		return
 	}
 	p.record.PromisedBallot = prepare.Ballot

@@ -173,6 +173,9 @@ func chooseProposal(c *failover.Coordinator, view *failover.ClusterView, options
 		request.Step = &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true, Proposal: true}}
 	}
 	survivors, cause := c.RunStep(view, survivors, request)
+	if errors.Is(cause, failoverpb.ErrBallotTaken) { // That node is not missing, and its logs belong in the plan.
+		return nil, fmt.Errorf("%w: %w", errBallotFailed, cause)
+	}
 	if err := view.CheckQuorum(survivors, cause); err != nil {
 		return nil, fmt.Errorf("%w: %w", errBallotFailed, err)
 	}

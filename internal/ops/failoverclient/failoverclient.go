@@ -74,6 +74,9 @@ func (c grpcCaller) callNode(ctx context.Context, address string, request *failo
 	if status.Code(err) == codes.Aborted {
 		return failoverpb.Reply{Err: failoverpb.ErrRevisionReserved}
 	}
+	if status.Code(err) == codes.AlreadyExists {
+		return failoverpb.Reply{Err: failoverpb.ErrBallotTaken}
+	}
 	if status.Code(err) == codes.DeadlineExceeded {
 		return failoverpb.Reply{Err: fmt.Errorf("no answer before the timeout, so the node's disk, process or network may be stalled: %s",
 			status.Convert(err).Message())}

@@ -37,6 +37,9 @@ func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Reque
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
+	if errors.Is(reply.Err, failoverpb.ErrBallotTaken) {
+		return nil, status.Error(codes.AlreadyExists, reply.Err.Error())
+	}
 	if errors.Is(reply.Err, failoverpb.ErrRevisionReserved) {
 		return nil, status.Error(codes.Aborted, reply.Err.Error())
 	}

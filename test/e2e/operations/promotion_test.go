@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"strings"
 	"testing"
 	"time"
 

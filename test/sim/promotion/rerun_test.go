@@ -247,3 +247,22 @@ func TestPlannedNodeStartsPromotionAfterRejoin(t *testing.T) {
 		require.ErrorIs(t, err, promotion.ErrNotFenced)
 	})
 }
+
+// The delayed request of an interrupted run takes the rerun's ballot on one node.
+func TestNodeThatRefusesBallotIsNotMissing(t *testing.T) {
+	simtest.RunDisasterTest(t, func(c *sim.Cluster) {
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
+		require.NoError(t, err)
+		isDelivered := false
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetPrepare() != nil && !isDelivered {
+				isDelivered = true
+				require.NoError(t, c.NewCoordinator(nil).Caller.CallNodes([]topology.Node{c.GetLayout(0)[2].Spec}, request, time.Second)[0].Err)
+			}
+			return false
+		}), promotion.PromoteOptions{AllowMissingNodes: true})
+		require.NoError(t, err)
+		require.Empty(t, report.MissingNodes)
+		require.Empty(t, c.CheckPromotion(report))
+	})
+}
