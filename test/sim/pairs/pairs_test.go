@@ -14,7 +14,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -132,13 +131,8 @@ func TestPairs(t *testing.T) {
 		return
 	}
 	require.Len(t, expected, len(faults)*len(faults)*len(gaps))
-	for p, actual := range runPairs(t, slices.DeleteFunc(listPairs(), func(p pair) bool { return expected[p] == outcomeStuck })) {
+	require.NotContains(t, slices.Collect(maps.Values(expected)), outcomeStuck)
+	for p, actual := range runPairs(t, listPairs()) {
 		assert.Contains(t, []outcome{outcomeNoFailure, expected[p]}, actual, "pair=%s", p)
 	}
-}
-
-func TestKnownIssueSomeFaultPairsFailWritesWithoutAdvice(t *testing.T) {
-	expected := readTable(t)
-	outcomes := runPairs(t, slices.DeleteFunc(listPairs(), func(p pair) bool { return expected[p] != outcomeStuck }))
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, slices.Collect(maps.Values(outcomes)), outcomeStuck) })
 }
