@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -43,6 +44,8 @@ type node struct {
 	payload  []byte
 	located  []engine.LoggedEntry
 	replicas [shardCount]replica
+	// backlogSize is the data of the shards that the node leads.
+	backlogSize int
 }
 
 type replica struct {
@@ -67,7 +70,9 @@ func openNode(directory string) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.batch = n.store.NewBatch()
+	if n.batch = n.store.NewBatch(); *layout != "version4" {
+		n.store.RaiseVersion(version.Latest)
+	}
 	for shard := range base.ShardID(shardCount) {
 		err = errors.Join(err, n.batch.CreateShard(shard, raft.ImageMeta{Config: &raft.Config{}, IsLogOnly: shard%roleCount == roleCount-1}))
 	}
@@ -120,7 +125,9 @@ func (n *node) writeEntries() error {
 		n.located = append(n.located, engine.LoggedEntry{
 			Shard: shard, Version: base.ComputeVersion(1, r.lastIndex), Offset: int64(len(n.payload)), Size: len(data),
 		})
-		n.payload = append(n.payload, data...)
+		if n.payload = append(n.payload, data...); shard%roleCount == 0 {
+			n.backlogSize += len(data)
+		}
 		if err := n.batch.Apply(shard, r.unarchived[len(r.unarchived)-1:], nil); err != nil {
 			return err
 		}
@@ -133,7 +140,14 @@ func (n *node) runCheckpoint() (err error) {
 	for shard := 0; shard < shardCount && err == nil; shard++ {
 		r := &n.replicas[shard]
 		previous := raft.EntryID{Index: r.lastIndex - base.LogIndex(len(r.unarchived)), Term: 1}
-		err = errors.Join(n.batch.Archive(base.ShardID(shard), previous, r.unarchived), n.batch.Commit(), engine.RunDueWork(n.database))
+		shardLayout := kv.ArchiveInLog
+		if *layout == "sequential" && shard%roleCount == 0 {
+			shardLayout = kv.ArchiveSequential
+		}
+		if *layout == "none" {
+			r.unarchived = nil
+		}
+		err = errors.Join(n.batch.Archive(base.ShardID(shard), previous, r.unarchived, shardLayout), n.batch.Commit(), engine.RunDueWork(n.database))
 		r.unarchived = nil
 	}
 	err = errors.Join(err, n.store.Flush(), n.log.Release(n.log.GetLastSequence()+1))
@@ -144,15 +158,17 @@ func (n *node) runCheckpoint() (err error) {
 // runCatchUp reads the shards that the node leads, the same slice of each in turn.
 func (n *node) runCatchUp() error {
 	var pulled [shardCount]replica
-	for slice := base.LogIndex(1); slice <= sliceCount; slice++ {
+	var buffer kv.ArchiveBuffer
+	for slice := base.LogIndex(1); slice <= sliceCount && *layout != "none"; slice++ {
 		for shard := base.ShardID(0); shard < shardCount; shard += roleCount {
 			r, expected := &pulled[shard], &n.replicas[shard]
 			for end := expected.lastIndex * slice / sliceCount; r.lastIndex < end; {
-				_, entries, err := n.store.ReadArchive(shard, r.lastIndex+1, min(int(end-r.lastIndex)**valueSize, 128<<10))
-				if err != nil || len(entries) == 0 {
+				buffer.Reset()
+				found, err := n.store.ReadArchiveRange(&buffer, shard, r.lastIndex+1, min(int(end-r.lastIndex)**valueSize, 128<<10))
+				if err != nil || len(found.Entries) == 0 {
 					return errors.Join(err, fmt.Errorf("shard=%d: index=%d is not archived", shard, r.lastIndex+1))
 				}
-				for _, entry := range entries {
+				for _, entry := range found.Entries {
 					r.lastIndex, r.checksum = entry.Index, crc32.Update(r.checksum, crc32.IEEETable, entry.Data)
 				}
 			}

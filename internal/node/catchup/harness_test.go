@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -116,6 +117,7 @@ func newTestCluster(t require.TestingT, shardCount int, emptyNodes ...base.NodeI
 	for id := leaderNode; id <= learnerNode; id++ {
 		store, err := kv.Open(enginetest.NewOpenDisk(kv.ListEngineKinds()).GetEngine(), kv.Options{})
 		require.NoError(t, err)
+		store.RaiseVersion(version.Latest)
 		node := &testNode{cluster: c, id: id, store: store}
 		for shard := range base.ShardID(shardCount) {
 			var state raft.InitialState
@@ -265,7 +267,7 @@ func (n *testNode) archiveLog(shard base.ShardID) {
 	previous, entries := n.GetMemoryEntries(shard, n.groups[shard].GetFirstIndex(), math.MaxInt)
 	n.groups[shard].Compact(n.groups[shard].GetCommitIndex())
 	n.SubmitOrdered(shard, func() error {
-		n.updateStore(func(batch *kv.Batch) error { return batch.Archive(shard, previous, entries) })
+		n.updateStore(func(batch *kv.Batch) error { return batch.Archive(shard, previous, entries, kv.ArchiveSequential) })
 		return nil
 	}, func() {})
 }

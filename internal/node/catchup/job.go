@@ -39,8 +39,8 @@ type responseBuffers struct {
 
 var responseBufferPool = sync.Pool{New: func() any { return &responseBuffers{} }}
 
-// archiveReader is kv.Store.ReadArchive.
-type archiveReader func(shard base.ShardID, from base.LogIndex, maxBytes int) (raft.EntryID, []raft.Entry, error)
+// archiveReader is kv.Store.ReadArchiveRange.
+type archiveReader func(shard base.ShardID, from base.LogIndex, maxBytes int) (kv.ArchiveRange, error)
 
 // part says where the data of one pull comes from: an oversized result, else a session, else the archive, else memory.
 type part struct {
@@ -254,8 +254,8 @@ func (s *server) finishJob(owner *peer) {
 
 // readResponse fills the results with data until the size limit is used, and returns the uncompressed payload.
 func (j *job) readResponse(store *kv.Store, buffers *responseBuffers) ([]byte, error) {
-	readArchive := func(shard base.ShardID, from base.LogIndex, maxBytes int) (raft.EntryID, []raft.Entry, error) {
-		return store.ReadArchiveInto(&buffers.archive, shard, from, maxBytes)
+	readArchive := func(shard base.ShardID, from base.LogIndex, maxBytes int) (kv.ArchiveRange, error) {
+		return store.ReadArchiveRange(&buffers.archive, shard, from, maxBytes)
 	}
 	usedSize := 0
 	for i := range j.parts {
@@ -302,10 +302,12 @@ func (p *part) readEntries(readArchive archiveReader, answer *result, freeSize i
 	}
 	entries, sliceSize := p.memoryEntries, min(cmp.Or(p.sliceSize, freeSize), freeSize)
 	if p.isArchived {
-		answer.previous, entries, err = readArchive(p.shard, p.from, sliceSize)
+		archived, err := readArchive(p.shard, p.from, sliceSize)
 		if err != nil {
 			return 0, err
 		}
+		answer.previous, entries = archived.Previous, archived.Entries
+		p.setNextEpoch(answer, &archived)
 	}
 	for i := range entries {
 		entrySize := len(entries[i].Data) + entryOverhead
@@ -315,9 +317,6 @@ func (p *part) readEntries(readArchive archiveReader, answer *result, freeSize i
 		}
 		size += entrySize
 		answer.kind, answer.entries = resultEntries, entries[:i+1]
-	}
-	if p.isArchived && p.sliceSize != 0 && answer.nextEpoch == 0 {
-		p.findNextEpoch(readArchive, answer)
 	}
 	answer.remainingSize = max(answer.remainingSize-int64(size), 0)
 	return size, nil

@@ -171,6 +171,9 @@ func New(environment env.Environment, host Host, store *kv.Store, options Option
 // Start begins to catch up the local replica of shard, unless it is catching up already.
 func (m *Manager) Start(shard base.ShardID) { m.puller.addTransfer(shard) }
 
+// IsPulling reports whether the local replica of shard is catching up.
+func (m *Manager) IsPulling(shard base.ShardID) bool { return m.puller.transfersByShard[shard] != nil }
+
 // Cancel ends the transfer of a replica that is being removed. The Manager makes no further Host
 // call for that transfer, FinishInstall included.
 func (m *Manager) Cancel(shard base.ShardID) {

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	// A slice grows to chunkDuration of the budget, which bounds the source's seeks per second, as long as one slice
 	// of every transfer crosses the link within sliceRoundDuration.
 	sliceRoundDuration = 3 * time.Second
+	// maxSliceRoundSize bounds one slice of every transfer. A source whose archive is scattered over its log then needs
+	// only that part of the log in its page cache, however long the backlog is.
+	maxSliceRoundSize = 256 << 20
 	// maxSlicedFactor ends the slicing once a transfer has pulled that multiple of its largest backlog. With one slice
 	// for each round trip, it would otherwise never catch up with the writes of its shard.
 	maxSlicedFactor = 2
@@ -29,7 +33,7 @@ const (
 // slicing orders the cross-site transfers of a node by epoch. A snapshot is complete only when every shard has it, so
 // pulling one whole shard after another would complete none until the last shard.
 type slicing struct {
-	// epoch is where the committed log of the replica ends. It is zero only within a site, where the order does not matter.
+	// epoch is where the committed log of the replica ends. It is zero within a site, unless the backlog exceeds a slice.
 	epoch base.Epoch
 	// pulledSize counts the bytes of the entries that the transfer has received. noticeSize is its value at the
 	// last notice to the learner.
@@ -46,7 +50,10 @@ func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 	entries := answer.entries
 	t.pulledSize += int64(computeEntriesSize(entries))
 	affordableSize := p.remotePacer.computeSize(sliceRoundDuration) / int64(len(p.transfers))
-	t.sliceSize = max(t.priority/sliceCount, min(affordableSize, p.remotePacer.computeSize(chunkDuration)), minSliceSize)
+	t.sliceSize = maxSliceRoundSize / int64(len(p.transfers))
+	if t.source.isRemote {
+		t.sliceSize = max(min(t.priority/sliceCount, t.sliceSize), min(affordableSize, p.remotePacer.computeSize(chunkDuration)), minSliceSize)
+	}
 	t.epoch = max(t.epoch, view.Applied.Epoch, 1) // A shard that has no write yet has epoch zero.
 	if len(entries) > 0 {
 		t.epoch = max(t.epoch, entries[len(entries)-1].Epoch)
@@ -58,7 +65,7 @@ func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 		t.epoch = max(t.epoch, answer.nextEpoch)
 		p.host.RaiseCompleteEpoch(t.shard, answer.nextEpoch)
 	}
-	if !t.source.isRemote {
+	if !t.source.isRemote && (t.isImage || t.priority <= t.sliceSize) {
 		t.epoch = 0
 	}
 	p.queueEpochNotices(p.environment.GetInstant(), t)
@@ -80,18 +87,6 @@ func (t *transfer) getPullableSize() int64 {
 	return min(t.remainingSize, t.sliceSize)
 }
 
-// findNextEpoch adds the epoch of the entry that follows a slice of the archive, if the source can read that entry.
-func (p *part) findNextEpoch(readArchive archiveReader, answer *result) {
-	index := p.from + base.LogIndex(len(answer.entries))
-	following := p.memoryEntries
-	if len(following) == 0 || following[0].Index != index {
-		_, following, _ = readArchive(p.shard, index, 1) // The next pull reports an error.
-	}
-	if len(following) > 0 {
-		answer.nextEpoch, answer.nextIndex = following[0].Epoch, index
-	}
-}
-
 // takeNotice reports whether the learner should hear of the latest progress. It always hears of the end.
 func (t *transfer) takeNotice() bool {
 	isSliced := t.getPullableSize() < t.remainingSize
@@ -100,4 +95,15 @@ func (t *transfer) takeNotice() bool {
 	}
 	t.noticeSize = t.pulledSize
 	return true
+}
+
+// setNextEpoch adds the epoch of the entry that follows archived, if the source knows it and answer has no other.
+func (p *part) setNextEpoch(answer *result, archived *kv.ArchiveRange) {
+	index, epoch := p.from+base.LogIndex(len(archived.Entries)), archived.NextEpoch
+	if len(p.memoryEntries) > 0 && p.memoryEntries[0].Index == index {
+		epoch = p.memoryEntries[0].Epoch
+	}
+	if p.sliceSize != 0 && answer.nextEpoch == 0 && epoch != 0 {
+		answer.nextEpoch, answer.nextIndex = epoch, index
+	}
 }

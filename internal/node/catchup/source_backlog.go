@@ -10,9 +10,9 @@ import (
 
 const (
 	// However late its writes are, a source sends the entries that its pullers lack within backlogDuration, if that
-	// takes at most maxRequiredRate. At that rate 30 nodes send 300 GB, and the writes that arrive meanwhile, in 9 minutes.
-	backlogDuration                  = 30 * time.Second
-	maxRequiredRate maintenance.Rate = 20 << 20
+	// takes at most maxRequiredRate. At that rate 30 nodes send 300 GB, and the writes that arrive meanwhile, in 6 minutes.
+	backlogDuration                  = 15 * time.Second
+	maxRequiredRate maintenance.Rate = 32 << 20
 	// It also answers each puller within maxTurnDuration, so that none times out.
 	maxTurnDuration = minRequestTimeout / 2
 )

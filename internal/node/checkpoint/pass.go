@@ -34,9 +34,9 @@ type Host interface {
 // Replica is one replica of the Host. Two values for the same replica are equal.
 type Replica interface {
 	GetGroup() *raft.Group
-	// ArchiveEntries moves the applied entries that some member lacks from memory to the archive. It stops once it has
-	// moved maxSize bytes, and returns their size.
-	ArchiveEntries(maxSize int) (size int)
+	// ArchiveEntries moves the applied entries that some member lacks from memory to the archive. It stops once that has
+	// cost maxCost, and returns the cost, which is at most their size.
+	ArchiveEntries(maxCost int) (cost int)
 	// RewriteRecords logs the hard state and the unapplied entries again.
 	RewriteRecords()
 	// SaveFlushedIndex logs that the applied state is durable through index, unless the replica has been removed.
@@ -71,8 +71,8 @@ func NewPass(host Host, checkpointSize int) *Pass {
 	return &Pass{host: host, checkpointSize: checkpointSize}
 }
 
-// RunStep runs steps 1 and 2 for the next replicas, until it has archived stepSize bytes. overdueSize is the growth of
-// the log since the Pass should have visited all replicas. It returns the size of the archived entries.
+// RunStep runs steps 1 and 2 for the next replicas, until archiving has cost stepSize. overdueSize is the growth of
+// the log since the Pass should have visited all replicas. It returns that cost.
 func (p *Pass) RunStep(stepSize, overdueSize int) (archivedSize int) {
 	shardCount := p.host.GetShardLimit()
 	overdueEnd := shardCount * overdueSize * growthDivisor / p.checkpointSize

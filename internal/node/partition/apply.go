@@ -193,12 +193,6 @@ func (q *applyQueue) addUpdate(update func(*kv.Batch) error) {
 	q.add(applyOperation{update: update}, true)
 }
 
-// addArchiveWrite queues entries, which follow previous and have size bytes of data, for the archive.
-func (q *applyQueue) addArchiveWrite(shard base.ShardID, previous raft.EntryID, entries []raft.Entry, size int) {
-	update := func(batch *kv.Batch) error { return batch.Archive(shard, previous, entries) }
-	q.add(applyOperation{update: update, size: size}, true)
-}
-
 // addBarrier runs run, if it is not nil, on the worker, and then finish on the node's thread.
 func (q *applyQueue) addBarrier(run func() error, finish func()) {
 	q.add(applyOperation{run: run, finish: finish}, false)

@@ -12,38 +12,64 @@ import (
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
-// maxArchiveWriteSize bounds one write to the archive. The storage engine holds several copies of each batch.
+// maxArchiveWriteSize bounds the cost of one write to the archive. The storage engine holds several copies of each batch.
 const maxArchiveWriteSize = 256 << 10
 
 // compactLog frees the entries that are applied here and that every member holds.
 func (r *replica) compactLog() { r.group.Compact(r.group.GetDiscardIndex()) }
 
 // retainEntries moves the applied entries that some member lacks from memory to the archive, and trims
-// the archive to the same bound. It stops once it has moved maxSize bytes, and returns their size.
-func (r *replica) retainEntries(maxSize int) (size int) {
+// the archive to the same bound. It stops once that has cost maxCost, and returns the cost.
+func (r *replica) retainEntries(maxCost int) (cost int) {
 	r.compactLog()
 	applied := r.group.GetAppliedMeta().Index
 	if retain := min(applied, r.group.GetDiscardIndex()); retain > r.trimmedIndex {
 		r.trimmedIndex = retain
 		r.getApplyQueue().addUpdate(func(batch *kv.Batch) error { return batch.TrimArchive(r.shard, retain) })
 	}
-	for size < maxSize && r.group.GetFirstIndex() <= applied {
-		size += r.archiveOldestEntries(applied, min(maxSize-size, maxArchiveWriteSize))
+	for cost < maxCost && r.group.GetFirstIndex() <= applied {
+		cost += r.archiveOldestEntries(applied, min(maxCost-cost, maxArchiveWriteSize))
 	}
-	return size
+	return cost
 }
 
-// archiveOldestEntries moves one entry, or more up to through and maxSize, to the archive. It returns their size.
-func (r *replica) archiveOldestEntries(through base.LogIndex, maxSize int) (size int) {
+// archiveOldestEntries moves one entry, or more up to through and maxCost, to the archive. It returns their cost.
+func (r *replica) archiveOldestEntries(through base.LogIndex, maxCost int) (cost int) {
 	previous := raft.EntryID{Index: r.group.GetFirstIndex() - 1}
 	previous.Term, _ = r.group.GetEntryTerm(previous.Index)
-	entries := r.group.GetEntries(previous.Index+1, through, maxSize)
-	for i := range entries {
-		size += len(entries[i].Data)
-	}
-	r.getApplyQueue().addArchiveWrite(r.shard, previous, entries, size)
+	entries := r.group.GetEntries(previous.Index+1, through, maxCost*r.partition.store.GetArchiveCostDivisor())
+	cost = r.queueArchiveWrite(previous, entries)
 	r.group.Compact(entries[len(entries)-1].Index)
-	return size
+	return cost
+}
+
+// queueArchiveWrite queues entries, which follow previous, for the archive, and returns their cost.
+func (r *replica) queueArchiveWrite(previous raft.EntryID, entries []raft.Entry) (cost int) {
+	for i := range entries {
+		cost += len(entries[i].Data)
+	}
+	cost /= r.partition.store.GetArchiveCostDivisor()
+	layout := r.selectArchiveLayout()
+	update := func(batch *kv.Batch) error { return batch.Archive(r.shard, previous, entries, layout) }
+	r.getApplyQueue().add(applyOperation{update: update, size: cost}, true)
+	return cost
+}
+
+// selectArchiveLayout spends disk space only on an archive that a lagging member will probably read.
+func (r *replica) selectArchiveLayout() kv.ArchiveLayout {
+	if r.isPreferredSource() && r.partition.space.GetUsage().Level < space.LevelLow {
+		return kv.ArchiveSequential
+	}
+	return kv.ArchiveInLog
+}
+
+// isPreferredSource holds for the leader, and for a current voter of the other site, from which its learner pulls. The
+// entries that a replica has pulled are adjacent in the log already.
+func (r *replica) isPreferredSource() bool {
+	config := r.group.GetConfig()
+	self, leader := config.FindMember(r.group.GetID()), config.FindMember(r.group.GetLeader())
+	isRemoteVoter := self != nil && leader != nil && self.Voter && !self.LogOnly && self.Site != leader.Site
+	return r.leadership != nil || isRemoteVoter && !r.partition.catchUp.IsPulling(r.shard)
 }
 
 // archiveLimiter bounds the disk space of the archives of a partition's replicas.

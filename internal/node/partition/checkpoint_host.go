@@ -51,7 +51,7 @@ func (h checkpointHost) FlushState(done func()) {
 type checkpointReplica struct{ *replica }
 
 func (r checkpointReplica) GetGroup() *raft.Group          { return &r.group }
-func (r checkpointReplica) ArchiveEntries(maxSize int) int { return r.retainEntries(maxSize) }
+func (r checkpointReplica) ArchiveEntries(maxCost int) int { return r.retainEntries(maxCost) }
 
 func (r checkpointReplica) RewriteRecords() {
 	// The state is unchanged. SaveHardState would make the next snapshot round visit every replica.

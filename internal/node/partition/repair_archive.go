@@ -14,7 +14,7 @@ func (r *replica) archiveCoveredEntries(last raft.EntryID) {
 	previous.Term, _ = r.group.GetEntryTerm(previous.Index)
 	for previous.Index < last.Index {
 		entries := r.group.GetEntries(previous.Index+1, last.Index, maxArchiveWriteSize)
-		r.getApplyQueue().addArchiveWrite(r.shard, previous, entries, r.describeEntries(entries).size)
+		r.queueArchiveWrite(previous, entries)
 		previous = entries[len(entries)-1].GetID()
 	}
 }

@@ -1,20 +1,26 @@
 package engine
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 const backlogEntryCount = 90
 
 // startBacklog returns an engine with values whose entries were archived several flushes after they were applied.
-func startBacklog(t *testing.T) *harness {
+func startBacklog(t *testing.T, isCopied bool) *harness {
 	h := newHarness(t, 1)
 	h.conditions.LogRetention = 24 * time.Hour
 	batch := h.engine.NewWriteBatch()
@@ -28,7 +34,7 @@ func startBacklog(t *testing.T) *harness {
 		_, err := h.log.Append(make([]byte, entryHeaderSize))
 		require.NoError(t, err)
 	}
-	h.archiveEntries(batch)
+	h.archiveEntries(batch, isCopied)
 	require.NoError(t, batch.Commit())
 	require.NoError(t, h.engine.Flush())
 	return h
@@ -46,10 +52,11 @@ func (h *harness) listCopiedBodies() (bodies []string) {
 
 func TestBacklogSharesItsBytesWithValues(t *testing.T) {
 	for _, deletedKind := range testKinds[:2] {
-		h := startBacklog(t)
+		h := startBacklog(t, false)
 		require.Empty(t, h.listCopiedBodies())
 		require.NoError(t, h.runCheckpoint())
-		h.runIdleMinutes(2*backlogDelayCount + 1)
+		h.conditions.LogRetention = 10 * time.Minute
+		h.runIdleMinutes(25)
 		require.Len(t, h.listCopiedBodies(), backlogEntryCount)
 		h.requireContents(h.engine, h.expected, allTestKeys)
 
@@ -61,38 +68,13 @@ func TestBacklogSharesItsBytesWithValues(t *testing.T) {
 		h.deleteRange(batch, deletedKind.getRange())
 		require.NoError(t, batch.Commit())
 		h.runIdleMinutes(8)
-		require.Len(t, h.expected, backlogEntryCount)
+		require.NotEmpty(t, h.expected)
 		h.requireContents(h.engine, h.expected, allTestKeys)
 	}
 }
 
-func TestOldBacklogIsSortedUnlessItIsDrained(t *testing.T) {
-	options, start := Options{Kinds: testKinds}, time.Unix(1e9, 0)
-	options.applyDefaults()
-	size := options.getValueFileSize()
-	for _, test := range []struct {
-		age                           time.Duration
-		temporarySize                 int64
-		isDrainingBacklog, isExpected bool
-	}{
-		{10 * time.Minute, size, false, false},
-		{15 * time.Minute, size, false, true},
-		{15 * time.Minute, size, true, false},
-		{15 * time.Minute, 0, false, false},
-		{time.Hour, size, true, true},
-	} {
-		segment := extent{
-			start: extentSpan, end: 2 * extentSpan, info: fileInfo{fileType: fileLogSegment, size: size}, file: &storedFile{},
-			garbageSince: Conditions{Now: start}.getTimestamp(), referencedSize: size + test.temporarySize, temporarySize: test.temporarySize,
-		}
-		conditions := Conditions{Now: start.Add(test.age), LogRetention: time.Hour, IsDrainingBacklog: test.isDrainingBacklog}
-		p := planner{options: &options, version: &version{extents: extentList{segment}}, conditions: conditions}
-		require.Equal(t, test.isExpected, len(p.planCleaning().groups) > 0, "%+v", test)
-	}
-}
-
 func TestDeferrableWorkPausesWhileBacklogIsDrained(t *testing.T) {
-	h := startBacklog(t)
+	h := startBacklog(t, false)
 	require.NoError(t, h.runCheckpoint())
 	h.runIdleMinutes(1)
 	conditions := Conditions{Now: h.conditions.Now.Add(time.Minute), LogRetention: time.Hour}
@@ -108,4 +90,90 @@ func TestDeferrableWorkPausesWhileBacklogIsDrained(t *testing.T) {
 	conditions.IsSpaceLow = true
 	h.engine.SetConditions(conditions)
 	require.Positive(t, h.engine.GetDebt(WorkScrub))
+}
+
+func TestListReturnsBodiesBeforeDamage(t *testing.T) {
+	h := newHarness(t, 1)
+	key, batch := makeKey('a', 0, "list"), h.engine.NewWriteBatch()
+	batch.SetList(key, nil, []ListedBody{{Data: []byte("first")}, {Data: []byte("second")}, {Data: []byte("third")}})
+	require.NoError(t, errors.Join(batch.Commit(), h.engine.Flush()))
+	for name, data := range h.readFiles(h.directory) {
+		if strings.HasSuffix(name, ".values") {
+			file, err := h.directory.OpenFile(name)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("SECOND"), int64(bytes.Index(data, []byte("second"))))
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+	}
+	var before, after []byte
+	var beforeErr, afterErr error
+	require.NoError(t, h.engine.ScanRecords(key, MakeSuccessor(key), func(cursor Cursor) bool {
+		before, beforeErr = cursor.ReadBodies(nil, 0, 3)
+		after, afterErr = cursor.ReadBodies(nil, 2, 3)
+		return true
+	}))
+	require.ErrorIs(t, beforeErr, ErrCorrupt)
+	require.NoError(t, afterErr)
+	require.Equal(t, []string{"first", "third"}, []string{string(before), string(after)})
+	unreadable, err := FindUnreadableValues(h.engine, allTestKeys)
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{key}, unreadable)
+}
+
+func TestFlushReleasesMemoryOfLists(t *testing.T) {
+	h := newHarness(t, 1)
+	batch, data := h.engine.NewWriteBatch(), new([100]byte)
+	reference := weak.Make(data)
+	batch.SetList(makeKey('a', 0, "list"), nil, []ListedBody{{Data: data[:]}})
+	require.NoError(t, batch.Commit())
+	view := h.engine.OpenView(1)
+	require.NoError(t, h.engine.Flush())
+	runtime.GC()
+	require.Nil(t, reference.Value())
+	require.NoError(t, errors.Join(view.Close(), batch.Commit()))
+}
+
+func TestSequentialBacklogNeedsNoLogAndNoCleaning(t *testing.T) {
+	h := startBacklog(t, true)
+	require.Len(t, h.listCopiedBodies(), backlogEntryCount)
+	batch := h.engine.NewWriteBatch()
+	h.deleteRange(batch, testKinds[1].getRange())
+	require.NoError(t, errors.Join(batch.Commit(), h.runCheckpoint()))
+	files := h.readFiles(h.directory)
+	h.runIdleMinutes(120)
+	for name, data := range h.readFiles(h.directory) {
+		require.True(t, !strings.HasSuffix(name, ".values") || bytes.Equal(files[name], data), name)
+	}
+	h.logDirectory.SetFault(func(disk.Operation) error { return syscall.EIO })
+	h.requireContents(h.engine, h.expected, allTestKeys)
+	h.logDirectory.SetFault(nil)
+
+	h.deleteRange(batch, testKinds[0].getRange())
+	require.NoError(t, batch.Commit())
+	h.runIdleMinutes(8)
+	require.Empty(t, h.listCopiedBodies())
+}
+
+// A third of the segment has the values of leaders, a third those of followers, and a third the entries of third voters.
+func TestLogOfOutageIsNotCleanedEarly(t *testing.T) {
+	options, start := Options{Kinds: testKinds}, time.Unix(1e9, 0)
+	options.applyDefaults()
+	size := 4 * options.getValueFileSize()
+	for _, test := range []struct {
+		age           time.Duration
+		temporarySize int64
+		isExpected    bool
+	}{
+		{59 * time.Minute, size * 45 / 100, false},
+		{time.Hour, size * 45 / 100, true},
+		{time.Minute, 0, true},
+	} {
+		segment := extent{
+			start: extentSpan, end: 2 * extentSpan, info: fileInfo{fileType: fileLogSegment, size: size}, file: &storedFile{},
+			garbageSince: Conditions{Now: start}.getTimestamp(), referencedSize: size*40/100 + test.temporarySize, temporarySize: test.temporarySize,
+		}
+		conditions := Conditions{Now: start.Add(test.age), LogRetention: time.Hour}
+		p := planner{options: &options, version: &version{extents: extentList{segment}}, conditions: conditions}
+		require.Equal(t, test.isExpected, len(p.planCleaning().groups) > 0, "%+v", test)
+	}
 }

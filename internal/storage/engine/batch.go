@@ -7,6 +7,7 @@ type batch struct {
 	ChangeList
 	database   *database
 	deferred   []DeferredRecord
+	lists      bufferedLists
 	beforeWait WaitHook
 }
 
@@ -47,7 +48,7 @@ func (b *batch) Commit() error {
 		d.buffer.commitBatch(b)
 	}
 	b.Reset()
-	b.deferred = b.deferred[:0]
+	b.deferred, b.lists = b.deferred[:0], nil
 	if err == nil && !d.options.ReadOnly && d.buffer.isOverflowing() {
 		b.beforeWait.Call()
 		d.stallLog.Do(func() { d.options.Logger.Warn("storage engine stalls writes", "reason", "the write buffer is full") })

@@ -72,10 +72,33 @@ func (s *itemSorter) sortItems(log *changeLog) {
 				prefetchSum += log.data[s.items[loadedCount].keyStart] + log.data[s.items[loadedCount].keyEnd-1]
 			}
 		}
-		slices.SortFunc(s.items[start:end], log.compareItems)
+		log.sortEqualPrefixes(s.items[start:end])
 		start = end
 	}
 	runtime.KeepAlive(prefetchSum)
+}
+
+// minRefinedCount is the number of items from which sortEqualPrefixes saves more comparisons of keys than it adds.
+const minRefinedCount = 8
+
+// sortEqualPrefixes sorts items that have one prefix. Meanwhile it gives each the eight bytes after those that all share.
+func (l *changeLog) sortEqualPrefixes(items []sortItem) {
+	prefix := items[0].prefix
+	if len(items) >= minRefinedCount {
+		shared := l.getItemKey(items[0])
+		for _, item := range items[1:] {
+			for key := l.getItemKey(item); !bytes.HasPrefix(key, shared); {
+				shared = shared[:min(len(shared)-1, len(key))]
+			}
+		}
+		for index := range items {
+			items[index].prefix = computePrefix(l.getItemKey(items[index])[len(shared):])
+		}
+	}
+	slices.SortFunc(items, l.compareItems)
+	for index := range items {
+		items[index].prefix = prefix
+	}
 }
 
 // sortByPrefix is a radix sort that skips the bytes in which no two prefixes differ.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -112,12 +113,13 @@ func (c *cleaning) scanLiveBodies(visit func(key []byte, body reference), finish
 
 func (c *cleaning) scanShard(records *iterator, shard base.ShardID, visit func(key []byte, body reference)) error {
 	for ; records.isValid() && getShard(records.getKey()) == shard; records.advanceKey() {
-		if record := records.getRecord(); record.isSeparated() {
-			if body, _ := record.decodeSeparated(); c.outputs.findExtent(body.address) >= 0 {
+		bodyCount := 0
+		for body := range records.getRecord().iterateReferences {
+			if bodyCount++; c.outputs.findExtent(body.address) >= 0 {
 				visit(records.getKey(), body)
 			}
 		}
-		if err := c.addCost(recordCost); err != nil {
+		if err := c.addCost(recordCost * max(bodyCount, 1)); err != nil {
 			return err
 		}
 	}
@@ -207,10 +209,12 @@ func (c *cleaning) copyBody(shard base.ShardID, body *liveBody) error {
 // replaced, because the device may read them again, and no other replica may have them.
 func (c *cleaning) reportUnreadableBodies() error {
 	var keys [][]byte
+	var previousKey []byte
 	err := c.scanLiveBodies(func(key []byte, body reference) {
-		if !c.unreadable[body.address] {
+		if !c.unreadable[body.address] || bytes.Equal(key, previousKey) { // The bodies of a list have one key.
 			return
 		}
+		previousKey = append(previousKey[:0], key...)
 		// The key may have been replaced since. A failure to read the key itself is reported as a damaged range.
 		unreadable, _ := FindUnreadableValues(c.database, KeyRange{key, MakeSuccessor(key)})
 		keys = append(keys, unreadable...)

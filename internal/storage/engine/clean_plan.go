@@ -16,9 +16,6 @@ const (
 	// minYoungLogGarbageShare replaces that for a log segment within Conditions.LogRetention. Its keys and entry headers
 	// count as garbage from the start, and more of its values are about to die.
 	minYoungLogGarbageShare = 0.5
-	// A log segment with a backlog is cleaned after backlogDelayCount times Options.CleanupDelay, which sorts it by shard.
-	// A shorter backlog is never copied, and the scan of a longer one needs the page cache only for its end.
-	backlogDelayCount = 12
 	// Extents with any garbage are cleaned as often as that takes cleanupCopyRate bytes per second. This bounds the time
 	// for which a deleted value stays in a file.
 	cleanupCopyRate = 512 << 10
@@ -95,11 +92,7 @@ func (p *planner) sumExtents() (totals extentTotals) {
 
 // getLogAge returns the age of a log segment as a multiple of its retention.
 func (p *planner) getLogAge(e *extent) float64 {
-	retention := p.conditions.LogRetention
-	if e.temporarySize > 0 && !p.conditions.IsDrainingBacklog {
-		retention = min(retention, backlogDelayCount*p.options.CleanupDelay)
-	}
-	return float64(e.garbageSince.getAge(p.conditions.getTimestamp())) / float64(max(retention, p.options.CleanupDelay))
+	return float64(e.garbageSince.getAge(p.conditions.getTimestamp())) / float64(max(p.conditions.LogRetention, p.options.CleanupDelay))
 }
 
 // isExtentDue also reports whether the reason is one that grows with the rate of writes.

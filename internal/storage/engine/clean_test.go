@@ -49,9 +49,13 @@ func TestIdleEngineKeepsOnlyLiveBodies(t *testing.T) {
 		h.runIdleMinutes(8)
 
 		expected, actual := map[string]int{}, map[string]int{}
-		for _, value := range h.expected.selectVisible(allTestKeys, h.expected[string(horizonKey)]) {
-			if body := bodyPattern.FindString(value); body != "" && (expected[body] == 0 || len(value) <= len("header")+h.options.MaxInlineSize) {
-				expected[body]++
+		for key, value := range h.expected.selectVisible(allTestKeys, h.expected[string(horizonKey)]) {
+			record, err := h.engine.GetRecord([]byte(key), nil)
+			require.NoError(h, err)
+			for _, body := range bodyPattern.FindAllString(value, -1) {
+				if expected[body] == 0 || len(value) <= len("header")+h.options.MaxInlineSize && !record.IsList() {
+					expected[body]++
+				}
 			}
 		}
 		for _, data := range h.readFiles(h.directory) {

@@ -67,9 +67,9 @@ func TestDamageIsReportedAndEndsWithRepair(t *testing.T) {
 			}
 			for _, key := range slices.Sorted(maps.Keys(live)) {
 				_, isReported := batch.FindChange([]byte(key))
-				if value, _, err := h.engine.Get([]byte(key), nil); !isReported || !errors.Is(err, ErrCorrupt) {
+				if value, err := h.readValueWithBodies([]byte(key)); !isReported || !errors.Is(err, ErrCorrupt) {
 					require.NoError(h, err)
-					require.Equal(h, live[key], string(value))
+					require.Equal(h, live[key], value)
 				}
 				if isReported {
 					batch.Set([]byte(key), nil, []byte(live[key]))
@@ -86,6 +86,15 @@ func TestDamageIsReportedAndEndsWithRepair(t *testing.T) {
 	}
 	t.Run("seeds", func(t *testing.T) { runSeeds(t, damageAndRepair) })
 	require.True(t, keyCount.Load() > 0 && rangeCount.Load() > 0, "no flipped bit hit a live record")
+}
+
+func (h *harness) readValueWithBodies(key []byte) (string, error) {
+	value, _, err := h.engine.Get(key, nil)
+	if string(value) == "header" { // Only a list has no body in its value.
+		scanned, err := h.scanContents(h.engine, KeyRange{key, MakeSuccessor(key)})
+		return scanned[string(key)], err
+	}
+	return string(value), err
 }
 
 func TestOpenCorrectsOneBitAndDetectsMissingFiles(t *testing.T) {

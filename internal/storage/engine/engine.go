@@ -36,6 +36,9 @@ type Cursor interface {
 	GetRecord() Record
 	// ReadValue returns the header and the body. An error does not end the scan.
 	ReadValue() ([]byte, error)
+	// ReadBodies appends the bodies of a list from position start up to but excluding end, as far as it has them. With an
+	// error it has appended those before the damage. It appends nothing for any other record.
+	ReadBodies(buffer []byte, start, end int) ([]byte, error)
 	// SkipTo allows the scan to omit the keys below key, which is a higher one of the same Kind.
 	SkipTo(key []byte)
 	// SkipOtherEpochs allows the scan to omit the records whose Lifetime lacks epoch. It may then also visit deleted
@@ -71,7 +74,10 @@ type WriteBatch interface {
 	Writer
 	// SetLogged is Set for a body that is a part of a log entry of the key's shard. The body is not written again.
 	SetLogged(key, header, body []byte, origin Origin)
-	// SetRecord gives key the value of record without reading its body. record must be that of a key of the same shard,
+	// SetList stores header as the value of key, and bodies for Cursor.ReadBodies. It copies neither bodies nor their data,
+	// which must not change any more. Their memory does not count towards a flush, so the caller must request one.
+	SetList(key, header []byte, bodies []ListedBody)
+	// SetRecord gives key the value of record without reading its body. record must be no list, and that of a key of the same shard,
 	// which no other batch has changed between the call of GetRecord and the Commit of this batch.
 	SetRecord(key []byte, record Record)
 	// FindChange reports whether an uncommitted change affects key, and returns the record that it leaves.
@@ -178,7 +184,7 @@ func ScanUntilError(reader Reader, start, end []byte, visit func(Cursor) (procee
 // FindUnreadableValues returns their keys. It fails with ErrCorrupt if a key in the range is itself unreadable.
 func FindUnreadableValues(reader Reader, searched KeyRange) (keys [][]byte, err error) {
 	err = ScanUntilError(reader, searched.Start, searched.End, func(cursor Cursor) (bool, error) {
-		_, err := cursor.ReadValue()
+		err := VerifyValue(cursor)
 		if errors.Is(err, ErrCorrupt) {
 			keys, err = append(keys, append([]byte(nil), cursor.GetKey()...)), nil
 		}

@@ -49,8 +49,10 @@ func (e *extent) estimateLiveSize() int64 { return min(e.referencedSize, e.getBo
 
 // estimateGarbageSize returns about the space that cleaning frees.
 func (e *extent) estimateGarbageSize() int64 {
-	if e.isLogSegment() { // Its lasting bodies may all be parts of temporary ones. An error causes at most one cleaning.
-		return e.info.size - min(max(e.temporarySize, e.referencedSize-e.temporarySize), e.info.size)
+	if e.isLogSegment() {
+		// Lasting bodies may be parts of temporary ones. That holds for half: a follower's values, and not a leader's.
+		sharedSize := min(e.temporarySize, e.referencedSize-e.temporarySize) / 2
+		return e.info.size - min(e.referencedSize-sharedSize, e.info.size)
 	}
 	return e.getBodyCapacity() - e.estimateLiveSize()
 }

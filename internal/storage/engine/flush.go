@@ -199,9 +199,12 @@ func (f *flush) writeChanges(writer *tableWriter, items []sortItem) (err error) 
 	for _, item := range items {
 		key, record := log.getItemKey(item), log.getRecord(&log.changes[item.position-1])
 		if record.isBuffered() {
-			if record, err = f.separateBody(writer.kind, key, record.decodeBuffered()); err != nil {
-				return err
-			}
+			record, err = f.separateBody(writer.kind, key, record.decodeBuffered())
+		} else if record.isBufferedList() {
+			record, err = f.separateList(writer.kind, key, record)
+		}
+		if err != nil {
+			return err
 		}
 		writer.addRecord(key, record)
 		if err := f.addCost(recordCost + len(key) + len(record)); err != nil {
@@ -214,13 +217,21 @@ func (f *flush) writeChanges(writer *tableWriter, items []sortItem) (err error) 
 // separateBody returns the record to store for value. It is valid until the next call.
 func (f *flush) separateBody(kind *Kind, key []byte, value bufferedValue) (_ Record, err error) {
 	body := reference{size: uint32(len(value.body)), checksum: value.checksum}
-	if entry := f.database.log.findEntry(getShard(key), value.origin.Version); f.logExtents.findExtent(entry) >= 0 {
-		body.address = entry + address(value.origin.Offset)
-	} else if body.address, err = f.writeBody(addressSpace(kind.Separation), value.body); err != nil {
+	if body.address, err = f.placeBody(kind, key, value.body, value.origin); err != nil {
 		return nil, err
 	}
 	f.record = appendSeparated(f.record[:0], body, value.header)
 	return f.record, nil
+}
+
+// placeBody returns the address of body in the log, or else writes it to a value file.
+func (f *flush) placeBody(kind *Kind, key, body []byte, origin Origin) (address, error) {
+	if origin.Version != 0 {
+		if entry := f.database.log.findEntry(getShard(key), origin.Version); f.logExtents.findExtent(entry) >= 0 {
+			return entry + address(origin.Offset), nil
+		}
+	}
+	return f.writeBody(addressSpace(kind.Separation), body)
 }
 
 func (f *flush) writeBody(space addressSpace, body []byte) (_ address, err error) {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -145,13 +146,30 @@ func (h *harness) putValue(batch WriteBatch, key, body []byte, isLogged bool) (e
 	return err
 }
 
-// archiveEntries gives each whole entry to a new key of kind 'a', as a checkpoint does for a lagging replica.
-func (h *harness) archiveEntries(batch WriteBatch) {
+// archiveEntries gives the whole entries to new keys of kind 'a', as a checkpoint does for a lagging replica. A key has one
+// entry as its body, or a list of several. With isCopied, a list does not refer to the log.
+func (h *harness) archiveEntries(batch WriteBatch, isCopied bool) {
+	var bodiesByShard [testShardCount][]ListedBody
 	for _, entry := range h.unarchived {
-		version := base.Version(binary.BigEndian.Uint64(entry[4:]))
-		key := makeKey('a', base.ShardID(binary.BigEndian.Uint32(entry)), fmt.Sprintf("q%08d", version))
-		batch.SetLogged(key, []byte("header"), entry, Origin{Version: version})
-		h.expected[string(key)] = "header" + string(entry)
+		shard := binary.BigEndian.Uint32(entry)
+		bodiesByShard[shard] = append(bodiesByShard[shard], ListedBody{entry, base.Version(binary.BigEndian.Uint64(entry[4:]))})
+	}
+	for shard, remaining := range bodiesByShard {
+		for len(remaining) > 0 {
+			bodies := remaining[:min(1+h.random.IntN(8), len(remaining))]
+			key := makeKey('a', base.ShardID(shard), fmt.Sprintf("q%08d", bodies[0].Version))
+			remaining, h.expected[string(key)] = remaining[len(bodies):], "header"
+			for index := range bodies {
+				if h.expected[string(key)] += string(bodies[index].Data); isCopied {
+					bodies[index].Version = 0
+				}
+			}
+			if len(bodies) == 1 {
+				batch.SetLogged(key, []byte("header"), bodies[0].Data, Origin{Version: bodies[0].Version})
+			} else {
+				batch.SetList(key, []byte("header"), bodies)
+			}
+		}
 	}
 	h.unarchived = nil
 }
@@ -195,7 +213,7 @@ func (h *harness) commitRandomBatch() (err error) {
 			h.deleteRange(batch, KeyRange{key, h.drawKey('d')})
 		case choice < 98:
 			h.unarchived = h.unarchived[len(h.unarchived)/2:]
-			h.archiveEntries(batch)
+			h.archiveEntries(batch, h.random.IntN(3) == 0)
 		default:
 			horizon := max(h.expected[string(horizonKey)], fmt.Sprintf("%08d", h.random.IntN(int(h.lastVersion)+1)))
 			batch.Set(horizonKey, []byte(horizon), nil)
@@ -266,7 +284,18 @@ func (c contents) selectVisible(bounds KeyRange, horizon string) contents {
 
 func (h *harness) scanContents(reader Reader, bounds KeyRange) (contents, error) {
 	scanned, previous := contents{}, ""
-	return scanned, ScanValues(reader, bounds.Start, bounds.End, func(key, value []byte) (bool, error) {
+	return scanned, ScanUntilError(reader, bounds.Start, bounds.End, func(cursor Cursor) (bool, error) {
+		key, middle := cursor.GetKey(), len(scanned)%4
+		value, err := cursor.ReadValue()
+		if err == nil {
+			value, err = cursor.ReadBodies(bytes.Clone(value), 0, middle)
+		}
+		if err == nil {
+			value, err = cursor.ReadBodies(value, middle, math.MaxInt)
+		}
+		if err != nil {
+			return false, err
+		}
 		require.True(h, previous < string(key) && bounds.Contains(key))
 		previous, scanned[string(key)] = string(key), string(value)
 		return true, nil

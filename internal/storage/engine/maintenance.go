@@ -107,6 +107,7 @@ type maintenanceState struct {
 	scrubbedAt atomic.Int64
 	// lastViewSequence is that of the newest shardView.
 	lastViewSequence atomic.Uint64
+	lastListID       atomic.Uint64
 	// plans is the result of the last updatePlans.
 	plans atomic.Pointer[planSummary]
 

@@ -50,8 +50,8 @@ const (
 	SeparateNothing Separation = iota
 	// SeparateLasting leaves a body in the log, or else writes it to a value file.
 	SeparateLasting
-	// SeparateTemporary suits a backlog, which is scanned once and then deleted. It leaves a body in the log too, but the
-	// cleaner sorts that log early. Any other body goes to a value file without lasting ones, whose removal needs no copying.
+	// SeparateTemporary suits a backlog, which is scanned once and then deleted. It leaves a body in the log too.
+	// Any other body goes to a value file without lasting ones, whose removal needs no copying.
 	SeparateTemporary
 )
 

@@ -54,9 +54,24 @@ func (p *prefetcher) prefetchBodies(cursor *scanCursor, depth int) {
 	if p.leadCount > depth/2 {
 		return // The scan has waited for a load that is in progress.
 	}
-	extents, values := cursor.state.version.extents, &cursor.buffers.values
-	p.collectBodies(extents, depth-p.leadCount)
+	p.collectBodies(cursor.state.version.extents, depth-p.leadCount)
 	p.leadCount += len(p.bodies)
+	p.loadBodies(cursor)
+}
+
+// prefetchListed starts to load bodies, which belong to the list of cursor.
+func (p *prefetcher) prefetchListed(cursor *scanCursor, bodies []reference) {
+	p.bodies = p.bodies[:0]
+	for _, body := range bodies {
+		if index := cursor.state.version.extents.findExtent(body.address); index >= 0 {
+			p.bodies = append(p.bodies, plannedBody{body, getShard(cursor.GetKey()), index})
+		}
+	}
+	p.loadBodies(cursor)
+}
+
+func (p *prefetcher) loadBodies(cursor *scanCursor) {
+	extents, values := cursor.state.version.extents, &cursor.buffers.values
 	for _, body := range p.bodies {
 		values.prefetchLocation(extents, body.extentIndex, body.shard, body.address)
 	}

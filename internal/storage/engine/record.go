@@ -20,6 +20,10 @@ const (
 	tagBuffered
 	// tagSeparated plus an addressSpace is followed by the other fields of a reference, and then the header.
 	tagSeparated
+	// tagList is followed by a header with its size, and the result of appendListedReference for each body.
+	tagList = tagSeparated + spaceCount
+	// tagBufferedList exists only in memory. It is followed by that header and a listID.
+	tagBufferedList = tagList + 1
 )
 
 // Exists reports whether the key has a value.
@@ -32,6 +36,9 @@ func (r Record) GetHead() []byte {
 		return r[1:]
 	case tagBuffered:
 		return r[bufferedPrefixSize:]
+	case tagList, tagBufferedList:
+		header, _ := r.splitList()
+		return header
 	default:
 		_, header := r.decodeSeparated()
 		return header
@@ -47,7 +54,7 @@ func (r Record) GetValueSize() int {
 	return len(header) + int(body.size)
 }
 
-func (r Record) isSeparated() bool { return len(r) > 0 && r[0] >= tagSeparated }
+func (r Record) isSeparated() bool { return len(r) > 0 && r[0] >= tagSeparated && r[0] < tagList }
 func (r Record) isBuffered() bool  { return len(r) > 0 && r[0] == tagBuffered }
 
 // addressSpace separates values by their source, because only extents with adjacent addresses can be combined.
@@ -77,6 +84,8 @@ type reference struct {
 	address        address
 	size, checksum uint32
 }
+
+func (r reference) getEnd() address { return r.address + address(r.size) }
 
 func appendSeparated(buffer []byte, body reference, header []byte) Record {
 	buffer = append(buffer, tagSeparated+byte(body.address.getSpace()))

@@ -18,6 +18,7 @@ type scanCursor struct {
 	prefetcher                prefetcher
 	// target is empty unless the current visit has called SkipTo.
 	target, value []byte
+	listed        []reference // Scratch space.
 }
 
 // openCursor moves to the first record of bounds.

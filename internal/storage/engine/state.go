@@ -4,6 +4,7 @@ package engine
 type layer struct {
 	segment     *segment
 	changeCount int
+	lists       bufferedLists
 }
 
 // state is a Reader of the contents at one instant. It keeps its segments and its version from being reused.
@@ -31,7 +32,7 @@ func (d *database) captureState(needsDeferredRecords bool) state {
 	s := state{database: d, version: b.version, activeID: b.active.id, emptyRanges: b.emptyRanges}
 	for index, buffered := range [...]*segment{b.active, b.sealed} {
 		if len(buffered.changes) > 0 {
-			s.layers[index] = layer{buffered, len(buffered.changes)}
+			s.layers[index] = layer{buffered, len(buffered.changes), buffered.lists}
 		}
 	}
 	return s.cloneState()

@@ -83,8 +83,7 @@ func (w *tableWriter) addRecord(key []byte, record Record) {
 		w.summary.addSuffix(key[offset:])
 	}
 	size := len(key) + len(record)
-	if record.isSeparated() {
-		body, _ := record.decodeSeparated()
+	for body := range record.iterateReferences {
 		w.beginReferences(body.address - body.address%extentSpan)
 		w.lastReferences.size += int64(body.size)
 		size += int(body.size)

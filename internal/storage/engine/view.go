@@ -47,15 +47,20 @@ func (v *shardView) detachSegment(flushed *segment) {
 		}
 		own := &segment{}
 		for changeIndex := range l.changeCount {
-			if flushed.mayAffectShard(&flushed.changes[changeIndex], v.shard) {
-				own.appendChanges(&flushed.changeLog, flushed.changes[changeIndex:changeIndex+1])
+			c := &flushed.changes[changeIndex]
+			if !flushed.mayAffectShard(c, v.shard) {
+				continue
+			}
+			own.appendChanges(&flushed.changeLog, flushed.changes[changeIndex:changeIndex+1])
+			if record := flushed.getRecord(c); !c.isRangeDeletion && record.isBufferedList() {
+				own.lists = own.lists.addList(record.getListID(), l.lists[record.getListID()])
 			}
 		}
 		v.replaceBuffers(nil) // Their iterator refers to the segment.
 		own.updateIndex()
 		own.readerCount.Store(1)
 		flushed.readerCount.Add(-1)
-		v.state.layers[index] = layer{own, len(own.changes)}
+		v.state.layers[index] = layer{own, len(own.changes), own.lists}
 	}
 }
 

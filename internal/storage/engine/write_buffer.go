@@ -25,6 +25,8 @@ type segment struct {
 	order [kindSlotCount]sortedRuns
 	// deferredRecords lists at least those whose value the segment has yet to receive.
 	deferredRecords []DeferredRecord
+	// lists is dropped at the end of the flush. A layer keeps it longer.
+	lists bufferedLists
 	// readerCount is the number of states that refer to the segment, whose memory is not reused meanwhile.
 	readerCount atomic.Int32
 }
@@ -74,6 +76,9 @@ func (b *writeBuffer) commitBatch(committed *batch) {
 	}
 	active := b.active
 	active.appendChanges(&committed.changeLog, committed.changes)
+	for id, bodies := range committed.lists {
+		active.lists = active.lists.addList(id, bodies)
+	}
 	b.shortenEmptyRanges(len(active.changes) - len(committed.changes))
 	for _, record := range committed.deferred {
 		b.publishRecord(record)
@@ -158,6 +163,7 @@ func (b *writeBuffer) publishVersion(next *version, includesSealed bool) (previo
 	}
 	previous, b.version, b.hasNewEmptyRange = b.version, next, false
 	if includesSealed {
+		b.sealed.lists = nil
 		b.sealed, b.flushed = &segment{}, b.sealed
 	}
 	return previous

@@ -69,6 +69,10 @@ type damagedCursor struct{ engine.Cursor }
 
 func (damagedCursor) ReadValue() ([]byte, error) { return nil, errInjectedDamage }
 
+func (damagedCursor) ReadBodies(buffer []byte, _, _ int) ([]byte, error) {
+	return buffer, errInjectedDamage
+}
+
 type damagedView struct {
 	damagedReader
 	io.Closer
@@ -162,6 +166,11 @@ func (b *repairingBatch) Set(key, header, body []byte) {
 func (b *repairingBatch) SetLogged(key, header, body []byte, origin engine.Origin) {
 	b.markReplaced(key)
 	b.WriteBatch.SetLogged(key, header, body, origin)
+}
+
+func (b *repairingBatch) SetList(key, header []byte, bodies []engine.ListedBody) {
+	b.markReplaced(key)
+	b.WriteBatch.SetList(key, header, bodies)
 }
 
 func (b *repairingBatch) Delete(key []byte) { b.SetRecord(key, nil) }

@@ -3,30 +3,46 @@ package kv
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// The archive is an index of the log (journal/archive-by-reference.md). Each entry has a record with its offset, which is
-// the shard's archiveEnd before the record was added, the ID of the preceding entry, and a list that has the entry. The
-// entry's data is the body of that record, so it stays in the log, and shares its bytes with the values that it wrote.
-// A record of cluster version 1 or 2 lists several entries, and its key has the index of the last one.
+// The archive has the applied entries that a lagging replica lacks, in runs (see archiveRun, and journal/design-ranges.md).
+
+// ArchiveLayout says where the archive has the data of entries.
+type ArchiveLayout uint8
+
+const (
+	// ArchiveInLog leaves the data in the write-ahead log, where it shares its bytes with the values that it wrote. That
+	// needs no space, but a read for each entry that is not next to its predecessor there.
+	ArchiveInLog ArchiveLayout = iota
+	// ArchiveSequential copies the data to a file in which the entries of a run are adjacent. It needs version.V5, and is
+	// ArchiveInLog before that.
+	ArchiveSequential
+)
+
+// runCostDivisor is how much cheaper an entry is for the write buffer as a part of a run.
+const runCostDivisor = 8
+
+// GetArchiveCostDivisor returns the ratio of the size of entries to the cost of Batch.Archive, in bytes of applied entries.
+func (s *Store) GetArchiveCostDivisor() int {
+	if s.hasVersion5.Load() {
+		return runCostDivisor
+	}
+	return 1
+}
 
 // maxPointDeleteCount keeps frequent small trims from creating range tombstones, which slow every read.
 const maxPointDeleteCount = 16
 
-// maxArchiveBufferGrowth is the size at which the array of an ArchiveBuffer stops doubling.
-const maxArchiveBufferGrowth = 2 << 20
-
 // Archive keeps applied entries, which follow previous, for replicas that lag. It skips the entries that
-// are not above ArchiveLast. If there is a gap after ArchiveLast, the archive restarts.
-func (b *Batch) Archive(shard base.ShardID, previous raft.EntryID, entries []raft.Entry) error {
+// are not above ArchiveLast. If there is a gap after ArchiveLast, the archive restarts. It retains the data of entries
+// until the next Store.Flush.
+func (b *Batch) Archive(shard base.ShardID, previous raft.EntryID, entries []raft.Entry, layout ArchiveLayout) error {
 	handle, err := b.findHandle(shard)
 	if handle.Fault != FaultNone { // The owner may not know yet that some of the entries were refused.
 		appliedCount := max(handle.Applied.Index, previous.Index) - previous.Index
@@ -50,25 +66,45 @@ func (b *Batch) Archive(shard base.ShardID, previous raft.EntryID, entries []raf
 	} else if count := handle.ArchiveLast - previous.Index; count > 0 {
 		previous, entries = entries[count-1].GetID(), entries[count:]
 	}
-	for _, entry := range entries {
-		b.archiveEntry(handle, previous, entry)
-		previous = entry.GetID()
+	for len(entries) > 0 {
+		count := 1
+		if b.store.hasVersion5.Load() {
+			count = b.archiveRun(handle, previous, entries, layout)
+		} else {
+			b.archiveEntry(handle, previous, entries[0])
+		}
+		previous, entries = entries[count-1].GetID(), entries[count:]
 	}
 	return nil
 }
 
+// archiveRun writes one record, and returns the number of its entries.
+func (b *Batch) archiveRun(handle *shardHandle, previous raft.EntryID, entries []raft.Entry, layout ArchiveLayout) (count int) {
+	b.run.offset, b.run.previous = handle.archiveEnd, previous
+	bodies := b.run.replaceEntries(entries, layout)
+	for position := range b.run.entries {
+		handle.addArchivedEntry(entries[position].Index, b.run.getDataSize(position)+runEntryOverhead)
+	}
+	b.key, b.value = schema.AppendIndexKey(b.key[:0], schema.KindArchive, handle.Shard, handle.ArchiveLast), b.run.appendTo(b.value[:0])
+	b.writes.SetList(b.key, b.value, bodies)
+	return len(b.run.entries)
+}
+
+// archiveEntry writes a record that the binaries of cluster version 4 can read.
 func (b *Batch) archiveEntry(handle *shardHandle, previous raft.EntryID, entry raft.Entry) {
 	b.key = schema.AppendIndexKey(b.key[:0], schema.KindArchive, handle.Shard, entry.Index)
-	b.value = raft.AppendEntries(raft.AppendEntryID(codec.AppendUvarint(b.value[:0], handle.archiveEnd), previous), []raft.Entry{entry})
+	b.value = (&archiveRun{offset: handle.archiveEnd, previous: previous, entries: []raft.Entry{entry}}).appendTo(b.value[:0])
 	headerSize := len(b.value)
 	if entry.Kind == raft.EntryNormal { // The log locates only those.
 		headerSize -= len(entry.Data)
 	}
 	b.writes.SetLogged(b.key, b.value[:headerSize], b.value[headerSize:], engine.Origin{Version: base.ComputeVersion(entry.Term, entry.Index)})
-	handle.uncommittedOffsets = append(handle.uncommittedOffsets, handle.archiveEnd)
-	handle.ArchiveLast = entry.Index
-	handle.ArchiveSize += int64(len(b.value))
-	handle.archiveEnd += int64(len(b.value))
+	handle.addArchivedEntry(entry.Index, len(b.value))
+}
+
+func (h *shardHandle) addArchivedEntry(index base.LogIndex, size int) {
+	h.uncommittedOffsets = append(h.uncommittedOffsets, h.archiveEnd)
+	h.ArchiveLast, h.ArchiveSize, h.archiveEnd = index, h.ArchiveSize+int64(size), h.archiveEnd+int64(size)
 }
 
 func (b *Batch) discardArchive(handle *shardHandle) {
@@ -109,7 +145,7 @@ func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {
 		b.discardArchive(handle)
 		return nil
 	}
-	offset, err := b.findRecordOffset(handle, through+1)
+	offset, err := b.findEntryOffset(handle, through+1)
 	if errors.Is(err, disk.ErrReadFailed) { // A later call trims the archive, or a repair drops it.
 		_ = b.store.damage.observeArchiveError(shard, through+1, err)
 		return nil
@@ -139,96 +175,20 @@ func (b *Batch) trimNoEffectRecords(handle *shardHandle, through base.LogIndex) 
 	}
 }
 
-// findRecordOffset returns the offset of the archive record that holds index.
-func (b *Batch) findRecordOffset(handle *shardHandle, index base.LogIndex) (offset int64, err error) {
+// findEntryOffset returns the offset of the archived entry with index.
+func (b *Batch) findEntryOffset(handle *shardHandle, index base.LogIndex) (offset int64, err error) {
 	if laterCount := int(handle.ArchiveLast - index); laterCount < len(handle.uncommittedOffsets) {
 		return handle.uncommittedOffsets[len(handle.uncommittedOffsets)-1-laterCount], nil
 	}
 	found := false
-	err = scanArchive(b.store.engine, handle.Shard, index, func(_, value []byte) (bool, error) {
-		reader := codec.MakeReader(value)
-		offset = int64(reader.ReadUvarint())
-		found = reader.GetError() == nil
-		return false, nil
+	err = scanArchive(b.store.engine, handle.Shard, index, func(cursor engine.Cursor) (bool, error) {
+		var run archiveRun
+		err := run.readRecord(cursor)
+		offset, found = run.computeOffset(index), err == nil
+		return false, err
 	})
 	if err == nil && !found {
 		err = fmt.Errorf("%w: shard=%d: archived index=%d is missing", engine.ErrCorrupt, handle.Shard, index)
 	}
 	return offset, err
 }
-
-// scanArchive visits the archive records from the one that holds index.
-func scanArchive(reader engine.Reader, shard base.ShardID, index base.LogIndex, visit func(key, value []byte) (bool, error)) error {
-	start := schema.AppendIndexKey(nil, schema.KindArchive, shard, index)
-	return engine.ScanValues(reader, start, schema.MakePrefixEnd(start[:schema.ShardPrefixSize]), visit)
-}
-
-// ReadArchive returns consecutive archived entries that start at from and follow previous. It stops with
-// the entry whose data reaches maxBytes. It returns no entries if from is not archived, or if the shard
-// does not exist. It is safe on any goroutine.
-func (s *Store) ReadArchive(shard base.ShardID, from base.LogIndex, maxBytes int) (previous raft.EntryID, entries []raft.Entry, err error) {
-	return s.ReadArchiveInto(&ArchiveBuffer{}, shard, from, maxBytes)
-}
-
-// ArchiveBuffer is the memory of entries that were read from the archive. The zero value is empty.
-type ArchiveBuffer struct {
-	data    []byte
-	entries []raft.Entry
-}
-
-// Reset invalidates the entries that were read so far.
-func (b *ArchiveBuffer) Reset() {
-	clear(b.entries)
-	b.data, b.entries = b.data[:0], b.entries[:0]
-}
-
-// copyRecord leaves earlier copies in their array when it needs a larger one.
-func (b *ArchiveBuffer) copyRecord(value []byte) []byte {
-	if cap(b.data)-len(b.data) < len(value) {
-		b.data = make([]byte, 0, max(min(2*cap(b.data), maxArchiveBufferGrowth), len(value)))
-	}
-	b.data = append(b.data, value...)
-	return slices.Clip(b.data[len(b.data)-len(value):])
-}
-
-// ReadArchiveInto is ReadArchive with entries that are valid until buffer is reset.
-func (s *Store) ReadArchiveInto(
-	buffer *ArchiveBuffer, shard base.ShardID, from base.LogIndex, maxBytes int,
-) (previous raft.EntryID, entries []raft.Entry, err error) {
-	if state, _ := s.GetShardState(shard); from < max(state.ArchiveFirst, 1) || from > state.ArchiveLast {
-		return previous, nil, nil
-	}
-	size, firstIndex := 0, len(buffer.entries)
-	var listed []raft.Entry
-	err = scanArchive(s.engine, shard, from, func(key, value []byte) (bool, error) {
-		reader := codec.MakeReader(buffer.copyRecord(value))
-		reader.ReadUvarint()
-		preceding := raft.ReadEntryID(&reader)
-		if listed = raft.ReadEntries(&reader, listed); reader.Finish() != nil {
-			return false, schema.MakeRecordError(key)
-		}
-		if preceding.Index >= from+base.LogIndex(len(entries)) {
-			return false, nil // A concurrent TrimArchive removed from.
-		}
-		if len(entries) == 0 {
-			previous = preceding
-		}
-		for _, entry := range listed {
-			if entry.Index < from {
-				previous = entry.GetID()
-				continue
-			}
-			buffer.entries = append(buffer.entries, entry)
-			entries = slices.Clip(buffer.entries[firstIndex:])
-			if size += max(len(entry.Data), 1); size >= maxBytes {
-				return false, nil
-			}
-		}
-		return true, nil
-	})
-	s.archiveReadSize.Add(int64(size))
-	return previous, entries, s.damage.observeArchiveError(shard, from+base.LogIndex(len(entries)), err)
-}
-
-// TakeArchiveReadSize returns the bytes of entry data that ReadArchive has returned since the last call.
-func (s *Store) TakeArchiveReadSize() int64 { return s.archiveReadSize.Swap(0) }

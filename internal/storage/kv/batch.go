@@ -36,6 +36,7 @@ type Batch struct {
 	sumOrigins []command.SumOrigin
 	record     engine.Record
 	prefetch   prefetchState
+	run        archiveRun
 }
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.

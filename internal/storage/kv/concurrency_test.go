@@ -25,7 +25,7 @@ func TestShardsRunConcurrently(t *testing.T) {
 			assert.NoError(t, batch.CreateShard(shard, raft.ImageMeta{}))
 			for index := base.LogIndex(1); index <= entryCount; index++ {
 				entries := []raft.Entry{makePut(index, uint32(index), "", strconv.Itoa(int(index)), make([]byte, 700))}
-				assert.NoError(t, errors.Join(batch.Apply(shard, entries, nil), batch.Archive(shard, previous, entries),
+				assert.NoError(t, errors.Join(batch.Apply(shard, entries, nil), batch.Archive(shard, previous, entries, ArchiveSequential),
 					batch.TrimArchive(shard, index/2), batch.Commit()))
 				previous = entries[0].GetID()
 				other, _ := store.GetShardState((shard + 1) % shardCount)

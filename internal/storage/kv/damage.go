@@ -54,7 +54,8 @@ func (d *damageSet) observeArchiveError(shard base.ShardID, index base.LogIndex,
 func (s *Store) hasUnreadableArchiveEntry(handle *shardHandle) bool {
 	stored, _ := s.damage.archiveIndexes.LoadAndDelete(handle.Shard)
 	index, hasFailed := stored.(base.LogIndex)
-	return hasFailed && index >= handle.ArchiveFirst && scanArchive(s.engine, handle.Shard, index, func(_, _ []byte) (bool, error) { return false, nil }) != nil
+	verifyRecord := func(cursor engine.Cursor) (bool, error) { return false, engine.VerifyValue(cursor) }
+	return hasFailed && index >= handle.ArchiveFirst && scanArchive(s.engine, handle.Shard, index, verifyRecord) != nil
 }
 
 // observeError adds shard if err reports damage. It returns err.

@@ -68,9 +68,21 @@ type overlayHarness struct{ engine engine.Engine }
 func (h *overlayHarness) crashEngine(t require.TestingT, _ *rand.Rand) engine.Engine {
 	lower := newTestEngine()
 	writes := lower.NewWriteBatch()
-	require.NoError(t, engine.ScanValues(h.engine, []byte{0}, []byte{0xff}, func(key, value []byte) (bool, error) {
-		SetStoredRecord(writes, key, value)
-		return true, nil
+	require.NoError(t, engine.ScanUntilError(h.engine, []byte{0}, []byte{0xff}, func(cursor engine.Cursor) (bool, error) {
+		value, err := cursor.ReadValue()
+		if !cursor.GetRecord().IsList() {
+			SetStoredRecord(writes, cursor.GetKey(), value)
+			return true, err
+		}
+		var bodies []engine.ListedBody
+		for position := 0; err == nil && position == len(bodies); position++ {
+			var data []byte
+			if data, err = cursor.ReadBodies(nil, position, position+1); len(data) > 0 {
+				bodies = append(bodies, engine.ListedBody{Data: data})
+			}
+		}
+		writes.SetList(cursor.GetKey(), value, bodies)
+		return true, err
 	}))
 	require.NoError(t, writes.Commit())
 	removeGarbage(t, lower)

@@ -154,6 +154,9 @@ func (s *Store) RaiseVersion(clusterVersion version.Version) {
 	if clusterVersion >= version.V4 {
 		s.hasVersion4.Store(true)
 	}
+	if clusterVersion >= version.V5 {
+		s.hasVersion5.Store(true)
+	}
 }
 
 // visitChanges is visitAllChanges for the changes that have a key.

@@ -25,7 +25,7 @@ func TestDeletedLogOnlyShardLeavesNoRecord(t *testing.T) {
 	batch := store.NewBatch()
 	require.NoError(t, batch.CreateShard(0, raft.ImageMeta{Config: &raft.Config{}, IsLogOnly: true}))
 	require.NoError(t, batch.Apply(0, entries, nil))
-	require.NoError(t, batch.Archive(0, raft.EntryID{}, entries))
+	require.NoError(t, batch.Archive(0, raft.EntryID{}, entries, ArchiveSequential))
 	require.NoError(t, batch.Commit())
 	require.Greater(t, len(listKeys(t, database)), len(initialKeys))
 	require.NoError(t, batch.DeleteShard(0))

@@ -193,7 +193,11 @@ func (m *storeModel) archive(t *rapid.T) {
 	shard, position := m.drawShard(t)
 	previous := rapid.IntRange(max(0, position.archiveLast-5), min(position.archiveLast+2, position.applied)).Draw(t, "previous")
 	last := rapid.IntRange(previous, position.applied).Draw(t, "last")
-	require.NoError(t, m.batch.Archive(shard, m.getEntryID(shard, previous), m.logs[shard][previous:last]))
+	layout := rapid.SampledFrom([]ArchiveLayout{ArchiveInLog, ArchiveSequential}).Draw(t, "layout")
+	if rapid.Bool().Draw(t, "hasRuns") { // A restart returns to single entries, so an archive mixes both formats.
+		m.store.hasVersion5.Store(true)
+	}
+	require.NoError(t, m.batch.Archive(shard, m.getEntryID(shard, previous), m.logs[shard][previous:last], layout))
 	if last > max(previous, position.archiveLast) {
 		if position.archiveLast == 0 || previous > position.archiveLast {
 			position.archiveFirst = previous + 1
@@ -343,14 +347,24 @@ func verifyQueries(t *rapid.T, expected *modelShard, runQuery func(*command.Quer
 func (m *storeModel) verifyArchive(t *rapid.T, state ShardState, position modelPosition) {
 	require.Equal(t, [2]int{position.archiveFirst, position.archiveLast}, [2]int{int(state.ArchiveFirst), int(state.ArchiveLast)})
 	var storedSize int64
-	require.NoError(t, scanArchive(m.store.engine, state.Shard, 0, func(_, value []byte) (bool, error) {
-		storedSize += int64(len(value))
+	require.NoError(t, scanArchive(m.store.engine, state.Shard, 0, func(cursor engine.Cursor) (bool, error) {
+		var run archiveRun
+		require.NoError(t, run.readRecord(cursor))
+		require.GreaterOrEqual(t, run.entries[len(run.entries)-1].Index, state.ArchiveFirst)
+		if !cursor.GetRecord().IsList() {
+			storedSize += int64(cursor.GetRecord().GetValueSize())
+			return true, nil
+		}
+		for _, entry := range m.logs[state.Shard][max(run.previous.Index, state.ArchiveFirst-1):run.entries[len(run.entries)-1].Index] {
+			storedSize += int64(len(entry.Data) + runEntryOverhead)
+		}
 		return true, nil
 	}))
 	require.Equal(t, storedSize, state.ArchiveSize)
 	from := rapid.IntRange(max(0, position.archiveFirst-1), position.archiveLast+1).Draw(t, "from")
 	maxBytes := rapid.SampledFrom([]int{0, 5000, 1 << 30}).Draw(t, "maxBytes")
-	previous, entries, err := m.store.ReadArchive(state.Shard, base.LogIndex(from), maxBytes)
+	found, err := m.store.ReadArchiveRange(&ArchiveBuffer{}, state.Shard, base.LogIndex(from), maxBytes)
+	previous, entries := found.Previous, found.Entries
 	require.NoError(t, err)
 	if from == 0 || from < position.archiveFirst || from > position.archiveLast {
 		require.Empty(t, entries)
@@ -362,6 +376,11 @@ func (m *storeModel) verifyArchive(t *rapid.T, state ShardState, position modelP
 	if maxBytes == 1<<30 {
 		require.Len(t, entries, position.archiveLast-from+1)
 	}
+	var nextEpoch base.Epoch
+	if next := from + len(entries); next <= position.archiveLast {
+		nextEpoch = m.logs[state.Shard][next-1].Epoch
+	}
+	require.Equal(t, nextEpoch, found.NextEpoch)
 }
 
 // verifyNoLeak deletes every shard. Only the format record may remain.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
@@ -18,7 +19,8 @@ import (
 func openFailingStore(t *testing.T, log []raft.Entry) (store *Store, endFailure func()) {
 	device := enginetest.NewOpenDisk(ListEngineKinds())
 	batch := buildStore(t, device.GetEngine(), Options{}, 0, log).NewBatch()
-	require.NoError(t, batch.Archive(0, raft.EntryID{}, log))
+	batch.store.RaiseVersion(version.Latest)
+	require.NoError(t, batch.Archive(0, raft.EntryID{}, log, ArchiveSequential))
 	require.NoError(t, batch.Commit())
 	require.NoError(t, device.GetEngine().Flush())
 	database, err := device.OpenEngine()

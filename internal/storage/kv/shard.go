@@ -85,7 +85,7 @@ type shardHandle struct {
 	filters [periodCount]requestFilter // indexed like clock.recordCounts
 	// batch holds uncommitted changes to the shard, if it is not nil.
 	batch *Batch
-	// uncommittedOffsets are those of the archive records in batch.
+	// uncommittedOffsets are those of the archived entries in batch.
 	uncommittedOffsets []int64
 	installer          *Installer
 

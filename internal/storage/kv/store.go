@@ -48,8 +48,8 @@ type Store struct {
 	windowSeconds uint32
 	filterBudget  filterBudget
 	damage        damageSet
-	// hasVersion3 and hasVersion4 are set once the cluster version allows the formats of that version.
-	hasVersion3, hasVersion4 atomic.Bool
+	// hasVersion3 to hasVersion5 are set once the cluster version allows the formats of that version.
+	hasVersion3, hasVersion4, hasVersion5 atomic.Bool
 	// archiveReadSize is the next result of TakeArchiveReadSize.
 	archiveReadSize atomic.Int64
 

@@ -130,7 +130,7 @@ func TestBatchRefusesInvalidInput(t *testing.T) {
 	require.ErrorContains(t, batch.Apply(0, log[2:], nil), "does not follow applied index=1")
 	require.ErrorIs(t, batch.Apply(1, log, nil), ErrShardNotFound)
 	require.ErrorIs(t, batch.Apply(0, []raft.Entry{{Index: 2, Kind: raft.EntryNormal, Data: []byte{99}}}, nil), codec.ErrMalformed)
-	require.ErrorContains(t, batch.Archive(0, raft.EntryID{}, log), "applied index=1")
+	require.ErrorContains(t, batch.Archive(0, raft.EntryID{}, log, ArchiveSequential), "applied index=1")
 	require.ErrorContains(t, batch.CreateShard(0, raft.ImageMeta{}), "already exists")
 }
 

@@ -136,6 +136,8 @@ func (c cursor) GetRecord() engine.Record {
 }
 
 // ReadValue avoids Iterator.ValueAndErr, whose error would end the scan.
+func (cursor) ReadBodies(buffer []byte, _, _ int) ([]byte, error) { return buffer, nil }
+
 func (c cursor) ReadValue() ([]byte, error) {
 	lazy := c.iterator.LazyValue()
 	value, _, err := lazy.Value(nil)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -250,35 +251,77 @@ func TestExhaustedDiskDoesNotStopFloor(t *testing.T) {
 	})
 }
 
-func TestOutageStoresValueOnce(t *testing.T) {
-	// The cleaner of a simulated node sorts a backlog within 4 minutes.
-	for expectedSuffix, outage := range map[string]time.Duration{".wal": 0, ".values": 5 * time.Minute} {
+// Only the leader copies the backlog, however old it becomes, and that copy ends with the catch-up.
+func TestOutageCopiesValueOnce(t *testing.T) {
+	for _, outage := range []time.Duration{0, 5 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
 			t.Parallel()
 			simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 2, ShardCount: 1, CheckpointSize: 256 << 10}, func(c *sim.Cluster) {
-				listSuffixes := func() (suffixes []string) {
-					for _, file := range listFilesWith(t, c, "archived.") {
-						suffixes = append(suffixes, path.Ext(file))
-					}
-					return suffixes
-				}
-				c.WaitUntilSettled()
-				heal := simtest.CutLinkUntilAsync(c)
-				for keyIndex, text := 0, "archived."; keyIndex < 60; keyIndex, text = keyIndex+1, "following" {
-					write := command.Write{Key: c.GetKey(0, keyIndex), Value: bytes.Repeat([]byte(text), 1500)}
-					c.RunOperations(time.Second, c.NewWrite(0, command.Command{Writes: []command.Write{write}}))
-				}
-				c.RunFor(outage)
-				state, _ := c.FindLeader(0).GetNode().GetStore().GetShardState(0)
-				require.Greater(t, state.ArchiveSize, int64(256<<10))
-				require.Equal(t, []string{expectedSuffix, expectedSuffix}, listSuffixes())
+				heal := archiveBacklog(t, c, outage)
+				require.ElementsMatch(t, []string{".wal", ".wal", ".values"}, listSuffixes(t, c))
 				heal()
+				waitUntilLoggedInSecondarySite(t, c)
 				c.WaitUntilSettled()
-				// An image would have put the value into a value file of a secondary node.
-				require.ElementsMatch(t, []string{expectedSuffix, expectedSuffix, ".wal", ".wal"}, listSuffixes())
+				c.RunFor(time.Minute)
+				require.Len(t, listSuffixes(t, c), topology.SlotCount)
 			})
 		})
 	}
+}
+
+// The new leader has the backlog only in its log, or in the cleaner's files once that has become old.
+func TestFollowerServesBacklogAfterLeaderChange(t *testing.T) {
+	settings := topology.MakeDefaultSettings()
+	settings.HistoryRetention = time.Second
+	for expectedSuffix, outage := range map[string]time.Duration{".wal": 0, ".values": 12 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 2, ShardCount: 1, Settings: settings, CheckpointSize: 256 << 10}, func(c *sim.Cluster) {
+				heal := archiveBacklog(t, c, outage)
+				require.ElementsMatch(t, []string{expectedSuffix, expectedSuffix, ".values"}, listSuffixes(t, c))
+				c.FindLeader(0).Pause()
+				c.RunFor(time.Second)
+				heal()
+				waitUntilLoggedInSecondarySite(t, c)
+			})
+		})
+	}
+}
+
+// archiveBacklog cuts the link, writes until a value with the text "archived." is in the archive, and waits for outage.
+func archiveBacklog(t *testing.T, c *sim.Cluster, outage time.Duration) (heal func()) {
+	c.WaitUntilSettled()
+	heal = simtest.CutLinkUntilAsync(c)
+	for keyIndex, text := 0, "archived."; keyIndex < 60; keyIndex, text = keyIndex+1, "following" {
+		write := command.Write{Key: c.GetKey(0, keyIndex), Value: bytes.Repeat([]byte(text), 1500)}
+		c.RunOperations(time.Second, c.NewWrite(0, command.Command{Writes: []command.Write{write}}))
+	}
+	c.RunFor(outage)
+	state, _ := c.FindLeader(0).GetNode().GetStore().GetShardState(0)
+	require.Greater(t, state.ArchiveSize, int64(256<<10))
+	return heal
+}
+
+// waitUntilLoggedInSecondarySite requires that the archived value arrives as an entry. An image is not written to the log.
+func waitUntilLoggedInSecondarySite(t *testing.T, c *sim.Cluster) {
+	layout := c.GetLayout(0)
+	remaining := layout[topology.SlotSecondaryVoter:]
+	for stepCount := 0; len(remaining) > 0; stepCount++ {
+		require.Less(t, stepCount, 5000, "%s have not logged the value", remaining)
+		c.RunFor(2 * time.Millisecond)
+		files := listFilesWith(t, c, "archived.")
+		remaining = slices.DeleteFunc(remaining, func(p *sim.Process) bool {
+			return slices.ContainsFunc(files, regexp.MustCompile(fmt.Sprintf(`^%s/.*\.wal$`, p)).MatchString)
+		})
+	}
+}
+
+// listSuffixes returns the suffix of each file that has that value.
+func listSuffixes(t *testing.T, c *sim.Cluster) (suffixes []string) {
+	for _, file := range listFilesWith(t, c, "archived.") {
+		suffixes = append(suffixes, path.Ext(file))
+	}
+	return suffixes
 }
 
 // listFilesWith returns the files of all storage nodes that contain text.

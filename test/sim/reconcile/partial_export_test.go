@@ -42,7 +42,7 @@ func TestExportCombinesDamagedAndShorterLog(t *testing.T) {
 
 // The old leader does not know that its last entry committed. The other voter has that write only in a damaged image.
 func TestPartialExportListsTailOfShorterLog(t *testing.T) {
-	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+	simtest.RunReconcileTest(t, sim.Options{CheckpointSize: 8 << 20}, func(s *simtest.ReconciledShard) {
 		s.CreateHolds()
 		layout := s.GetLayout(0)
 		simtest.CutLinkUntilAsync(s.Cluster)
