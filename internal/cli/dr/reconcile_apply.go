@@ -98,7 +98,7 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		current, _, _ := globals.FetchStatus(command.Context()) // Without it, the export of an earlier promotion waits.
 		options.IsLastPromotionSettled = losses.IsSettled(losses.FindPromotion(current, plan.Report.Generation))
-		options.ReportProgress = makeApplyProgressPrinter(command)
+		options.ReportProgress, options.Outlines = makeApplyProgressPrinter(command, index.CountTransactions()), index.IterateOutlines
 		transactions := func(yield func(*reconcile.Transaction, error) bool) {
 			index.IterateTransactions(func(next *reconcile.Transaction, err error) bool {
 				return yield(next, cmp.Or(err, command.Context().Err()))
@@ -156,9 +156,9 @@ func (f *coordinatorFlags) readPlanOrOutline(command *cobra.Command) (*failover.
 // applyProgressInterval is the least time between two lines of progress.
 const applyProgressInterval = 2 * time.Second
 
-func makeApplyProgressPrinter(command *cobra.Command) func(finishedCount, totalCount int) {
+func makeApplyProgressPrinter(command *cobra.Command, totalCount int) func(finishedCount int) {
 	printedAt := time.Now()
-	return func(finishedCount, totalCount int) {
+	return func(finishedCount int) {
 		if time.Since(printedAt) >= applyProgressInterval {
 			printedAt = time.Now()
 			command.PrintErrf("%d of %d transactions are done\n", finishedCount, totalCount)

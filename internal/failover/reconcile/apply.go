@@ -20,8 +20,11 @@ type ApplyOptions struct {
 	// IsLastPromotionSettled states that the exports of the last promotion are applied, or that their loss is accepted. Until then
 	// they may have a write or a rejection that contradicts the export of the promotion before.
 	IsLastPromotionSettled bool
-	// ReportProgress, unless it is nil, is called with the number of transactions that have a result, and that of all.
-	ReportProgress func(finishedCount, totalCount int)
+	// ReportProgress, unless it is nil, is called with the number of transactions that have a result.
+	ReportProgress func(finishedCount int)
+	// Outlines, unless it is nil, saves a pass over the transactions. It has the same ones, except that one result of
+	// Transaction.MakeOutline can stand for all of a shard if none has NeedsOutline.
+	Outlines TransactionSequence
 	// WaitForRetry is the argument of failover.Coordinator.NewReapplier.
 	WaitForRetry func(failureCount int) bool
 	// PartSize, unless it is zero, makes each larger transaction a job with parts of that size.
@@ -56,8 +59,13 @@ func ApplyTransactions(
 		return summary, err
 	}
 	promoted.isSettled = options.IsLastPromotionSettled
-	transactions = setPartSize(mergeEqualVersions(promoted.classifyTransactions(transactions)), options.PartSize)
-	outlines, err := outlineExports(transactions, reapplier, promoted)
+	prepareTransactions := func(source TransactionSequence) TransactionSequence {
+		return setPartSize(mergeEqualVersions(promoted.classifyTransactions(source)), options.PartSize)
+	}
+	if options.Outlines == nil {
+		options.Outlines = transactions
+	}
+	outlines, err := outlineExports(prepareTransactions(options.Outlines), reapplier, promoted)
 	if err != nil {
 		return summary, err
 	}
@@ -68,12 +76,11 @@ func ApplyTransactions(
 	}
 	window := applyWindow{reapplier: reapplier, summary: summary, isDryRun: options.DryRun, removalPath: plan.Report.Removal.GetExportPath()}
 	if options.ReportProgress != nil {
-		totalCount := outlines.countTransactions()
 		window.reportProgress = func() {
-			options.ReportProgress(summary.AppliedCount+summary.SkippedCount+len(summary.Conflicts), totalCount)
+			options.ReportProgress(summary.AppliedCount+summary.SkippedCount+len(summary.Conflicts))
 		}
 	}
-	for transaction, err := range transactions {
+	for transaction, err := range prepareTransactions(transactions) {
 		if err == nil {
 			summary.coverage.addTransaction(transaction)
 			err = window.addTransaction(transaction, outlines[transaction.Shard])

@@ -136,7 +136,7 @@ func (w *applyWindow) queueReapplication(group *shardGroup, t *Transaction, next
 	}
 	w.size += itemOverhead * (len(next.Writes) + len(next.Requests))
 	if next.IsDryRun && next.FirstWriteIndex == 0 { // handle retains the values.
-		w.size += t.estimateResidentSize()
+		w.size += t.EstimateResidentSize()
 	}
 	return w.queueCommand(group, command.AppendReapplication(nil, &next), handle)
 }

@@ -8,8 +8,6 @@ import (
 // exportOutline is what a run knows about the exports of one shard before it changes any.
 type exportOutline struct {
 	shard base.ShardID
-	// transactionCount omits rejections.
-	transactionCount int
 	// needsProgress is set if a transaction is large, or concerns an earlier release or promotion. Only then are progress,
 	// and otherProgress for the exports of the other of the last two promotions, read from the shard.
 	needsProgress           bool
@@ -46,34 +44,38 @@ func outlineExports(transactions TransactionSequence, reapplier *reapplier.Reapp
 	return outlines, outlines.readProgress(reapplier, generation, otherGeneration)
 }
 
+// NeedsOutline reports whether a run must see t before it changes any shard. Of other transactions it needs only the shard.
+func (t *Transaction) NeedsOutline() bool {
+	return t.Pieces != nil || t.LacksConditions || t.ComparedAt != 0 || t.HasRewindRequest() || !t.IsCommand && !t.IsRejection
+}
+
+// MakeOutline returns t without its contents.
+func (t *Transaction) MakeOutline() *Transaction {
+	outline := *t
+	outline.Writes, outline.Requests, outline.Pieces, outline.RewindRequests = nil, nil, nil, nil
+	return &outline
+}
+
 func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) error {
-	if !t.IsRejection {
-		o.transactionCount++
+	if t.withheldReason == ReasonShardUnavailable {
+		return nil
+	}
+	isEarlierExport := t.Generation != promoted.endedGeneration
+	o.isOnlyUncommitted = promoted.mayRepeatEarlierExport && !isEarlierExport && promoted.affectedShards[t.Shard] == nil
+	o.needsProgress = o.needsProgress || isEarlierExport || o.isOnlyUncommitted
+	if isEarlierExport {
+		o.laterRemovedVersion = base.Version(promoted.affectedShards[t.Shard].GetRemovedVersions().GetLast())
 	}
 	if t.isRetained || t.withheldReason != "" && t.withheldReason != ReasonLaterPromotion {
 		return nil
 	}
-	isEarlierExport := t.Generation != promoted.endedGeneration
-	if isEarlierExport {
-		o.laterRemovedVersion = base.Version(promoted.affectedShards[t.Shard].GetRemovedVersions().GetLast())
-	}
 	if t.withheldReason == "" {
 		o.conditions.addTransaction(t, isEarlierExport)
 	}
-	o.isOnlyUncommitted = promoted.mayRepeatEarlierExport && !isEarlierExport && promoted.affectedShards[t.Shard] == nil
-	o.needsProgress = o.needsProgress || isEarlierExport || o.isOnlyUncommitted || o.conditions.lastVersion != 0 || !t.fitsOneCommand()
+	o.needsProgress = o.needsProgress || o.conditions.lastVersion != 0 || !t.fitsOneCommand()
 	err := o.reverts.addTransaction(t)
 	o.needsProgress = o.needsProgress || len(o.reverts.ranges) > 0
 	return err
-}
-
-func (outlines exportOutlines) countTransactions() (count int) {
-	for _, outline := range outlines {
-		if outline != nil {
-			count += outline.transactionCount
-		}
-	}
-	return count
 }
 
 func (outlines exportOutlines) readProgress(reapplier *reapplier.Reapplier, generation, otherGeneration base.Generation) error {

@@ -75,15 +75,15 @@ func setPartSize(transactions TransactionSequence, partSize int) TransactionSequ
 
 // fitsOneCommand reports whether t is within the limits of one command.
 func (t *Transaction) fitsOneCommand() bool {
-	if t.partSize != 0 && !t.IsCommand && !t.HasDelta() && t.estimateResidentSize() > t.partSize {
+	if t.partSize != 0 && !t.IsCommand && !t.HasDelta() && t.EstimateResidentSize() > t.partSize {
 		return false
 	}
 	return t.Pieces == nil && max(t.CountWrites(), len(t.Requests)) <= command.MaxOperationCount && len(t.Writes) <= command.MaxExportedWriteCount &&
-		(t.estimateResidentSize() <= command.MaxRequestSize || len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize)
+		(t.EstimateResidentSize() <= command.MaxRequestSize || len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize)
 }
 
-// estimateResidentSize exceeds the encoded size of t.Writes and t.Requests.
-func (t *Transaction) estimateResidentSize() int {
+// EstimateResidentSize exceeds the encoded size of t.Writes and t.Requests.
+func (t *Transaction) EstimateResidentSize() int {
 	size := itemOverhead * (len(t.Writes) + len(t.Requests))
 	for index := range t.Writes {
 		size += len(t.Writes[index].Key) + len(t.Writes[index].Value)

@@ -18,6 +18,8 @@ type Index struct {
 	origin      Origin
 	generation  base.Generation
 	runsByShard [][]*sortedRun
+	// transactionCount omits rejections.
+	transactionCount int
 }
 
 // sortedRun is a part of a file whose transactions are of one shard, with ascending versions.
@@ -25,6 +27,8 @@ type sortedRun struct {
 	name         string
 	file         io.ReaderAt
 	offset, size int64
+	// outline has the first transaction without its contents, unless the run has one with NeedsOutline.
+	outline *reconcile.Transaction
 }
 
 // NewIndex returns an empty Index for exports of origin or of the generation before, and a cluster with shardCount shards.
@@ -38,7 +42,9 @@ func (x *Index) checkOrigin(actual Origin) error {
 		return fmt.Errorf("cluster_id=%.32q and generation=%d, expected %q and %d, which the last promotion ended, or the one before",
 			actual.ClusterID, actual.Generation, x.origin.ClusterID, last)
 	}
-	x.generation = cmp.Or(x.generation, actual.Generation)
+	if x.generation == 0 { // Later passes run concurrently, and only read it.
+		x.generation = actual.Generation
+	}
 	if actual.Generation != x.generation {
 		return fmt.Errorf("generation=%d follows generation=%d; apply the exports of each promotion in a run of their own",
 			actual.Generation, x.generation)
@@ -61,8 +67,14 @@ func (x *Index) AddFile(name string, file io.ReaderAt) error {
 			return nil
 		}
 		if previous == nil || next.Shard != previous.Shard || next.Version < previous.Version {
-			run = &sortedRun{name: name, file: file, offset: offset}
+			run = &sortedRun{name: name, file: file, offset: offset, outline: next.MakeOutline()}
 			x.runsByShard[next.Shard] = append(x.runsByShard[next.Shard], run)
+		}
+		if next.NeedsOutline() {
+			run.outline = nil
+		}
+		if !next.IsRejection {
+			x.transactionCount++
 		}
 		previous, run.size = next, r.size-run.offset
 	}
@@ -90,32 +102,58 @@ func (c *runCursor) readNext() (err error) {
 	return nil
 }
 
-// IterateTransactions is a reconcile.TransactionSequence.
+// IterateTransactions is a reconcile.TransactionSequence. It reads ahead by up to maxPrefetchedSize bytes.
 func (x *Index) IterateTransactions(yield func(*reconcile.Transaction, error) bool) {
-	for _, runs := range x.runsByShard {
-		var cursors []*runCursor
-		for _, run := range runs {
-			cursor := &runCursor{run: run, reader: newReader(x, run.file, run.offset, run.size)}
-			if err := cursor.readNext(); err != nil {
-				yield(nil, err)
+	prefetchTransactions(func(yield func(*reconcile.Transaction, error) bool) {
+		for _, runs := range x.runsByShard {
+			if !x.mergeRuns(runs, yield) {
 				return
 			}
-			cursors = append(cursors, cursor)
 		}
-		for len(cursors) > 0 {
-			first := slices.MinFunc(cursors, func(a, b *runCursor) int {
-				return cmp.Compare(a.transaction.Version, b.transaction.Version)
-			})
-			if !yield(first.transaction, nil) {
+	}, yield)
+}
+
+// IterateOutlines is a reconcile.ApplyOptions.Outlines.
+func (x *Index) IterateOutlines(yield func(*reconcile.Transaction, error) bool) {
+	for _, runs := range x.runsByShard {
+		if len(runs) == 1 && runs[0].outline != nil {
+			if !yield(runs[0].outline, nil) {
 				return
 			}
-			if err := first.readNext(); err != nil {
-				yield(nil, err)
-				return
-			}
-			cursors = slices.DeleteFunc(cursors, func(cursor *runCursor) bool { return cursor.transaction == nil })
+		} else if !x.mergeRuns(runs, yield) {
+			return
 		}
 	}
+}
+
+// CountTransactions counts one that is in several files repeatedly.
+func (x *Index) CountTransactions() int { return x.transactionCount }
+
+// mergeRuns yields the transactions of one shard, and reports whether the iteration continues.
+func (x *Index) mergeRuns(runs []*sortedRun, yield func(*reconcile.Transaction, error) bool) bool {
+	var cursors []*runCursor
+	for _, run := range runs {
+		cursor := &runCursor{run: run, reader: newReader(x, run.file, run.offset, run.size)}
+		if err := cursor.readNext(); err != nil {
+			yield(nil, err)
+			return false
+		}
+		cursors = append(cursors, cursor)
+	}
+	for len(cursors) > 0 {
+		first := slices.MinFunc(cursors, func(a, b *runCursor) int {
+			return cmp.Compare(a.transaction.Version, b.transaction.Version)
+		})
+		if !yield(first.transaction, nil) {
+			return false
+		}
+		if err := first.readNext(); err != nil {
+			yield(nil, err)
+			return false
+		}
+		cursors = slices.DeleteFunc(cursors, func(cursor *runCursor) bool { return cursor.transaction == nil })
+	}
+	return true
 }
 
 // ListShards returns the shards that have a transaction.

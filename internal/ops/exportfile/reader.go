@@ -1,15 +1,12 @@
 package exportfile
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -27,7 +24,7 @@ const versionLimit base.Version = 1 << 63
 type reader struct {
 	index   *Index
 	input   *io.SectionReader
-	scanner *bufio.Scanner
+	decoder *lineDecoder
 	// lineCount and size describe the input that has been parsed.
 	lineCount int
 	size      int64
@@ -35,14 +32,7 @@ type reader struct {
 
 func newReader(index *Index, file io.ReaderAt, offset, size int64) *reader {
 	input := io.NewSectionReader(file, offset, size)
-	r := &reader{index: index, input: input, scanner: bufio.NewScanner(input)}
-	r.scanner.Buffer(nil, maxLineSize)
-	r.scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
-		size, token, err := bufio.ScanLines(data, isAtEnd)
-		r.size += int64(size)
-		return size, token, err
-	})
-	return r
+	return &reader{index: index, input: input, decoder: newLineDecoder(input)}
 }
 
 // readTransaction returns nil at the end of the input. It fails if a line is invalid or missing.
@@ -105,11 +95,8 @@ func (r *reader) iteratePieces(offset, size int64) reconcile.PieceSequence {
 // readLine returns nil at the end of the input, and with an error.
 func (r *reader) readLine() (*line, error) {
 	r.lineCount++
-	if !r.scanner.Scan() {
-		return nil, r.scanner.Err()
-	}
-	next := &line{}
-	if err := json.Unmarshal(r.scanner.Bytes(), next, json.RejectUnknownMembers(true)); err != nil {
+	next, size, err := r.decoder.decodeNext()
+	if r.size += int64(size); next == nil {
 		return nil, err
 	}
 	if err := r.checkLine(next); err != nil {

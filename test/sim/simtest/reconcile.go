@@ -154,7 +154,7 @@ func (s *ReconciledShard) TryApply(file []byte, isDryRun bool) (*reconcile.Apply
 	require.NoError(s.T, err)
 	index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
 	require.NoError(s.T, index.AddFile("export", bytes.NewReader(file)))
-	options := reconcile.ApplyOptions{DryRun: isDryRun, IsLastPromotionSettled: s.IsLastPromotionSettled, WaitForRetry: s.WaitForLeaders}
+	options := reconcile.ApplyOptions{DryRun: isDryRun, Outlines: index.IterateOutlines, IsLastPromotionSettled: s.IsLastPromotionSettled, WaitForRetry: s.WaitForLeaders}
 	return reconcile.ApplyTransactions(s.NewCoordinator(s.BeforeStep), plan, index.IterateTransactions, options)
 }
 

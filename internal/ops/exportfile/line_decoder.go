@@ -1,0 +1,80 @@
+package exportfile
+
+import (
+	"bufio"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	// A lineDecoder reads lines until it has batchSize bytes.
+	batchSize = 1 << 20
+	// minWorkerLineCount is the least work that repays the start of a goroutine.
+	minWorkerLineCount = 16
+)
+
+// lineDecoder decodes the lines of an export ahead, on all cores. No goroutine outlasts a call.
+type lineDecoder struct {
+	scanner *bufio.Scanner
+	// lastSize is that of the last token with its line end.
+	lastSize int
+	// pending is the rest of batch, whose elements refer to text.
+	batch, pending []decodedLine
+	text           []byte
+}
+
+type decodedLine struct {
+	line *line
+	err  error
+	// The line is text[start:end], and takes size bytes of the input.
+	start, end, size int
+}
+
+func newLineDecoder(input *io.SectionReader) *lineDecoder {
+	d := &lineDecoder{scanner: bufio.NewScanner(input), text: make([]byte, 0, min(input.Size(), batchSize))}
+	d.scanner.Buffer(make([]byte, min(input.Size(), batchSize/16)+1), maxLineSize)
+	d.scanner.Split(func(data []byte, isAtEnd bool) (size int, token []byte, err error) {
+		d.lastSize, token, err = bufio.ScanLines(data, isAtEnd)
+		return d.lastSize, token, err
+	})
+	return d
+}
+
+// decodeNext returns a nil line at the end of the input, and with an error. size is the input that it has consumed.
+func (d *lineDecoder) decodeNext() (_ *line, size int, _ error) {
+	if len(d.pending) == 0 {
+		if d.decodeBatch(); len(d.pending) == 0 {
+			return nil, 0, d.scanner.Err()
+		}
+	}
+	next := d.pending[0]
+	if d.pending = d.pending[1:]; next.err != nil {
+		return nil, next.size, next.err
+	}
+	return next.line, next.size, nil
+}
+
+func (d *lineDecoder) decodeBatch() {
+	d.batch, d.text = d.batch[:0], d.text[:0]
+	for len(d.text)+lineOverhead*len(d.batch) < batchSize && d.scanner.Scan() {
+		start := len(d.text)
+		d.text = append(d.text, d.scanner.Bytes()...)
+		d.batch = append(d.batch, decodedLine{start: start, end: len(d.text), size: d.lastSize})
+	}
+	var workers sync.WaitGroup
+	for lines := range slices.Chunk(d.batch, max(len(d.batch)/runtime.GOMAXPROCS(0), minWorkerLineCount)) {
+		workers.Go(func() {
+			for index := range lines {
+				next := &lines[index]
+				next.line = &line{}
+				next.err = json.Unmarshal(d.text[next.start:next.end], next.line, json.RejectUnknownMembers(true))
+			}
+		})
+	}
+	workers.Wait()
+	d.pending = d.batch
+}
