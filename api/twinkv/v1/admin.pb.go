@@ -934,8 +934,10 @@ type MissingWrites struct {
 	LastDroppedAt  *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=last_dropped_at,json=lastDroppedAt,proto3" json:"last_dropped_at,omitempty"`
 	// Removal.checksum, or zero.
 	RemovalChecksum uint64 `protobuf:"fixed64,18,opt,name=removal_checksum,json=removalChecksum,proto3" json:"removal_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set unless the recovery is known to have taken place under cluster version 5 or later.
+	MayPrecedeVersion_5 bool `protobuf:"varint,19,opt,name=may_precede_version_5,json=mayPrecedeVersion5,proto3" json:"may_precede_version_5,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MissingWrites) Reset() {
@@ -1092,6 +1094,13 @@ func (x *MissingWrites) GetRemovalChecksum() uint64 {
 		return x.RemovalChecksum
 	}
 	return 0
+}
+
+func (x *MissingWrites) GetMayPrecedeVersion_5() bool {
+	if x != nil {
+		return x.MayPrecedeVersion_5
+	}
+	return false
 }
 
 // WriteCounts divides the writes of one promotion's exports. Each put, delete and addition counts as one.
@@ -4767,7 +4776,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\vpromoted_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"promotedAt\x12)\n" +
 	"\x10unexported_nodes\x18\a \x03(\tR\x0funexportedNodes\x12.\n" +
-	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCountJ\x04\b\t\x10\fR\x0fexport_unneededR\x0fexported_storesR\x15exported_fingerprints\"\xb9\x06\n" +
+	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCountJ\x04\b\t\x10\fR\x0fexport_unneededR\x0fexported_storesR\x15exported_fingerprints\"\xec\x06\n" +
 	"\rMissingWrites\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +
@@ -4791,7 +4800,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x06writes\x18\x0f \x01(\v2\x16.twinkv.v1.WriteCountsR\x06writes\x12D\n" +
 	"\x10first_dropped_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\x0efirstDroppedAt\x12B\n" +
 	"\x0flast_dropped_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\rlastDroppedAt\x12)\n" +
-	"\x10removal_checksum\x18\x12 \x01(\x06R\x0fremovalChecksumB\x17\n" +
+	"\x10removal_checksum\x18\x12 \x01(\x06R\x0fremovalChecksum\x121\n" +
+	"\x15may_precede_version_5\x18\x13 \x01(\bR\x12mayPrecedeVersion5B\x17\n" +
 	"\x15_exported_write_countB\x11\n" +
 	"\x0f_conflict_count\"u\n" +
 	"\vWriteCounts\x12\x18\n" +

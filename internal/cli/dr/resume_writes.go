@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reapplier"
@@ -31,13 +32,15 @@ func newResumeWritesCommand(globals *cmdutil.Globals) *cobra.Command {
 	cmdutil.AddDataLossFlag(command, &confirmation, "resume although a shard may have only part of a transaction")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		reapplier, plan, err := flags.newReapplier(command)
+		current, _, _ := globals.FetchStatus(command.Context()) // Without it, the shards are asked.
+		previous := losses.FindPromotion(current, plan.GetReport().GetGeneration()-1)
 		switch {
 		case errors.Is(err, failover.ErrNeverPromoted):
 			return cmdutil.RunOperation(globals, command, resumeWrites)
 		case err != nil:
 			return err
 		case confirmation == "":
-			err = checkWholeTransactions(reapplier, plan)
+			err = checkWholeTransactions(reapplier, plan, previous)
 		case confirmation != plan.Report.ClusterName:
 			err = cmdutil.NewUsageError("--confirm-data-loss=%q: expected the cluster's name %q", confirmation, plan.Report.ClusterName)
 		}
@@ -45,7 +48,7 @@ func newResumeWritesCommand(globals *cmdutil.Globals) *cobra.Command {
 			err = cmdutil.RunOperation(globals, command, resumeWrites)
 		}
 		if err == nil && confirmation != "" {
-			releaseHeldShards(command.ErrOrStderr(), reapplier, plan)
+			releaseHeldShards(command.ErrOrStderr(), reapplier, plan, previous)
 		}
 		return err
 	}
@@ -62,17 +65,17 @@ func (f *coordinatorFlags) newReapplier(command *cobra.Command) (*reapplier.Reap
 }
 
 // releaseHeldShards follows the resumption, so that a shard without a leader delays no other shard's writes.
-func releaseHeldShards(stderr io.Writer, reapplier *reapplier.Reapplier, plan *failoverpb.Plan) {
-	if err := reconcile.ReleaseInterruptedShards(reapplier, plan); err != nil {
+func releaseHeldShards(stderr io.Writer, reapplier *reapplier.Reapplier, plan *failoverpb.Plan, previous *twinkvv1.MissingWrites) {
+	if err := reconcile.ReleaseInterruptedShards(reapplier, plan, previous); err != nil {
 		fmt.Fprintf(stderr, "Warning: %s\nIf such a shard has only part of a transaction, it holds its writes until this command runs again.\n",
 			cmdutil.EscapeControls(err.Error()))
 	}
 }
 
 // checkWholeTransactions fails if resumed writes could build on part of a transaction.
-func checkWholeTransactions(reapplier *reapplier.Reapplier, plan *failoverpb.Plan) error {
+func checkWholeTransactions(reapplier *reapplier.Reapplier, plan *failoverpb.Plan, previous *twinkvv1.MissingWrites) error {
 	const override = "pass --confirm-data-loss CLUSTER_NAME"
-	shards, err := reconcile.ListInterruptedShards(reapplier, plan)
+	shards, err := reconcile.ListInterruptedShards(reapplier, plan, previous)
 	if err != nil {
 		return fmt.Errorf("check for an interrupted 'dr reconcile apply': %w; nothing is changed\nStart the nodes of those shards, or %s", err, override)
 	}

@@ -48,7 +48,7 @@ func describeEntry(entry *lossespb.Entry) *twinkvv1.MissingWrites {
 	described := &twinkvv1.MissingWrites{
 		Id: formatID(entry), Cause: getCauseName(entry.Cause), Generation: entry.Generation, Time: entry.Time,
 		State: string(state), Open: state.IsOpen(), HasUnappliedExport: isExportUnapplied(export), Acceptance: entry.Acceptance,
-		Writes: countWrites(entry), RemovalChecksum: entry.Removed.GetChecksum(),
+		Writes: countWrites(entry), RemovalChecksum: entry.Removed.GetChecksum(), MayPrecedeVersion_5: entry.PredatesLedger || entry.Revision == 0,
 	}
 	if export != nil {
 		description := export.Description

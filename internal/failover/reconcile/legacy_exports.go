@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -104,9 +105,10 @@ func combineTransactions(members []*Transaction) *Transaction {
 }
 
 // ListInterruptedShards returns the shards in which a run below cluster version 5 has left only the first parts of a
-// transaction or a revert. It asks no shard after a promotion under a later version.
-func ListInterruptedShards(reapplier *reapplier.Reapplier, plan *failoverpb.Plan) (interrupted []base.ShardID, _ error) {
-	shards, generations := listInterruptionCandidates(plan)
+// transaction or a revert. It asks no shard if the last two promotions were under a later version.
+// previous describes the promotion before that of plan, or is nil.
+func ListInterruptedShards(reapplier *reapplier.Reapplier, plan *failoverpb.Plan, previous *twinkvv1.MissingWrites) (interrupted []base.ShardID, _ error) {
+	shards, generations := listInterruptionCandidates(plan, previous)
 	for _, generation := range generations {
 		results, err := reapplier.ReadProgress(shards, generation)
 		if err != nil {
@@ -123,8 +125,8 @@ func ListInterruptedShards(reapplier *reapplier.Reapplier, plan *failoverpb.Plan
 }
 
 // ReleaseInterruptedShards lets clients write to the results of ListInterruptedShards.
-func ReleaseInterruptedShards(reapplier *reapplier.Reapplier, plan *failoverpb.Plan) error {
-	shards, generations := listInterruptionCandidates(plan)
+func ReleaseInterruptedShards(reapplier *reapplier.Reapplier, plan *failoverpb.Plan, previous *twinkvv1.MissingWrites) error {
+	shards, generations := listInterruptionCandidates(plan, previous)
 	for _, generation := range generations {
 		if err := reapplier.ReleaseShards(shards, generation); err != nil {
 			return err
@@ -133,15 +135,18 @@ func ReleaseInterruptedShards(reapplier *reapplier.Reapplier, plan *failoverpb.P
 	return nil
 }
 
-func listInterruptionCandidates(plan *failoverpb.Plan) (shards []base.ShardID, generations []base.Generation) {
-	if getPromotedVersion(plan) >= version.V5 {
-		return nil, nil
+func listInterruptionCandidates(plan *failoverpb.Plan, previous *twinkvv1.MissingWrites) (shards []base.ShardID, generations []base.Generation) {
+	last, isLastLegacy := base.Generation(plan.Report.Generation-1), getPromotedVersion(plan) < version.V5
+	if isLastLegacy {
+		generations = append(generations, last)
+	}
+	if last > 1 && (isLastLegacy || previous == nil || previous.MayPrecedeVersion_5) {
+		generations = append(generations, last-1)
 	}
 	for shard, affected := range indexAffectedShards(plan) {
 		if !affected.GetUnavailable() {
 			shards = append(shards, base.ShardID(shard))
 		}
 	}
-	last := base.Generation(plan.Report.Generation - 1)
-	return shards, slices.Compact([]base.Generation{last, max(last-1, 1)})
+	return shards, generations
 }

@@ -3,17 +3,19 @@ package kv
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // listRemovedRequests removes a revert of two commands, a payment that follows it in the same epoch, and then one command
 // for each of laterMinuteCount minutes. It returns the request IDs of each unit that has any.
-func listRemovedRequests(t *testing.T, laterMinuteCount int) (units [][]string) {
+func listRemovedRequests(t *testing.T, clusterVersion version.Version, laterMinuteCount int) (units [][]string) {
 	var entries []raft.Entry
 	addEntry := func(minute int, data []byte) {
 		entries = append(entries, raft.Entry{
@@ -31,7 +33,8 @@ func listRemovedRequests(t *testing.T, laterMinuteCount int) (units [][]string) 
 	for minute := range laterMinuteCount {
 		addPut(minute+1, "clock", nil)
 	}
-	store := buildVersionedStore(t, version.Latest, entries)
+	store := buildVersionedStore(t, clusterVersion, entries)
+	store.RaiseVersion(version.Latest)
 	startRemoval(t, entries, 2).completeRemoval(store)
 	view, err := store.OpenView(0)
 	require.NoError(t, err)
@@ -53,6 +56,12 @@ func listRemovedRequests(t *testing.T, laterMinuteCount int) (units [][]string) 
 const removedRevertEndID = "twinkv-rewind-revert-end-0000000000000001"
 
 func TestRemovalIdentifiesRevertAfterRequestIDsExpire(t *testing.T) {
-	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID, "payment"}}, listRemovedRequests(t, 1))
-	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID}}, listRemovedRequests(t, 40))
+	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID, "payment"}}, listRemovedRequests(t, version.Latest, 1))
+	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID}}, listRemovedRequests(t, version.Latest, 40))
+}
+
+func TestKnownIssueRemovalForgetsRevertOfVersion3(t *testing.T) {
+	require.NotEmpty(t, listRemovedRequests(t, version.V3, 1))
+	units := listRemovedRequests(t, version.V3, 40)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, units) })
 }

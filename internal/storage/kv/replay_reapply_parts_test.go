@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // newPartlyAppliedShard applies the first of two parts in epoch 1.
@@ -111,4 +113,20 @@ func TestShardRefusesClientsUntilLastWriteOfRevert(t *testing.T) {
 	shard.epoch = 5
 	require.Equal(t, []base.Epoch{2, 5}, applyWrite(2, true))
 	require.Equal(t, command.StatusApplied, shard.putOtherKey())
+}
+
+func TestKnownIssueLateApplyOfVersion3MarksEarlierSnapshots(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.store.RaiseVersion(version.V3)
+	shard.applyCommand(command.AppendVersion3PromotionMarker(nil))
+	shard.epoch = 30
+	whole := makeReapplication(1, "small", conditionalRules)
+	whole.Legacy = &command.LegacyReapplication{}
+	require.Equal(t, command.StatusApplied, shard.applyCommand(encodeReapplication(whole)))
+	require.Equal(t, []base.Epoch{0, 0}, shard.findPartialEpochs(25, 35))
+	batch := shard.store.NewBatch()
+	batch.ExpireHistory(0, 25)
+	require.NoError(t, batch.Commit())
+	epochs := shard.findPartialEpochs(25, 35)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, []base.Epoch{0, 0}, epochs) })
 }

@@ -138,7 +138,8 @@ func (s recordSet) hasLegacyParts(transaction base.Version) (bool, error) {
 }
 
 // completesInterruption reports whether t has the parts that an interrupted run has left out. The commands of a revert
-// arrive as one transaction with IsTentative.
+// arrive as one transaction with IsTentative, and a new export can have the parts within a merged one.
 func (t *Transaction) completesInterruption() bool {
-	return t.progress.Legacy.Interruption == InterruptionPending && (t.header.Version == t.progress.Position+1 || t.header.IsTentative)
+	includesInterrupted := t.header.Version == t.progress.Position+1 || t.header.IsMerged && t.header.Previous <= t.progress.Position
+	return t.progress.Legacy.Interruption == InterruptionPending && (includesInterrupted || t.header.IsTentative)
 }

@@ -67,8 +67,7 @@ func TestInterruptedApplyCompletes(t *testing.T) {
 		requireLatestVersion(f, release)
 		if release == version.Negotiated { // Its merged transactions lack their deletes, so the old disks are exported again.
 			putBackDroppedWrites(t, f, "east-?/quarantine-*", t.TempDir())
-			// The new export divides the interrupted transaction differently, so the shard cannot tell that it is complete.
-			f.RunCommand("dr", "resume-writes", "--confirm-data-loss=dev")
+			f.RunCommand("dr", "resume-writes")
 		} else {
 			f.RequireRefusal(1, "writes stay held", "dr", "resume-writes")
 			f.RunCommand("dr", "reconcile", "apply", filepath.Join(getDataPath(f), droppedExportName))
@@ -77,6 +76,22 @@ func TestInterruptedApplyCompletes(t *testing.T) {
 		}
 		requireWholeContents(t, f)
 	})
+}
+
+func TestResumeWritesFindsPartialTransactionAfterFurtherPromotion(t *testing.T) {
+	t.Parallel()
+	f := extractCluster(t, getArchivePath("interrupted-apply", version.V4), interruptedOptions)
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.TargetAll))
+	f.WaitUntilSettled()
+	finalizeUpgrade(f)
+	stateID := f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.PromotionReady && status.ClusterVersion == uint32(version.Latest) }).StateId
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteWest))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced=dev", fmt.Sprint("--highest-acked-state-id=", stateID))
+	f.RunCommand("dr", "promote")
+	f.RequireRefusal(1, "writes stay held", "dr", "resume-writes")
+	f.RunCommand("dr", "reconcile", "apply", filepath.Join(getDataPath(f), droppedExportName))
+	f.RunCommand("dr", "resume-writes")
+	f.RunCommand("get", lastLargeKey)
 }
 
 func TestResumeWritesReleasesPartialTransactionOnConfirmation(t *testing.T) {

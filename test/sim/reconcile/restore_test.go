@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,17 +158,35 @@ func TestWritesAfterDroppedRevertAreReapplied(t *testing.T) {
 	}
 }
 
+// applyDroppedRestore applies the export of a restore, and of a payment that writes one of its keys.
+func applyDroppedRestore(s *simtest.ReconciledShard) (payment *sim.Operation) {
+	simtest.CutLinkUntilAsync(s.Cluster)
+	_, finishRestore := startRestore(s)
+	finishRestore()
+	payment = s.CommitTransaction(s.MakePut("restored0", 0), s.MakePut("payment0", 0))
+	s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
+	file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
+	s.ApplyExport(file)
+	return payment
+}
+
 func TestKnownIssueDroppedRestoreBlocksLaterWrites(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
-		simtest.CutLinkUntilAsync(s.Cluster)
-		_, finishRestore := startRestore(s)
-		finishRestore()
-		s.CommitTransaction(s.MakePut("restored0", 0), s.MakePut("payment0", 0))
-		s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
-		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
-		s.ApplyExport(file)
+		applyDroppedRestore(s)
 		contents := s.ReadContents()
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, s.GetLastState(), contents) })
+	})
+}
+
+func TestWritesAfterDroppedRestoreReturnWithItsResolution(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		payment := applyDroppedRestore(s)
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, slices.Compact(resolveItems(s, command.ReapplyForce, listOpenItems(s)...)))
+		for index, name := range []string{"restored0", "payment0"} {
+			require.Equal(t, string(payment.Command.Writes[index].Value), readValue(s, name))
+		}
+		s.ResumeWrites()
+		require.True(t, s.RetryTransaction(payment).Replayed)
 	})
 }
 
