@@ -58,19 +58,19 @@ func listPromotionChoices(command *cobra.Command, report *twinkvv1.PromotionRepo
 	if isChosen || report.Verdict != verdict.PossibleDataLoss {
 		return []nextStep{{"promote site " + report.PromotedSite, formatWithoutDryRun(command)}}
 	}
-	plain := nextStep{"keep every surviving write, and let clients write at once", formatWithoutDryRun(command)}
+	plain := nextStep{"keep every surviving write, and let clients write at once; the dropped writes can return later", formatWithoutDryRun(command)}
 	if !report.Consistent {
 		plain.description += "; a write may survive without an earlier one that it depends on"
 	}
 	if report.Removal.GetRefusal() != "" {
-		return []nextStep{{
+		return []nextStep{plain, {
 			"keep every surviving write, and hold client writes until the dropped ones are applied", formatWithoutDryRun(command, "--hold-writes"),
-		}, plain}
+		}}
 	}
-	return []nextStep{{
+	return []nextStep{plain, {
 		"return to a consistent state, and hold client writes until the later ones are applied; this cannot be chosen afterwards",
 		formatWithoutDryRun(command, "--consistent", "--hold-writes"),
-	}, plain}
+	}}
 }
 
 func listStepsAfterPromotion(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {

@@ -57,7 +57,8 @@ func TestDryRunOffersOnlyPossiblePromotions(t *testing.T) {
 		"dr promote --hold-writes --allow-missing-nodes":              {Verdict: verdict.PossibleDataLoss, Removal: &twinkvv1.Removal{Refusal: "no snapshot"}},
 	} {
 		steps := listPromotionChoices(parseCommand(t, "dr", "promote", "--dry-run", "--allow-missing-nodes"), report)
-		require.Equal(t, expected, strings.Join(listStepArguments(t, steps[0]), " "))
+		require.Equal(t, "dr promote --allow-missing-nodes", strings.Join(listStepArguments(t, steps[0]), " "))
+		require.Equal(t, expected, strings.Join(listStepArguments(t, steps[len(steps)-1]), " "))
 	}
 }
 

@@ -39,7 +39,7 @@ type Step struct {
 func ListSteps(status *twinkvv1.Status) []Step {
 	switch {
 	case status.GetFenced():
-		return []Step{{Action: DryRun, Description: "see what a promotion may lose, and choose its kind"}}
+		return []Step{{Action: DryRun, Description: "see what a promotion may lose"}}
 	case status == nil, status.Stale:
 		return nil
 	}

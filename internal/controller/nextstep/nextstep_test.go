@@ -19,6 +19,12 @@ func makeStatus(generation uint32, state losses.State, hasUnappliedExport bool) 
 	}
 }
 
+func TestOpenConflictsAreListedInsteadOfAccepted(t *testing.T) {
+	status := makeStatus(2, losses.StateInConflict, false)
+	status.MissingWrites[0].OpenConflictCount, status.Settings, status.AwaitingRejoin = 1, nil, false
+	require.Equal(t, "Decide each open conflict: `twinkv dr conflicts list`.", FormatAdvice(ListSteps(status)))
+}
+
 func TestStepOrder(t *testing.T) {
 	for status, expected := range map[*twinkvv1.Status][]Action{
 		nil:                                 nil,

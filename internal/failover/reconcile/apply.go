@@ -77,7 +77,7 @@ func ApplyTransactions(
 	window := applyWindow{reapplier: reapplier, summary: summary, isDryRun: options.DryRun, removalPath: plan.Report.Removal.GetExportPath()}
 	if options.ReportProgress != nil {
 		window.reportProgress = func() {
-			options.ReportProgress(summary.AppliedCount+summary.SkippedCount+len(summary.Conflicts))
+			options.ReportProgress(summary.AppliedCount + summary.SkippedCount + len(summary.Conflicts))
 		}
 	}
 	for transaction, err := range prepareTransactions(transactions) {

@@ -86,7 +86,9 @@ func BenchmarkApply(b *testing.B) {
 	require.NoError(b, f.Cluster.KillProcesses(f.Context, east))
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
 	f.RunCommand("dr", "promote")
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return isServingAllShards(status) && status.GetUnprotectedShardCount() == 0 })
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return isServingAllShards(status) && status.GetUnprotectedShardCount() == 0
+	})
 	tags, store := listShardTags(*applyShardCount), f.ConnectClient()
 	path := writePayments(f, tags)
 	var additions errgroup.Group

@@ -14,7 +14,7 @@ func TestRejoinFinishesBesideDeadNode(t *testing.T) {
 	f := newFixture(t, primaryLossPage, 6)
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
 	f.runSection("1. Fence the primary site", "EVIDENCE=--highest-acked-state-id=1")
-	f.runSection("Plain")
+	f.runSection("3. Promote the secondary site")
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		require.NotContains(t, status.Advice+status.WaitingFor, "dr import")
 		require.NotContains(t, fmt.Sprint(status.History), "no-data-loss")

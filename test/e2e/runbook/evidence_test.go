@@ -27,6 +27,6 @@ func TestClientsRefuteStaleEvidence(t *testing.T) {
 	require.Contains(t, preview, "ACKNOWLEDGED WRITES MAY BE LOST")
 	require.Regexp(t, `Basis: +proven`, preview)
 	require.NotContains(t, preview, "Promoted")
-	f.runSection("Plain")
+	f.runSection("3. Promote the secondary site")
 	f.load.VerifyHistory(2)
 }

@@ -56,13 +56,13 @@ func TestPrimaryLossInSync(t *testing.T) {
 	f.runSection("1. Fence the primary site", "EVIDENCE=--no-evidence")
 	require.Contains(t, f.TryCommand("dr", "promote", "--dry-run").Stdout, "possible-data-loss")
 	f.runSection("1. Fence the primary site", "EVIDENCE=--highest-acked-state-id=1")
-	require.Contains(t, f.runSection("Plain"), "No acknowledged write is lost.")
+	require.Contains(t, f.runSection("3. Promote the secondary site"), "No acknowledged write is lost.")
 	stored := f.fetchPromotionReport()
 	require.Equal(t, report{Verdict: "no-data-loss", LastStateID: 1, LastMode: "sync", PossiblyMissing: []base.StateID{}, Evidence: stored.Evidence, Shards: []struct{}{}}, stored)
 
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, west))
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, west, east))
-	f.runSection("Plain")
+	f.runSection("3. Promote the secondary site")
 	require.Equal(t, stored, f.fetchPromotionReport())
 	f.runSection("7. Rejoin the old site")
 	f.RunCommand("verify")
@@ -81,7 +81,7 @@ func TestPrimaryLossInAsync(t *testing.T) {
 	time.Sleep(time.Second)
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
 	f.runSection("1. Fence the primary site", "EVIDENCE=--primary-stopped-at="+time.Now().Format(time.RFC3339))
-	f.runSection("Plain")
+	f.runSection("3. Promote the secondary site")
 	stored := f.fetchPromotionReport()
 	require.Equal(t, "possible-data-loss", stored.Verdict)
 	require.Equal(t, []base.StateID{2}, stored.PossiblyMissing)
@@ -114,25 +114,30 @@ func TestPrimaryLossFromFenceToFailback(t *testing.T) {
 		"consistent": func(f *fixture) {
 			require.Regexp(f.T, `(?s)Consistent: +yes.*Exported to:`, f.runSection("Consistent"))
 		},
-		"held":  func(f *fixture) { require.Regexp(f.T, `Client writes: +held`, f.runSection("Plain, with held writes")) },
-		"plain": func(f *fixture) { require.Regexp(f.T, `Consistent: +not proven`, f.runSection("Plain")) },
+		"held": func(f *fixture) { require.Regexp(f.T, `Client writes: +held`, f.runSection("Plain, with held writes")) },
+		"plain": func(f *fixture) {
+			require.Regexp(f.T, `Consistent: +not proven`, f.runSection("3. Promote the secondary site"))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := losePrimaryWithUnevenLag(t)
 			f.runSection("1. Fence the primary site", "EVIDENCE=--no-evidence")
 			f.waitForAdvice("^Generation 1 is fenced$", "dr promote --dry-run")
-			require.Contains(t, f.runSection("2. Choose the kind of promotion"), "possible-data-loss")
+			require.Contains(t, f.runSection("2. Preview the promotion"), "possible-data-loss")
 			promoteSecondary(f)
 			f.waitForAdvice("Acknowledged writes may be missing$", "dr reconcile")
 			f.runSection("4. Export the dropped writes")
 			f.waitForAdvice("Acknowledged writes may be missing$", "dr reconcile apply")
-			require.Regexp(t, `Conflicts: +0`, f.runSection("5. Apply the exports", "shopt -s nullglob", "EXPORT_FILES=(twinkv-removed-*.jsonl dropped.jsonl)"))
-			if name != "plain" {
+			if name == "plain" {
+				require.Regexp(t, `Conflicts: +0`, f.runSection("5. Apply the export"))
+			} else {
+				f.runScript(`twinkv dr reconcile apply "${EXPORT_FILES[@]}"`, "shopt -s nullglob", "EXPORT_FILES=(twinkv-removed-*.jsonl dropped.jsonl)")
 				f.waitForAdvice("^Writes are held$", "dr resume-writes")
+				require.Regexp(t, `Conflicts: +0`, f.runSection("Apply and resume"))
 			}
-			f.runSection("6. Resume writes")
 			f.waitForAdvice("^All data is in west only$", "dr rejoin")
-			printedReport := f.RunCommand("dr", "report")
+			printedReport := f.runSection("6. Resolve the conflicts")
+			require.Regexp(t, `Dropped writes: +(\d+): \d+ restored, 0 discarded, 0 open`, printedReport)
 			require.Contains(t, printedReport, "promotion-2 is applied")
 			require.NotRegexp(t, `Client writes: +held`, printedReport)
 			f.RequireRefusal(1, "could not be compared", "verify", "--apply-timeout=1s")

@@ -84,7 +84,9 @@ func TestResumeWritesFindsPartialTransactionAfterFurtherPromotion(t *testing.T) 
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.TargetAll))
 	f.WaitUntilSettled()
 	finalizeUpgrade(f)
-	stateID := f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.PromotionReady && status.ClusterVersion == uint32(version.Latest) }).StateId
+	stateID := f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return status.PromotionReady && status.ClusterVersion == uint32(version.Latest)
+	}).StateId
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteWest))
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced=dev", fmt.Sprint("--highest-acked-state-id=", stateID))
 	f.RunCommand("dr", "promote")

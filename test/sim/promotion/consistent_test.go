@@ -114,7 +114,7 @@ func TestExportsAreAppliedOnceAndInOrder(t *testing.T) {
 			summary, err := u.ApplyTransactions(transactions, run.isDryRun)
 			require.NoError(t, err)
 			run.expected.HighestStateID = base.StateID(report.StateId)
-			require.Equal(t, run.expected, *summary)
+			require.EqualExportedValues(t, run.expected, *summary)
 			require.Equal(t, run.expectedVersion, u.GetVersion(0))
 		}
 
