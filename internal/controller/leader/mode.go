@@ -37,6 +37,11 @@ func (l *Leader) makeModeInput() *mode.Input {
 		Arbiter:      l.arbiter.GetReply(l.now),
 		LaggingCount: l.countLaggingShards(), ConfirmsSets: l.state.Topology.ClusterVersion >= version.V5,
 	}
+	for _, peer := range l.group.ListPeers() {
+		if peer.Node.Site != l.options.Self.Site {
+			input.LinkContact = max(input.LinkContact, peer.HeardAt)
+		}
+	}
 	roles := l.state.Stored.Roles
 	var siteNodes [base.SiteCount][]base.NodeID
 	for index := range l.state.Topology.Nodes {
