@@ -43,12 +43,12 @@ measure_fault() {
 
 "$twinkv" bench --verify values --duration 0 "$@" >/dev/null 2>>"$directory/timeline" &
 sleep 10
+measure_fault silent-node 4 run_dev pause east-1
+measure_fault resumed-node 15 run_dev resume east-1
 for _ in $(seq "${DROP_COUNT:-4}"); do
 	measure_fault drop 7 nft "add element ip link dropped { $port timeout ${DROP_MS:-3000}ms }"
 done
 echo "state ID after the drops: $("$twinkv" status --output json | jq .state_id)"
-measure_fault silent-node 4 run_dev pause east-1
-measure_fault resumed-node 15 run_dev resume east-1
 measure_fault cut 10 nft "add element ip link dropped { $port }"
 awk '$1 == "fault" {name[++count] = $2}
 	$2 == "s" && count {errors += $8; if ($17 > longest[count]) longest[count] = $17}
