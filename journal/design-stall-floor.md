@@ -1,0 +1,44 @@
+# The stalls of a cut and of a drop
+
+## Problem
+
+A cut stalled writes for 4.3 s, and a drop of 3 s for up to 4.6 s. Neither can be below 3.0 s, because the drop must not change the mode.
+
+## The cut
+
+`async_after` had to cover the drop, the reconnection, and the age of the last lease request, which is up to 250 ms.
+
+| Option | Judgment |
+|---|---|
+| Request a lease every 50 ms | Each is a log write on every secondary node, and a round of the controllers |
+| **Also wait for `async_after` of silence of the secondary controllers** | Chosen. They already send at every tick. Waiting longer than the lease is always safe, and the extra wait is capped at 250 ms, in case only the storage nodes are dead |
+
+The default is then 3.25 s. One frame of any secondary storage node within those 250 ms starts the drain period, so a lost packet on one connection decides nothing.
+
+## The drop
+
+Peers became reachable 120 to 250 ms after the link had returned. Four waits added up, and were changed together:
+
+| Wait | Change |
+|---|---|
+| All dials of a process started in one tick, and repeated together every 100 ms | Each interval is drawn from 50 to 150 ms |
+| The first connection restarted the other dials at the next tick | It does so at once |
+| The controller leader committed an attachment at its next tick | It decides at once |
+| A heartbeat that completed the handshake was not answered within 10 ms of the previous one | It is always answered |
+
+## Measurements
+
+`bench/link-stalls.sh --rate 60000 --connections 2000`: 60 nodes and 20,000 shards on one idle machine with 32 cores, three alternating runs. No write failed, and no drop changed the mode.
+Other tenants delayed the first run of each commit.
+
+| Stall in ms | f9047694 | 649580bc |
+|---|---|---|
+| Cut | 4,346; 4,415; 4,239 | 3,518; 3,512; 3,391 |
+| Four drops of 3 s | 3,850 to 4,870; 3,772 to 4,030; 3,693 to 3,809 | 3,797 to 4,133; 3,811 to 3,828; 3,682 to 3,801 |
+| A silent node, 7 s after the last drop | 908; 716; 737 | 772; 678; 651 |
+
+The drop did not improve at that load. With 8 nodes at 2,000 writes/s on a busy machine it took 3,281 to 3,463 ms before, and 3,271 to 3,408 ms with the first three changes. So about 0.5 s of the
+reference run's figure grows with the load: 180,000 writes cross the link twice, and two secondary replicas store them, on cores that all 60 nodes and the link emulator share. That has not been profiled.
+Sending each write across the link once is the next step.
+
+The silent node had the timeout of 600 ms, probably because the drops had left a record of late heartbeats. The script now measures it first.
