@@ -74,11 +74,11 @@ func TestSingleNodeIsPromoted(t *testing.T) {
 	})
 }
 
-// The survivors are half of the last set that they know. The other half has replaced them, and passed through several states.
+// The survivors are half of the last set that they know, with current disks. The other half has replaced them, and passed through several states.
 func TestRepairedHalfOfSiteBoundsNoStateID(t *testing.T) {
 	runMinorityTest(t, func(c *sim.Cluster, secondaries []*sim.Process) {
 		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{RepairAfterMs: 3000}})
-		simtest.HoldDownNodes(secondaries[:2]...)
+		heal := c.Network.Block(secondaries[:2], slices.Concat(c.GetSite(simtest.East), secondaries[2:], simtest.ListSiteControllers(c, simtest.West)))
 		waitForNodeSet(c, secondaries[2:])
 		waitForProtection(c)
 		for range 2 {
@@ -90,10 +90,13 @@ func TestRepairedHalfOfSiteBoundsNoStateID(t *testing.T) {
 		c.RunFor(sim.AttemptTimeout)
 		c.DestroySite(simtest.East)
 		evidence := addDeadNodes(simtest.NoEvidence, secondaries[2:]...)
-		simtest.Release(secondaries[0])
-		simtest.Release(secondaries[1])
-		c.RunFor(time.Second)
-		report, lost := c.Promote(evidence)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+		require.NoError(t, err)
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.NoError(t, err)
+		heal()
+		lost := c.CheckPromotion(report)
+		require.Empty(t, report.RestartedNodes)
 		require.NotEmpty(t, lost)
 		require.True(t, report.LaterStatesPossiblyMissing)
 		require.Greater(t, report.StateId, highestStateID)
