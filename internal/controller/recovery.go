@@ -20,8 +20,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 )
 
-// groupRecovery is one run of `dr recover-controllers` in the live controller with the lowest ID of its site. That of the
-// secondary site only explains why the primary site does not answer.
+// groupRecovery is one run of `dr recover-controllers` in a controller of the primary site. Each of them collects the
+// answers, because only those tell which controllers are members. The live one with the lowest ID then creates the group.
 type groupRecovery struct {
 	environment env.Environment
 	replica     *consensus.Replica
@@ -42,14 +42,11 @@ func (c *Controller) receiveRecoveryRequest(header *wire.Header, message *contro
 	if err := message.Request.UnmarshalTo(&request); err != nil {
 		return err
 	}
-	self := c.options.Self
-	hasPriority := func(peer topology.Node) bool { return peer.Site == self.Site && peer.ID < self.ID }
-	if c.recovery != nil || header.Generation == 0 || c.replica.MayElectLeader(header.Generation) ||
-		slices.ContainsFunc(c.replica.ListLivePeers(false), hasPriority) {
+	if c.recovery != nil || header.Generation == 0 || c.replica.MayElectLeader(header.Generation) {
 		return nil
 	}
 	recovery := &groupRecovery{
-		environment: c.environment, replica: c.replica, self: self, caller: *header, request: message,
+		environment: c.environment, replica: c.replica, self: c.options.Self, caller: *header, request: message,
 		round: statequery.NewRound(c.environment, header.ClusterID, header.Generation), queriedAt: map[base.NodeID]env.Instant{},
 	}
 	if request.ClusterName != c.options.ClusterName {
@@ -64,6 +61,7 @@ func (c *Controller) receiveRecoveryRequest(header *wire.Header, message *contro
 		own := c.replica.MakeHeader(wire.KindControl)
 		recovery.round.RecordAnswer(&own, answer)
 	}
+	c.options.Logger.Warn("collecting the control state for a new group", "actor", message.Actor)
 	c.recovery = recovery
 	return nil
 }
@@ -135,21 +133,22 @@ func (g *groupRecovery) advance(now env.Instant, fileNodes []topology.Node, chec
 
 // createGroup does nothing if another controller has priority.
 func (g *groupRecovery) createGroup(sources *reconstruction.Sources, checkMembership func(*topology.Topology) error) error {
-	site := sources.Topology.PrimarySite
+	members := statequery.ListMembers(sources.Topology, sources.Topology.PrimarySite, topology.RoleController)
 	hasPriority := func(peer topology.Node) bool {
-		return peer.Site == site && (g.self.Site != site || peer.ID < g.self.ID)
+		return members.Contains(peer.ID) && (!members.Contains(g.self.ID) || peer.ID < g.self.ID)
 	}
 	if slices.ContainsFunc(g.replica.ListLivePeers(false), hasPriority) {
 		return nil
 	}
 	if err := checkMembership(sources.Topology); err != nil {
+		g.environment.Stop(err)
 		return err
 	}
 	stored, err := sources.BuildState(g.request.Actor, g.environment.GetWallTime())
 	if err != nil {
 		return err
 	}
-	if err := g.replica.RecoverGroup(stored, statequery.ListMembers(sources.Topology, site, topology.RoleController)); err != nil {
+	if err := g.replica.RecoverGroup(stored, members); err != nil {
 		return err
 	}
 	// The node keeps this response until the new leader confirms that the request is complete.

@@ -22,6 +22,8 @@ const promotionRecordKey = "recovery/promotion"
 
 // recordReplica is a promoted node's copy of the promotion's record.
 type recordReplica struct {
+	// controllerRecoveryNumber is that of the controllers to which isPlanShared refers.
+	controllerRecoveryNumber uint32
 	// record is nil until the node has taken part in a promotion. It is replaced, never modified.
 	record *controlpb.PromotionRecord
 	// isShared is set once the controllers are known to have committed all of record.
@@ -98,6 +100,9 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 	status := controllers.GetLeaderSummary()
 	if status.GetGeneration() != uint32(generation) {
 		return
+	}
+	if number := controllers.GetControllerRecoveryNumber(); number != p.promotion.controllerRecoveryNumber {
+		p.promotion.controllerRecoveryNumber, p.promotion.isPlanShared = number, false
 	}
 	shown := status.Promotion
 	hasSameVerdict := shown != nil && shown.Amended == (len(local.Amendments) > 0) &&

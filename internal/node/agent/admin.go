@@ -88,7 +88,7 @@ func (a *Agent) advanceCalls(now env.Instant) env.Instant {
 			call.resendAt = now.Add(timing.AdminResendInterval)
 			call.message.AllowStale = now.Sub(a.leader.heardAt) > timing.ControllerAbsentAfter
 			call.message.Term, call.highestTerm = new(a.leader.term), max(call.highestTerm, a.leader.term)
-			a.sendEnvelope(now, &controlpb.Envelope{AdminRequest: call.message})
+			a.sendCall(now, call)
 		}
 		next = min(next, call.resendAt, call.deadline)
 		return false
@@ -97,6 +97,20 @@ func (a *Agent) advanceCalls(now env.Instant) env.Instant {
 		call.done(a.answerLocally(call.request))
 	}
 	return next
+}
+
+// sendCall keeps a recovery of the controllers from the secondary site, which would query every node in vain.
+func (a *Agent) sendCall(now env.Instant, call *adminCall) {
+	envelope := &controlpb.Envelope{AdminRequest: call.message}
+	if _, isRecovery := call.request.(*twinkvv1.RecoverControllersRequest); !isRecovery || a.hasLeader(now) || a.topology == nil {
+		a.sendEnvelope(now, envelope)
+		return
+	}
+	for _, node := range a.listControllers() {
+		if node.Site == a.topology.PrimarySite {
+			a.sendTo(node.ID, envelope)
+		}
+	}
 }
 
 func (a *Agent) receiveAdminResponse(message *controlpb.AdminResponse, isSenderFenced bool) {

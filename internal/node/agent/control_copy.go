@@ -31,6 +31,9 @@ func (a *Agent) saveCopy(next *controlpb.ClusterState) {
 	a.host.SaveRecord(copyRecordKey, controlpb.Marshal(next), func() { a.controlCopy.durable = next })
 }
 
+// GetControllerRecoveryNumber changes when `dr recover-controllers` has replaced the controllers.
+func (a *Agent) GetControllerRecoveryNumber() uint32 { return a.controlCopy.saved.GetRecoveryNumber() }
+
 // isFromReplacedGroup reports whether `dr recover-controllers` has replaced the sender of a directive with term.
 func (a *Agent) isFromReplacedGroup(header *wire.Header, term uint64) bool {
 	return base.Term(term).GetRecoveryNumber() < selectGeneration(a.controlCopy.saved, header.Generation).GetRecoveryNumber()

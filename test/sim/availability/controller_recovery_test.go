@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -203,7 +204,7 @@ func TestReplacedControllerGroupDoesNotReturn(t *testing.T) {
 func TestRecoveryOfControllersIsRefused(t *testing.T) {
 	for expected, prepare := range map[string]func(c *sim.Cluster, east []*sim.Process){
 		"no majority of the 3 controllers": func(c *sim.Cluster, east []*sim.Process) { simtest.HoldDownNodes(east[1:]...) },
-		"start the lost ones":              func(c *sim.Cluster, east []*sim.Process) { simtest.HoldDownNodes(east...) },
+		"no controller has started":        func(c *sim.Cluster, east []*sim.Process) { simtest.HoldDownNodes(east...) },
 		"do not answer": func(c *sim.Cluster, east []*sim.Process) {
 			wipeControllers(c, east...)
 			c.Network.CutLink()
@@ -221,8 +222,10 @@ func TestRecoveryOfControllersIsRefused(t *testing.T) {
 			runControllerTest(t, func(c *sim.Cluster, east []*sim.Process) {
 				prepare(c, east)
 				c.RunFor(3 * time.Second)
+				electionCount := c.Counts["controller election"]
 				_, err := recoverControllers(c, simtest.East)
 				require.ErrorContains(t, err, expected)
+				require.Zero(t, c.Counts["controller election"]-electionCount)
 			})
 		})
 	}
@@ -318,5 +321,67 @@ func TestRandomControllerRecoveries(t *testing.T) {
 			c.RunFor(c.DrawDuration(0, 15*time.Second))
 		}
 		c.Converge()
+	})
+}
+
+// The verdict and the plan come back from the promoted disks, so the export still precedes the rejoin.
+func TestControllersOfPromotedSiteAreRecovered(t *testing.T) {
+	runControllerTest(t, func(c *sim.Cluster, _ []*sim.Process) {
+		heal := simtest.LoseWriteBehindCutLink(c)
+		_, lost := c.Promote(c.DestroySite(simtest.East))
+		require.NotEmpty(t, lost)
+		heal()
+		c.RunFor(sim.RecordDelay)
+		before := fetchStatus(c)
+		wipeControllers(c, simtest.ListSiteControllers(c, simtest.West)...)
+		requireRecovery(t, c, simtest.West)
+		after := fetchStatus(c)
+		require.True(t, after.AwaitingRejoin)
+		require.Equal(t, before.Promotion.String(), after.Promotion.String())
+		require.Equal(t, fmt.Sprint(before.MissingWrites), fmt.Sprint(after.MissingWrites))
+		c.RunFor(sim.RecordDelay)
+		stored := c.RunAdmin(&controlpb.PromotionRecord{IsPlanRequested: true}).(*controlpb.PromotionRecord)
+		require.False(t, stored.IsPlanMissing)
+		c.Rejoin(simtest.East)
+		c.WaitUntilSettled()
+		require.NotEmpty(t, losses.ListOpen(fetchStatus(c)))
+	})
+}
+
+// The controllers are lost at a random moment of other faults, and the operator repeats the command whenever no leader answers.
+func TestRandomFaultsWithLostControllers(t *testing.T) {
+	simtest.RunSeeds(t, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.StartClients(3, 200*time.Millisecond)
+		c.Schedule(c.DrawDuration(0, 15*time.Second), func() {
+			survivor := sim.DrawItem(c, append(c.GetControllers(), nil))
+			for _, p := range c.GetControllers() {
+				if p != survivor {
+					p.WipeDisk()
+					p.Start()
+				}
+			}
+		})
+		var repeatRequest func()
+		repeatRequest = func() {
+			c.SubmitRequest(recoverControllersRequest)
+			c.Schedule(c.DrawDuration(time.Second, 8*time.Second), repeatRequest)
+		}
+		repeatRequest()
+		c.InjectRandomFaults(25 * time.Second)
+		c.RunFor(15 * time.Second)
+		c.ConfirmNoPromotion()
+		c.ConvergeWithSalvage()
+	})
+}
+
+func TestControllersAreRecoveredOnOtherMachines(t *testing.T) {
+	runControllerTest(t, func(c *sim.Cluster, east []*sim.Process) {
+		for _, p := range east {
+			p.ChangeAddresses()
+		}
+		wipeControllers(c, east...)
+		requireRecovery(t, c, simtest.East)
+		c.PollUntil("every controller to be up", time.Minute, func() bool { return !fetchStatus(c).Degraded })
 	})
 }
