@@ -26,4 +26,4 @@ the controllers (`TestRecoveryNeedsControllersWithoutWitnesses`). To start async
 
 A jump to an unused range of IDs is no better. A new sync ID would claim that the forgotten writes are in both sites (I7), and a new async ID is the second rule, which the manual policy forbids.
 
-**Tests.** `TestControllersWithoutWitnessesProveNoSync`, `TestLeasesResumeWithoutAbsentController` and `TestKnownIssueRolledBackControllerForgetsAsyncState`.
+**Tests.** `TestControllersWithoutWitnessesProveNoSync`, `TestLeasesResumeWithoutAbsentController` and `TestLimitRolledBackControllerForgetsAsyncState`.

@@ -18,6 +18,6 @@ An independent review advised keeping the rule, before that failure of `dr recov
 a site that is paused and resumed, or only unreachable, has no restart at all. Stopping a running site needs a lease from outside it, and async mode exists to run without one.
 Under the manual policy, or with a fenced arbiter, a site that was in sync acknowledges no write in any of these cases.
 
-**Tests.** sim: `TestFencedArbiterReadmitsNoOldPrimary`, and the expected failure `TestKnownIssueOneRunningNodeReadmitsOldPrimary`.
+**Tests.** sim: `TestFencedArbiterReadmitsNoOldPrimary`, and the expected failure `TestLimitOneRunningNodeReadmitsOldPrimary`.
 
 **Cost.** With an arbiter, a restart during an outage takes up to 0.5 s longer, or 3 s if the arbiter has just failed.

@@ -40,5 +40,5 @@ Controllers that restart behind a cut link used to admit no node, even if all no
 
 | Test | Two histories that look the same |
 |---|---|
-| `TestKnownIssueOneRunningNodeReadmitsOldPrimary` | Behind a cut link, two nodes restart, with or without a promotion. Peers of both sites would refuse both, and so every restart during an outage |
-| `TestKnownIssueRolledBackControllerForgetsAsyncState` | All witnesses of the async state are down, or it never started. `TestShortCutWithoutLeasesStaysInSync` requires sync in the second |
+| `TestLimitOneRunningNodeReadmitsOldPrimary` | Behind a cut link, two nodes restart, with or without a promotion. Peers of both sites would refuse both, and so every restart during an outage |
+| `TestLimitRolledBackControllerForgetsAsyncState` | All witnesses of the async state are down, or it never started. `TestShortCutWithoutLeasesStaysInSync` requires sync in the second |

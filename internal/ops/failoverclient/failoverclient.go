@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server/arbiterrpc"
 )
@@ -50,12 +51,17 @@ type grpcCaller struct {
 func (c grpcCaller) CallNodes(
 	nodes []topology.Node, request *failoverpb.Request, timeout time.Duration,
 ) []failoverpb.Reply {
+	addresses := make([]string, len(nodes))
+	for i := range nodes {
+		addresses[i] = nodes[i].Addresses.GRPC
+	}
+	resolve.Default.Preload(c.ctx, addresses) // A slow name server must not make a node count as absent.
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	replies := make([]failoverpb.Reply, len(nodes))
 	var group sync.WaitGroup
 	for i := range nodes {
-		group.Go(func() { replies[i] = c.callNode(ctx, nodes[i].Addresses.GRPC, request) })
+		group.Go(func() { replies[i] = c.callNode(ctx, addresses[i], request) })
 	}
 	group.Wait()
 	return replies

@@ -115,7 +115,7 @@ func TestShardRefusesClientsUntilLastWriteOfRevert(t *testing.T) {
 	require.Equal(t, command.StatusApplied, shard.putOtherKey())
 }
 
-func TestKnownIssueLateApplyOfVersion3MarksEarlierSnapshots(t *testing.T) {
+func TestLimitLateApplyOfVersion3MarksEarlierSnapshots(t *testing.T) {
 	shard := newPromotedShard(t)
 	shard.store.RaiseVersion(version.V3)
 	shard.applyCommand(command.AppendVersion3PromotionMarker(nil))

@@ -128,7 +128,7 @@ func TestFencedArbiterReadmitsNoOldPrimary(t *testing.T) {
 	require.False(t, restartAfterFence(t, sim.Options{NodeCount: 2, Settings: topology.Settings{ArbiterAddress: sim.ArbiterAddress}}, selectLeader))
 }
 
-func TestKnownIssueOneRunningNodeReadmitsOldPrimary(t *testing.T) {
+func TestLimitOneRunningNodeReadmitsOldPrimary(t *testing.T) {
 	isServing := restartAfterFence(t, sim.Options{NodeCount: 3}, func(layout []*sim.Process) []*sim.Process { return layout[:2] })
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServing) })
 }

@@ -155,7 +155,7 @@ func restartControllersWithoutWitnesses(c *sim.Cluster, t *testing.T, hidesAsync
 	return deadNodes
 }
 
-func TestKnownIssueRolledBackControllerForgetsAsyncState(t *testing.T) {
+func TestLimitRolledBackControllerForgetsAsyncState(t *testing.T) {
 	t.Parallel()
 	_, err := sim.Run(sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) { restartControllersWithoutWitnesses(c, t, true) })
 	if err != nil {
