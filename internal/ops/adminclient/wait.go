@@ -49,7 +49,8 @@ func (c Client) WaitForStatus(ctx context.Context, condition Condition, reportPr
 
 func (w Condition) pollUntilMet(ctx context.Context, reportProgress func(string), fetchStatus func() (*twinkvv1.Status, error)) error {
 	var lastProgress, lastObserved string
-	var blockedSince, gapDeadline time.Time
+	var gapDeadline time.Time
+	blockedSince := time.Now()
 	return retry.PollUntil(ctx, progressInterval, func() (bool, error) {
 		progress, blocker, class := "waiting for a controller leader", "no controller leader answers", ErrUnreachable
 		if current, err := fetchStatus(); err == nil && !current.Stale {
