@@ -17,8 +17,7 @@ or an expiry could lose, and a revert that stopped between two shards left no su
 | Values | Copied at the installation | Sharing the part's address: the cleaner's files can only find addresses that had a record when they were written |
 | An interrupted revert of version 4 | No conversion. Its unfinished rewind keeps its meaning, and the repeated command covers it | A migration entry |
 
-Shards commit independently. Atomicity across them needs a decision record and leaders that ask for it, and would lock all shards until the slowest has validated.
-Staging all shards before the first commit only shortens that window.
+[design-atomic-rewinds.md](design-atomic-rewinds.md) makes the jobs of several shards atomic.
 
 ## Measurements
 
@@ -34,7 +33,3 @@ The variants did not alternate, so the ratios are rough.
 
 Lookups of request IDs were 53% of the profile of the third row. The installation now makes one instead of two; with the validation, that took 4.9 s at load 26.
 The whole restore of the last row takes 3.4 to 4.8 s, and 3.2 to 3.4 s in version 4, whose longest gap is 50 ms.
-
-## Open
-
-A secondary node counts a snapshot as complete once it has the commit, although it cannot read that snapshot before the last step. Its progress should stop at the epoch of a running job.

@@ -55,6 +55,10 @@ func newRestoreCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err != nil {
 			return explainRestoreError(err, &restore, report)
 		}
+		if restore.KnownVersion == 0 {
+			command.PrintErrln("Without --known-version, the restored versions can repeat those of another cluster from this backup; " +
+				"see docs/using/guarantees.md#cases-that-cannot-be-decided.")
+		}
 		return printRestoreReport(globals, command, report, restore.DeleteExtraKeys)
 	})
 	return command
@@ -75,8 +79,11 @@ func explainRestoreError(err error, options *backup.RestoreOptions, report *back
 		return fmt.Errorf("%w; no key was changed: wait for sync, or pass --allow-async", err)
 	case report != nil && !report.HasSentCommit:
 		return fmt.Errorf("%w; no key was changed", err)
+	case report != nil && !errors.Is(err, backup.ErrRecovered):
+		return fmt.Errorf("%w; the cluster restores all shards or none: run it again with --overwrite; its writes have highest_state_id=%d",
+			err, report.HighestStateID)
 	case report != nil:
-		return fmt.Errorf("%w; the restore is incomplete: stop the writers of its keys, and run it again with --overwrite; "+
+		return fmt.Errorf("%w; the restore may be incomplete: stop the writers of its keys, and run it again with --overwrite; "+
 			"its writes have highest_state_id=%d", err, report.HighestStateID)
 	case errors.Is(err, backup.ErrNotEmpty):
 		return fmt.Errorf("%w; --overwrite replaces existing keys", err)

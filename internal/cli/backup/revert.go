@@ -57,6 +57,9 @@ func newRevertCommand(globals *cmdutil.Globals) *cobra.Command {
 			return fmt.Errorf("%w. Choose an earlier time, or revert only the other shards with --skip-lagging-shards, "+
 				"which also finishes a revert that the disaster interrupted", err)
 		}
+		if report != nil && report.Conflicts.Count > 0 {
+			return errors.Join(printRevertReport(globals, command, report), fmt.Errorf("%w; no key was changed: stop the writers, and run it again", err))
+		}
 		if err != nil && report != nil && !report.HasSentCommit && !errors.Is(err, backup.ErrPartialTransactions) {
 			return fmt.Errorf("%w; no key was changed", err)
 		}
@@ -65,7 +68,8 @@ func newRevertCommand(globals *cmdutil.Globals) *cobra.Command {
 				"or restore the prefix from a backup if a recovered shard has lost that history", err, report.HighestStateID)
 		}
 		if err != nil && report != nil && report.HasSentCommit {
-			return fmt.Errorf("%w; the revert is incomplete: its writes have highest_state_id=%d; run it again, or undo it with --as-of=%s",
+			return fmt.Errorf("%w; the cluster reverts all shards or none: its writes have highest_state_id=%d; "+
+				"run it again, or undo it with --as-of=%s",
 				err, report.HighestStateID, report.ComparedAt.Format(time.RFC3339Nano))
 		}
 		if err != nil {
@@ -81,7 +85,7 @@ func newRevertCommand(globals *cmdutil.Globals) *cobra.Command {
 }
 
 func printRevertReport(globals *cmdutil.Globals, command *cobra.Command, report *backup.RevertReport) error {
-	err := globals.PrintResult(command, report, func(t *cmdutil.Table) {
+	return globals.PrintResult(command, report, func(t *cmdutil.Table) {
 		t.AddRow("AS OF", "COMPARED WITH", "RECREATED", "REPLACED", "DELETED", "CONFLICTS")
 		t.AddRow(report.AsOf.Format(time.RFC3339Nano), report.ComparedAt.Format(time.RFC3339Nano),
 			report.Recreated.Count, report.Replaced.Count, report.Deleted.Count, report.Conflicts.Count)
@@ -98,9 +102,4 @@ func printRevertReport(globals *cmdutil.Globals, command *cobra.Command, report 
 			t.AddRow("Dry run: nothing was written.")
 		}
 	})
-	if err == nil && report.Conflicts.Count > 0 {
-		return fmt.Errorf("%d shards are unchanged, because their keys were written during the revert; "+
-			"stop the writers and run it again, or undo it with --as-of=%s", report.Conflicts.Count, report.ComparedAt.Format(time.RFC3339Nano))
-	}
-	return err
 }

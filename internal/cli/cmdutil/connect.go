@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
 )
@@ -57,6 +58,7 @@ func (g *Globals) ResolveEndpoints() (endpoints rpc.Endpoints, err error) {
 	if err != nil {
 		return endpoints, AttachExitCode(ExitUsage, err)
 	}
+	resolve.Default.Preload(g.context, endpoints.Addresses) // A slow name server must not use up --dial-timeout.
 	endpoints.DialOptions = g.Environment.DialOptions
 	return endpoints, nil
 }

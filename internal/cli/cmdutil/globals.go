@@ -1,6 +1,7 @@
 package cmdutil
 
 import (
+	"context"
 	"os"
 	"time"
 
@@ -21,6 +22,8 @@ type Globals struct {
 	Environment Environment
 	// commandPath names the running command, such as "twinkv dr recover".
 	commandPath string
+	// context is that of the running command.
+	context context.Context
 	// OutputError is the first failure to print the result of work that is done.
 	OutputError error
 	// HasCoordinator is set once a failover.Coordinator exists. It takes a canceled call for an absent node.
@@ -51,7 +54,9 @@ func (g *Globals) LoadClusterFile() (cluster *config.Cluster, path string, err e
 // BindRoot adds the flags to root, which sets them before a command runs.
 func (g *Globals) BindRoot(root *cobra.Command) {
 	g.Output = OutputTable
-	root.PersistentPreRun = func(command *cobra.Command, _ []string) { g.commandPath = command.CommandPath() }
+	root.PersistentPreRun = func(command *cobra.Command, _ []string) {
+		g.commandPath, g.context = command.CommandPath(), command.Context()
+	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&g.ConfigPath, "config", os.Getenv(ConfigVariable), "cluster file or client.toml (environment: "+ConfigVariable+")")
 	flags.StringSliceVar(&g.endpoints, "endpoints", nil, "gRPC host:port of storage nodes, separated by commas; overrides --config")

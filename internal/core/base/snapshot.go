@@ -28,6 +28,9 @@ const epochCounterBits = 34
 // every epoch of the earlier states, so an entry's epoch shows whether it was appended before a switch to async.
 func (s StateID) GetFirstEpoch() Epoch { return max(Epoch((s+1)/3)<<epochCounterBits, 1) }
 
+// CountAsyncStates returns the number of async states whose first epoch is at most e.
+func (e Epoch) CountAsyncStates() uint64 { return uint64(e >> epochCounterBits) }
+
 // Snapshot identifies a consistent state of all shards: the committed entries whose epoch is below Epoch.
 // The zero value means none.
 type Snapshot struct {

@@ -174,7 +174,7 @@ func ReachesKeyCount(data []byte, count int) bool {
 		return reader.ReadCount() >= count
 	}
 	if !IsClientCommand(data) {
-		return GetJobOperation(data).MayChangeKeys() || isLongRemoval(data)
+		return GetJobOperation(data).MayRunStep() || isLongRemoval(data)
 	}
 	reader.ReadBytes()
 	conditionCount := reader.ReadCount()

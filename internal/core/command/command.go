@@ -141,6 +141,8 @@ const (
 	StatusDiscarded
 	// StatusConflictUnknown means that the work list lacks the transaction of a resolution, and nothing was written.
 	StatusConflictUnknown
+	// StatusJobPrepared means that the job of a JobCommand is valid, and waits for its Decision.
+	StatusJobPrepared
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

@@ -3,6 +3,7 @@ package command
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 )
 
@@ -30,6 +31,8 @@ const (
 	JobRewind JobKind = iota + 1
 	// JobReapplication is one exported transaction.
 	JobReapplication
+	// JobDecision has no parts. It is the outcome of the JobRewinds of several shards, and exists only in DecisionShard.
+	JobDecision
 	// JobKindCount exceeds every JobKind.
 	JobKindCount
 )
@@ -42,7 +45,8 @@ const (
 	JobBegin JobOperation = iota + 1
 	// JobStage stores Part, if the job has exactly PartCount earlier ones.
 	JobStage
-	// JobCommit starts the validation, if the job has PartCount parts with Checksum.
+	// JobCommit starts the validation, if the job has PartCount parts with Checksum. With DecisionEpoch, it instead starts
+	// the installation of a prepared job.
 	JobCommit
 	// JobStep validates or installs the next part. Only the shard's leader sends it.
 	JobStep
@@ -50,7 +54,30 @@ const (
 	JobAbort
 	// JobQuery returns the status, and restarts the timeout after which the leader aborts an uncommitted job.
 	JobQuery
+	// JobPrepare is a JobCommit whose job waits after its validation, for the outcome of Decision.
+	JobPrepare
+	// JobDecide commits the JobDecision that Decision names, and thereby all jobs that are prepared for it.
+	JobDecide
 )
+
+// DecisionShard has each JobDecision. Its leader exchanges messages with every node that leads a shard.
+const DecisionShard = CoordinatorShard
+
+// Decision names a JobDecision. Version is that of its JobBegin, so a delayed JobBegin cannot revive an aborted one.
+type Decision struct {
+	ID      JobID
+	Version base.Version
+}
+
+// AppendTo appends the encoding of d.
+func (d Decision) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUint64(buffer, d.ID), d.Version)
+}
+
+// ReadDecision is the inverse of Decision.AppendTo.
+func ReadDecision(reader *codec.Reader) Decision {
+	return Decision{ID: JobID(reader.ReadUint64()), Version: base.Version(reader.ReadUvarint())}
+}
 
 // JobCommand is one operation on the job with ID.
 type JobCommand struct {
@@ -66,6 +93,9 @@ type JobCommand struct {
 	Checksum uint64
 	// HasExpiry must be set in a JobStage whose Part has an Expiry, and in the JobCommit of that job, which then gets a Stamp.
 	HasExpiry bool
+	Decision  Decision
+	// DecisionEpoch is that of the JobDecide.
+	DecisionEpoch base.Epoch
 }
 
 // ExtendJobChecksum returns the checksum of the parts with previous, followed by part. That of no parts is zero.
@@ -95,6 +125,13 @@ func (w *JobWriter) MakeCommit() *JobCommand {
 	return &JobCommand{Operation: JobCommit, ID: w.ID, PartCount: w.partCount, Checksum: w.checksum, HasExpiry: w.hasExpiry}
 }
 
+// MakePrepare is MakeCommit for a job that depends on decision.
+func (w *JobWriter) MakePrepare(decision Decision) *JobCommand {
+	prepare := w.MakeCommit()
+	prepare.Operation, prepare.Decision = JobPrepare, decision
+	return prepare
+}
+
 // AppendJobCommand appends the encoding of a Command that has only c.
 func AppendJobCommand(buffer []byte, c *JobCommand) []byte {
 	buffer = codec.AppendUint64(codec.AppendBool(append(buffer, jobFormat, byte(c.Operation)), c.HasExpiry), c.ID)
@@ -104,7 +141,11 @@ func AppendJobCommand(buffer []byte, c *JobCommand) []byte {
 	case JobStage:
 		return codec.AppendBytes(codec.AppendUvarint(buffer, c.PartCount), c.Part)
 	case JobCommit:
-		return codec.AppendUint64(codec.AppendUvarint(buffer, c.PartCount), c.Checksum)
+		return codec.AppendUvarint(codec.AppendUint64(codec.AppendUvarint(buffer, c.PartCount), c.Checksum), c.DecisionEpoch)
+	case JobPrepare:
+		return c.Decision.AppendTo(codec.AppendUint64(codec.AppendUvarint(buffer, c.PartCount), c.Checksum))
+	case JobDecide:
+		return c.Decision.AppendTo(buffer)
 	default:
 		return buffer
 	}
@@ -122,7 +163,12 @@ func readJobCommand(reader *codec.Reader) *JobCommand {
 		c.PartCount, c.Part = int(reader.ReadBounded(MaxJobPartCount-1)), reader.ReadBytes()
 		isValid = len(c.Part) > 0 && len(c.Part) <= MaxJobPartSize
 	case JobCommit:
-		c.PartCount, c.Checksum = int(reader.ReadBounded(MaxJobPartCount)), reader.ReadUint64()
+		c.PartCount, c.Checksum, c.DecisionEpoch = int(reader.ReadBounded(MaxJobPartCount)), reader.ReadUint64(), base.ReadEpoch(reader)
+	case JobPrepare:
+		c.PartCount, c.Checksum, c.Decision = int(reader.ReadBounded(MaxJobPartCount)), reader.ReadUint64(), ReadDecision(reader)
+		isValid = c.Decision.Version != 0
+	case JobDecide:
+		c.Decision = ReadDecision(reader)
 	case JobStep, JobAbort, JobQuery:
 	default:
 		isValid = false
@@ -141,8 +187,11 @@ func GetJobOperation(data []byte) JobOperation {
 	return JobOperation(data[1])
 }
 
-// MayChangeKeys reports whether a command with o can install a part.
-func (o JobOperation) MayChangeKeys() bool { return o == JobCommit || o == JobStep }
+// MayLock reports whether a command with o can lock a shard.
+func (o JobOperation) MayLock() bool { return o == JobCommit || o == JobPrepare }
+
+// MayRunStep reports whether a command with o can validate or install a part.
+func (o JobOperation) MayRunStep() bool { return o.MayLock() || o == JobStep }
 
 func isCommitWithExpiry(data []byte) bool {
 	return len(data) > 2 && data[0] == jobFormat && JobOperation(data[1]) == JobCommit && data[2] != 0

@@ -36,8 +36,10 @@ var (
 	// ErrMissingSyncWrite means that the coverage is not proven.
 	ErrMissingSyncWrite = fmt.Errorf("%w: a write after the newest complete snapshot may have been acknowledged in sync, and "+
 		"a missing or restarted node may hold the only copy of an earlier one, as may a recently replaced disk", ErrInconsistent)
-	// ErrBelowFloor means that the point would take back what a request that required both sites has returned (I15).
-	ErrBelowFloor = fmt.Errorf("%w: the newest complete snapshot may lack writes that were returned as in both sites", ErrInconsistent)
+	// ErrBelowFloor means that the point would take back what a request that required both sites has returned (I15), or some
+	// shards of a restore or a revert (I16).
+	ErrBelowFloor = fmt.Errorf("%w: the newest complete snapshot may lack writes that were returned as in both sites, or that complete a restore or a revert",
+		ErrInconsistent)
 	// errUnknownFloor is the ErrBelowFloor of survivors whose current disks do not intersect every majority. A majority
 	// without them can have stored any later floor, so no point that removes a write is known to reach it.
 	errUnknownFloor = fmt.Errorf("%w: most disks are missing or may be old copies; "+
@@ -162,7 +164,7 @@ func (s *epochSurvey) listRemovals(point *ConsistentPoint) (removals []Removal, 
 			continue
 		case err != nil:
 			return nil, err
-		case epochs.Pinned >= target: // A leader of cluster version 2 has answered without the floor.
+		case epochs.Pinned >= target: // See kv.ComputePinnedEpoch.
 			return nil, ErrBelowFloor
 		case lacksHistory && point.Epoch < s.floorEpoch:
 			// The history below the floor expires normally. The cause is the unproven fact that has lowered the point.

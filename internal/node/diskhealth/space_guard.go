@@ -84,7 +84,7 @@ func (g *SpaceGuard) GetMaxCleanOutputSize() int64 {
 
 // NeedsSpace reports whether an encoded command does anything but delete keys. It is not safe for concurrent use.
 func (g *SpaceGuard) NeedsSpace(encoded []byte) bool {
-	if operation := command.GetJobOperation(encoded); operation == command.JobAbort || operation == command.JobQuery {
+	if operation := command.GetJobOperation(encoded); operation == command.JobAbort || operation == command.JobDecide || operation == command.JobQuery {
 		return false
 	}
 	if command.DecodeCommand(encoded, &g.command) != nil || len(g.command.Writes) == 0 {

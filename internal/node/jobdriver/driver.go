@@ -13,8 +13,8 @@ const (
 	// A shard gets up to maxShardStepCount steps for each round trip of a commit.
 	maxShardStepCount   = 32
 	maxPendingStepCount = 4 * maxShardStepCount
-	// ticksPerTimeoutCheck is the interval between the visits of the shards without a running job.
-	ticksPerTimeoutCheck = 100
+	// ticksPerTimeoutCheck is the interval between the checks for abandoned jobs.
+	ticksPerTimeoutCheck = 10
 )
 
 // Leadership is a replica during one term in which it leads.
@@ -28,9 +28,9 @@ type Leadership interface {
 
 // Driver serves the shards that one node leads. The zero value is ready for use.
 type Driver struct {
-	// shards and locked are in the order of their arrival. locked is a subset of shards.
-	shards, locked []*Shard
-	tickCount      int
+	// These are in the order of their arrival. locked and prepared are subsets of shards.
+	shards, locked, prepared []*Shard
+	tickCount                int
 }
 
 // Shard is the state of a Driver for one Leadership. The zero value has no job.
@@ -41,7 +41,11 @@ type Shard struct {
 	awaitedIndex, lockIndex base.LogIndex
 	pendingStepCount        int
 	isLocked                bool
-	idleJobs                []idleJob
+	// lockedSize is the staging.Job.Size of the running job.
+	lockedSize int64
+	// prepared is nil unless the Driver lists the shard as prepared.
+	prepared *preparedJob
+	idleJobs []idleJob
 }
 
 // idleJob says since when the staging.Job.LastIndex of a job has been lastIndex.
@@ -50,8 +54,21 @@ type idleJob struct {
 	since     env.Instant
 }
 
-// IsLocked reports whether a command that the leader appends now may find a running job.
-func (s *Shard) IsLocked() bool { return s.isLocked }
+// RefusesRequest reports whether the leader should refuse request, which a job would otherwise reject within the log.
+func (s *Shard) RefusesRequest(request *command.Request) bool {
+	switch {
+	case !s.isLocked && s.prepared == nil, command.GetJobOperation(request.Command) != 0:
+		return false
+	case s.isLocked:
+		return true
+	default: // The store refuses a read.
+		var decoded command.Command
+		return request.Command != nil && command.DecodeCommand(request.Command, &decoded) == nil && s.prepared.job.OverlapsCommand(&decoded)
+	}
+}
+
+// HasLockingJob reports whether the log of any shard may end with a running or a prepared job.
+func (d *Driver) HasLockingJob() bool { return len(d.locked)+len(d.prepared) > 0 }
 
 // WatchShard says that the entries through index may change the jobs of s, and with mayLock, that one may then be running.
 func (d *Driver) WatchShard(s *Shard, leadership Leadership, index base.LogIndex, mayLock bool) {
@@ -78,8 +95,13 @@ func (d *Driver) AdvanceJobs() {
 		freeStepCount += s.pendingStepCount
 		s.advanceRunningJob(min(freeStepCount, maxShardStepCount))
 		freeStepCount -= s.pendingStepCount
+		if !s.isLocked {
+			d.updatePreparedJob(s)
+		}
 		return !s.isLocked
 	})
+	d.prepared = slices.DeleteFunc(d.prepared, func(s *Shard) bool { return s.prepared == nil })
+	d.commitDecidedJobs()
 }
 
 func (s *Shard) advanceRunningJob(maxStepCount int) {
@@ -89,7 +111,7 @@ func (s *Shard) advanceRunningJob(maxStepCount int) {
 		return
 	}
 	job, isRunning := jobs.FindRunningJob()
-	s.pendingStepCount, s.isLocked = 0, isRunning && !hasEnded
+	s.pendingStepCount, s.isLocked, s.lockedSize = 0, isRunning && !hasEnded, job.Size
 	step := command.AppendJobCommand(nil, &command.JobCommand{Operation: command.JobStep, ID: job.ID})
 	for s.isLocked && s.pendingStepCount < min(maxStepCount, job.CountRemainingSteps()) {
 		index := s.leadership.ProposeCommand(step)
@@ -100,14 +122,21 @@ func (s *Shard) advanceRunningJob(maxStepCount int) {
 	}
 }
 
-// RunTick repeats AdvanceJobs, and aborts abandoned jobs. It runs once per timing.TickInterval.
-func (d *Driver) RunTick(now env.Instant) {
+// RunTick repeats AdvanceJobs, asks for the outcomes of decisions, and aborts abandoned jobs. It runs once per timing.TickInterval.
+func (d *Driver) RunTick(now env.Instant, network Network) {
+	for _, s := range d.prepared {
+		if !s.isLocked {
+			d.updatePreparedJob(s)
+		}
+	}
 	d.AdvanceJobs()
+	d.sendInquiries(network)
 	if d.tickCount++; d.tickCount%ticksPerTimeoutCheck != 0 {
 		return
 	}
 	d.shards = slices.DeleteFunc(d.shards, func(s *Shard) bool {
-		if !s.isLocked && (s.leadership.HasEnded() || !s.abortAbandonedJobs(now)) {
+		isPending := !s.leadership.HasEnded() && s.abortAbandonedJobs(now)
+		if !isPending && !s.isLocked && s.prepared == nil {
 			*s = Shard{}
 		}
 		return s.leadership == nil
@@ -126,7 +155,7 @@ func (s *Shard) abortAbandonedJobs(now env.Instant) (isPending bool) {
 		if index := slices.IndexFunc(s.idleJobs, func(known idleJob) bool { return known.lastIndex == job.LastIndex }); index >= 0 {
 			idle = s.idleJobs[index]
 		}
-		if now.Sub(idle.since) >= staging.AbandonTimeout && appliedIndex >= s.awaitedIndex {
+		if now.Sub(idle.since) >= job.GetAbandonTimeout() && appliedIndex >= s.awaitedIndex {
 			abort := command.AppendJobCommand(nil, &command.JobCommand{Operation: command.JobAbort, ID: job.ID})
 			s.awaitedIndex = max(s.awaitedIndex, s.leadership.ProposeCommand(abort))
 		}

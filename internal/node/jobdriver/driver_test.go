@@ -67,7 +67,7 @@ func TestDriverEndsEveryJobWithBoundedSteps(t *testing.T) {
 	require.Empty(t, driver.locked)
 	for _, l := range leaderships[1:] {
 		require.Len(t, l.log, partCount)
-		require.False(t, l.IsLocked())
+		require.False(t, l.isLocked)
 	}
 }
 
@@ -76,7 +76,7 @@ func TestDriverAbortsOnlyIdleJob(t *testing.T) {
 	var now env.Instant
 	runTicks := func(duration time.Duration) {
 		for end := now.Add(duration); now < end; now = now.Add(timing.TickInterval) {
-			driver.RunTick(now)
+			driver.RunTick(now, nil)
 		}
 	}
 	l := &fakeLeadership{}
@@ -91,4 +91,27 @@ func TestDriverAbortsOnlyIdleJob(t *testing.T) {
 	l.applySteps()
 	runTicks(time.Minute)
 	require.Empty(t, driver.shards)
+}
+
+// loopback is the Network of a node whose command.DecisionShard has no job.
+type loopback struct {
+	driver         *Driver
+	appliedVersion base.Version
+}
+
+func (*loopback) ListReachableNodes() []base.NodeID { return []base.NodeID{1} }
+
+func (n *loopback) SendMessage(to base.NodeID, data []byte) { _ = n.driver.ReceiveMessage(n, to, data) }
+
+func (n *loopback) GetDecisions() (*staging.Table, base.Version) { return nil, n.appliedVersion }
+
+func TestStateBeforeDecisionGivesNoOutcome(t *testing.T) {
+	network := &loopback{driver: &Driver{}, appliedVersion: 6}
+	l := &fakeLeadership{job: staging.Job{Phase: staging.PhasePrepared, Decision: command.Decision{ID: 1, Version: 7}}}
+	network.driver.WatchShard(&l.Shard, l, 0, true)
+	network.driver.RunTick(0, network)
+	require.Empty(t, l.log)
+	network.appliedVersion++
+	network.driver.RunTick(0, network)
+	require.Equal(t, []command.JobOperation{command.JobAbort}, l.log)
 }

@@ -65,6 +65,9 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 					sender.acknowledgedAt = p.now
 				}
 			}
+		case itemJob:
+			p.routeInboundItems()
+			p.receiveJobItem(sender.id, &reader)
 		case itemEpoch:
 			p.routeInboundItems()
 			p.receiveEpochItem(sender.id, &reader)

@@ -1,7 +1,10 @@
 package partition
 
 import (
+	"math"
+
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -24,6 +27,38 @@ func (h jobHost) ProposeCommand(data []byte) base.LogIndex {
 		return 0
 	}
 	return h.replica.proposeStep(data)
+}
+
+// jobNetwork implements jobdriver.Network.
+type jobNetwork struct{ *Partition }
+
+func (n jobNetwork) ListReachableNodes() []base.NodeID {
+	return append(epochHost(n).ListReachableNodes(), n.options.Self.ID)
+}
+
+func (n jobNetwork) SendMessage(to base.NodeID, data []byte) {
+	if to == n.options.Self.ID {
+		_ = n.jobs.ReceiveMessage(n, to, data) // The node's own message is well formed.
+	} else if epochHost(n).IsNodeReachable(to) {
+		remote := n.beginItem(to, itemJob, command.DecisionShard, urgencyNow)
+		remote.outbox = codec.AppendBytes(remote.outbox, data)
+	}
+}
+
+func (n jobNetwork) GetDecisions() (jobs *staging.Table, appliedVersion base.Version) {
+	r := n.findReplica(command.DecisionShard)
+	if n.checkLeader(r) != command.CodeOK || r.leadership.removal.IsLocked() {
+		return nil, 0
+	}
+	state, _ := n.store.GetShardState(r.shard) // The jobs are read later, so they are at least as new.
+	jobs, _ = n.store.GetJobs(r.shard)
+	return jobs, base.ComputeVersion(state.Applied.Term, state.Applied.Index)
+}
+
+func (p *Partition) receiveJobItem(from base.NodeID, reader *codec.Reader) {
+	if p.jobs.ReceiveMessage(jobNetwork{p}, from, reader.ReadBytes()) != nil {
+		reader.Fail()
+	}
 }
 
 // proposeStep ignores overload and full disks, because only steps unlock the shard. It returns zero while the write buffer is
@@ -50,21 +85,34 @@ func (r *replica) watchJobs(index base.LogIndex, mayLock bool) {
 	}
 }
 
-// resumeJobs starts a leadership. observeJobEntries covers the entries that commit later.
+// resumeJobs starts a leadership.
 func (r *replica) resumeJobs() {
+	if r.group.IsLogOnly() { // It cannot tell whether a job locks the shard.
+		r.watchJobs(math.MaxInt64, true)
+		return
+	}
+	queuedIndex := r.group.GetAppliedMeta().Index
+	lastJobIndex := min(r.lastJobIndex, queuedIndex)
+	for _, entry := range r.group.GetEntries(queuedIndex+1, r.group.GetLastID().Index, math.MaxInt) {
+		if isJobEntry(entry) {
+			lastJobIndex = entry.Index
+		}
+	}
 	jobs, appliedIndex := r.partition.store.GetJobs(r.shard)
-	if _, isRunning := jobs.FindRunningJob(); jobs != nil || r.lastJobIndex > appliedIndex {
-		r.watchJobs(min(r.lastJobIndex, r.group.GetAppliedMeta().Index), isRunning || r.lastJobIndex > appliedIndex)
+	if _, isLocking := jobs.FindLockingJob(); jobs != nil || lastJobIndex > appliedIndex {
+		r.watchJobs(lastJobIndex, isLocking || lastJobIndex > appliedIndex)
 	}
 }
 
 // observeJobProposal takes an encoded command that the leader has appended at index. A job of one part ends in its commit.
 func (r *replica) observeJobProposal(data []byte, index base.LogIndex) {
-	if command.GetJobOperation(data) != command.JobCommit {
-		return
-	}
-	if decoded := new(command.Command); command.DecodeCommand(data, decoded) == nil && decoded.Job.PartCount > 1 {
-		r.watchJobs(index, true)
+	switch operation := command.GetJobOperation(data); operation {
+	case 0:
+	case command.JobCommit:
+		var decoded command.Command
+		r.watchJobs(index, command.DecodeCommand(data, &decoded) == nil && decoded.Job.PartCount > 1)
+	default:
+		r.watchJobs(index, operation.MayLock())
 	}
 }
 
@@ -78,9 +126,9 @@ func (r *replica) observeJobEntries(entries []raft.Entry) {
 		if !isJobEntry(entry) {
 			continue
 		}
-		mayChangeKeys := command.GetJobOperation(entry.Data).MayChangeKeys()
+		mayRunStep := command.GetJobOperation(entry.Data).MayRunStep()
 		r.lastJobIndex, r.partition.archive.mayHaveInstalledParts = entry.Index, true
-		if r.watchJobs(entry.Index, mayChangeKeys); mayChangeKeys && r.leadership != nil {
+		if r.watchJobs(entry.Index, mayRunStep); mayRunStep && r.leadership != nil {
 			r.leadership.lastStepIndex = entry.Index
 		}
 	}

@@ -34,6 +34,8 @@ const (
 	itemMessageWithEntries
 	// itemRemovalVerdict answers an inquiry with the replica ID, a detachment.Verdict and the leader's term. It needs version.V5.
 	itemRemovalVerdict
+	// itemJob is a message of package jobdriver. It needs version.V5.
+	itemJob
 )
 
 // beginItem starts an item in the outbox of a peer.

@@ -113,7 +113,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.expireQueuedReads()
 	p.runSnapshotTick()
 	p.keyExpiry.RunTick()
-	p.jobs.RunTick(p.now)
+	p.jobs.RunTick(p.now, jobNetwork{p})
 	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
 	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
 	p.traffic.RunTick(p.now)

@@ -148,7 +148,7 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeNotServing
 	case r.areWritesHeld() && command.IsClientCommand(request.Command):
 		return command.CodeWritesHeld
-	case r.leadership.jobs.IsLocked() && command.GetJobOperation(request.Command) == 0:
+	case r.leadership.jobs.RefusesRequest(request):
 		return command.CodeNotServing
 	case request.Command == nil && p.reads.shouldRefuse(p.now):
 		return command.CodeOverloaded

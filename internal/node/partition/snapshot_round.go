@@ -201,6 +201,9 @@ func (h epochHost) PublishSnapshot(snapshot base.Snapshot, roundNumber uint64, l
 	})
 }
 
+// HasUnfinishedChange implements epoch.Host.
+func (h epochHost) HasUnfinishedChange() bool { return h.jobs.HasLockingJob() }
+
 // GetWallTime implements epoch.Host.
 func (h epochHost) GetWallTime() time.Time { return h.environment.GetWallTime() }
 

@@ -9,11 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
@@ -23,9 +20,6 @@ const (
 	jobRenewalInterval = staging.AbandonTimeout / 5
 	// abortTimeout bounds the wait for each shard after a failure. A leader aborts the remaining jobs by itself.
 	abortTimeout = time.Second
-	// maxLockedSizePerNode bounds the staged bytes of the shards that are locked at once, unless one shard has more. Further
-	// commits would only wait for the same nodes, while their shards refuse requests.
-	maxLockedSizePerNode = 64 << 20
 )
 
 // rewindJob is one restore or revert, as a command.JobRewind with the same ID in each shard that it can affect.
@@ -33,9 +27,10 @@ type rewindJob struct {
 	nodes *nodeCaller
 	begin command.JobCommand
 	// shards does not change after newRewindJob.
-	shards        map[int]*shardJob
-	hasSentCommit atomic.Bool
-	stopRenewal   func()
+	shards map[int]*shardJob
+	// hasSentCommit is unset if no key can have changed. needsAbort is set from the begin until a command may have committed the job.
+	hasSentCommit, needsAbort bool
+	stopRenewal               func()
 }
 
 // shardJob is the state of a rewindJob in one shard. Only one goroutine at a time uses the fields that are not atomic.
@@ -44,8 +39,6 @@ type shardJob struct {
 	// totals counts the staged writes, and size the bytes of all parts.
 	totals Totals
 	size   int64
-	// needsAbort is set from the first attempt to begin the job until its installation.
-	needsAbort, isInstalled bool
 	// expiryClock is the latest adminpb.SubmitJobResponse.ExpiryClockMs.
 	expiryClock atomic.Int64
 }
@@ -89,8 +82,8 @@ func (j *rewindJob) runShards(ctx context.Context, options *Options, phase strin
 	return options.runListedShards(ctx, phase, slices.Sorted(maps.Keys(j.shards)), run)
 }
 
-// submitCommand returns once the job in shard is not running. It fails if the shard lacks the job or an earlier part.
-func (j *rewindJob) submitCommand(ctx context.Context, shard int, c *command.JobCommand) (response *adminpb.SubmitJobResponse, err error) {
+// sendCommand returns once the job of c is not running.
+func (j *rewindJob) sendCommand(ctx context.Context, shard int, c *command.JobCommand) (response *adminpb.SubmitJobResponse, err error) {
 	encoded := command.AppendJobCommand(nil, c)
 	for response == nil || command.Status(response.Status) == command.StatusJobRunning {
 		err := j.nodes.callLeader(ctx, shard, func(attempt *nodeAttempt) (err error) {
@@ -101,6 +94,15 @@ func (j *rewindJob) submitCommand(ctx context.Context, shard int, c *command.Job
 			return nil, err
 		}
 		j.nodes.observeStateID(response.StateId)
+	}
+	return response, nil
+}
+
+// submitCommand is sendCommand for one of j.shards. It fails if the shard lacks the job or an earlier part.
+func (j *rewindJob) submitCommand(ctx context.Context, shard int, c *command.JobCommand) (*adminpb.SubmitJobResponse, error) {
+	response, err := j.sendCommand(ctx, shard, c)
+	if err != nil {
+		return nil, err
 	}
 	j.shards[shard].expiryClock.Store(response.ExpiryClockMs)
 	switch status := command.Status(response.Status); {
@@ -119,9 +121,8 @@ func (j *rewindJob) submitOperation(ctx context.Context, shard int, operation co
 
 // beginShards must precede the snapshot from which the parts are computed. The caller calls endJob, even after an error.
 func (j *rewindJob) beginShards(ctx context.Context) error {
-	j.startRenewal(ctx)
+	j.needsAbort, j.stopRenewal = true, repeatUntilStopped(ctx, jobRenewalInterval, j.renewShards)
 	_, err := j.runShards(ctx, j.nodes.options.makeEntryOptions(), "prepared", func(ctx context.Context, shard int) (Totals, error) {
-		j.shards[shard].needsAbort = true
 		_, err := j.submitCommand(ctx, shard, &j.begin)
 		return Totals{}, err
 	})
@@ -131,105 +132,42 @@ func (j *rewindJob) beginShards(ctx context.Context) error {
 	return nil
 }
 
-// startRenewal keeps the shards from taking the job for abandoned.
-func (j *rewindJob) startRenewal(ctx context.Context) {
-	ctx, cancel := context.WithCancel(ctx)
-	renewShard := func(ctx context.Context, shard int) (Totals, error) {
+// renewShards keeps the shards from taking the job for abandoned.
+func (j *rewindJob) renewShards(ctx context.Context) {
+	_, _ = j.runShards(ctx, j.nodes.options.makeEntryOptions(), "", func(ctx context.Context, shard int) (Totals, error) {
 		_, _ = j.submitOperation(ctx, shard, command.JobQuery) // The next stage or the commit finds an aborted job.
 		return Totals{}, nil
-	}
-	var renewal sync.WaitGroup
-	renewal.Go(func() {
-		for ticks := time.Tick(jobRenewalInterval); ctx.Err() == nil; {
+	})
+}
+
+// repeatUntilStopped calls run after each interval, on another goroutine. stop cancels a call, and waits for its end.
+func repeatUntilStopped(ctx context.Context, interval time.Duration, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var runner sync.WaitGroup
+	runner.Go(func() {
+		for ticks := time.Tick(interval); ctx.Err() == nil; {
 			select {
 			case <-ctx.Done():
 			case <-ticks:
-				_, _ = j.runShards(ctx, j.nodes.options.makeEntryOptions(), "", renewShard)
+				run(ctx)
 			}
 		}
 	})
-	j.stopRenewal = func() {
+	return func() {
 		cancel()
-		renewal.Wait()
+		runner.Wait()
 	}
 }
 
-// endJob deletes the parts in each shard that has not installed them, even if ctx has ended. It stops at the first failure.
+// endJob deletes the parts of a job that is not committed, even if ctx has ended. It stops at the first failure.
 func (j *rewindJob) endJob(ctx context.Context) {
-	j.stopRenewal()
-	_, _ = j.runShards(context.WithoutCancel(ctx), j.nodes.options.makeEntryOptions(), "", func(ctx context.Context, shard int) (_ Totals, err error) {
-		if j.shards[shard].needsAbort {
-			ctx, cancel := context.WithTimeout(ctx, abortTimeout)
-			defer cancel()
-			_, err = j.submitOperation(ctx, shard, command.JobAbort)
-		}
+	if j.stopRenewal(); !j.needsAbort {
+		return
+	}
+	_, _ = j.runShards(context.WithoutCancel(ctx), j.nodes.options.makeEntryOptions(), "", func(ctx context.Context, shard int) (Totals, error) {
+		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
+		defer cancel()
+		_, err := j.submitOperation(ctx, shard, command.JobAbort)
 		return Totals{}, err
 	})
-}
-
-// commitShards must follow the last part of every shard. It calls handleOutcome for each shard, concurrently, with nil
-// if that has installed the job. It succeeds only if it then reads each such job back.
-func (j *rewindJob) commitShards(ctx context.Context, phase string, handleOutcome func(shard int, conflict *conflictError) error) (Totals, error) {
-	lockedSize := semaphore.NewWeighted(int64(countLeaderNodes(j.nodes.getTopology())) * maxLockedSizePerNode)
-	totals, err := j.runShards(ctx, &j.nodes.options, phase, func(ctx context.Context, shard int) (Totals, error) {
-		state := j.shards[shard]
-		size := min(state.size, maxLockedSizePerNode)
-		if err := lockedSize.Acquire(ctx, size); err != nil {
-			return Totals{}, err
-		}
-		defer lockedSize.Release(size)
-		switch conflict, err := j.commitShard(ctx, shard); {
-		case err != nil:
-			return Totals{}, err
-		case conflict != nil:
-			return Totals{}, handleOutcome(shard, conflict)
-		default:
-			state.needsAbort, state.isInstalled = false, true
-			return state.totals, handleOutcome(shard, nil)
-		}
-	})
-	if err != nil {
-		return totals, err
-	}
-	_, err = j.runShards(ctx, j.nodes.options.makeEntryOptions(), "confirmed", j.confirmShard)
-	return totals, err
-}
-
-func countLeaderNodes(current *topology.Topology) int {
-	leaders := map[base.NodeID]bool{}
-	for _, layout := range current.Layouts {
-		leaders[layout[topology.SlotLeader]] = true
-	}
-	return len(leaders)
-}
-
-func (j *rewindJob) commitShard(ctx context.Context, shard int) (*conflictError, error) {
-	j.hasSentCommit.Store(true)
-	response, err := j.submitCommand(ctx, shard, j.shards[shard].writer.MakeCommit())
-	if err != nil {
-		return nil, err
-	}
-	switch status := command.Status(response.Status); status {
-	case command.StatusApplied:
-		return nil, nil
-	case command.StatusConditionFailed, command.StatusRequestIDReused:
-		return &conflictError{response.Conflict, status == command.StatusRequestIDReused}, nil
-	default:
-		return nil, fmt.Errorf("the shard rejected the commit with status=%d", status)
-	}
-}
-
-// confirmShard fails if a recovery since the commit has dropped the job, or if a salvage may have dropped one of its keys.
-func (j *rewindJob) confirmShard(ctx context.Context, shard int) (Totals, error) {
-	if !j.shards[shard].isInstalled {
-		return Totals{}, nil
-	}
-	response, err := j.submitOperation(ctx, shard, command.JobQuery)
-	if err != nil {
-		return Totals{}, fmt.Errorf("read the commit back: %w", err)
-	}
-	if command.Status(response.Status) != command.StatusApplied {
-		return Totals{}, ErrRecovered
-	}
-	return j.shards[shard].totals, nil
 }

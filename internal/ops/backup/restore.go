@@ -80,8 +80,8 @@ type restorer struct {
 }
 
 // Restore verifies a full backup and its incremental backups, and writes the keys and request IDs of one of their
-// snapshots to cluster. The keys get new versions, above all that the backup's cluster has issued. Each shard
-// changes atomically, and none before all have their data.
+// snapshots to cluster. The keys get new versions, above all that the backup's cluster has issued. All shards
+// change, or none.
 func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options RestoreOptions) (*RestoreReport, error) {
 	whole, err := makeChain(backups)
 	if err != nil {
@@ -121,7 +121,7 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 	operation := controlpb.RestoreOperationPrefix + fmt.Sprintf("(overwrite=%t) of %s, snapshot=%q, prefix=%.200q, delete_extra_keys=%t",
 		options.Overwrite, r.report.formatName(), r.report.Snapshot, options.Prefix, options.DeleteExtraKeys)
 	err = r.nodes.runAudited(ctx, rewindActions, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
-	r.report.HighestStateID, r.report.HasSentCommit = r.nodes.observeStateID(0), r.job.hasSentCommit.Load()
+	r.report.HighestStateID, r.report.HasSentCommit = r.nodes.observeStateID(0), r.job.hasSentCommit
 	return &r.report, err
 }
 
@@ -166,12 +166,10 @@ func (r *restorer) runPhases(ctx context.Context) error {
 	if _, err := r.runGroups(ctx, "staged", r.countStagedGroups(), r.stageGroup); err != nil {
 		return err
 	}
-	_, err := r.job.commitShards(ctx, "restored", func(_ int, conflict *conflictError) error {
-		if conflict != nil {
-			return fmt.Errorf("%w during the restore", conflict)
-		}
-		return nil
-	})
+	_, err := r.job.commitShards(ctx, "restored")
+	if _, isConflict := errors.AsType[*conflictError](err); isConflict {
+		return fmt.Errorf("%w during the restore", err)
+	}
 	return err
 }
 

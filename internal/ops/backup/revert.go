@@ -47,7 +47,7 @@ type RevertReport struct {
 	// ComparedAt is the time of the snapshot before the first write. Reverting to it undoes the revert.
 	ComparedAt time.Time `json:"compared_at"`
 	KeyChanges
-	// Conflicts has a key of each shard that is unchanged because another client has written that key after ComparedAt.
+	// Conflicts is empty, or has a key that another client has written after ComparedAt. No key is then changed.
 	Conflicts KeySample `json:"conflicts"`
 	// Split has a key of each shard in which a transaction may have written it together with a reverted key.
 	Split KeySample `json:"split"`
@@ -99,8 +99,8 @@ type reverter struct {
 }
 
 // Revert writes their values at options.AsOf to the keys with options.Prefix that differ from them, and deletes those
-// that did not exist then. A retry of a reverted write then executes again. Each shard changes atomically, and none before
-// all have their data. Repeating a revert is harmless.
+// that did not exist then. A retry of a reverted write then executes again. All shards change, or none.
+// Repeating a revert is harmless.
 func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*RevertReport, error) {
 	r := &reverter{RevertOptions: options, limiter: options.makeLimiter()}
 	var err error
@@ -137,7 +137,7 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	operation := controlpb.RevertOperationPrefix + fmt.Sprintf("of prefix=%.200q from %s to %s",
 		options.Prefix, r.current.GetTime().Format(time.RFC3339Nano), r.past.GetTime().Format(time.RFC3339Nano))
 	err = r.nodes.runAudited(ctx, rewindActions, operation, func() (Totals, error) { return r.changeShards(ctx) })
-	r.report.HighestStateID, r.report.HasSentCommit = r.nodes.observeStateID(0), r.job.hasSentCommit.Load()
+	r.report.HighestStateID, r.report.HasSentCommit = r.nodes.observeStateID(0), r.job.hasSentCommit
 	return &r.report, err
 }
 
@@ -238,14 +238,15 @@ func (r *reverter) changeShards(ctx context.Context) (Totals, error) {
 	if _, err := r.job.runShards(ctx, &r.Options, "staged", stageShard); err != nil {
 		return Totals{}, err
 	}
-	return r.job.commitShards(ctx, "reverted", func(shard int, conflict *conflictError) error {
-		if conflict != nil {
-			r.recordKey(&r.report.Conflicts, conflict.subject)
-		} else {
-			r.reportChanges(&changes[shard])
-		}
-		return nil
-	})
+	totals, err := r.job.commitShards(ctx, "reverted")
+	if conflict, isConflict := errors.AsType[*conflictError](err); isConflict {
+		r.report.Conflicts.addKey(conflict.subject)
+		return totals, fmt.Errorf("%w during the revert", err)
+	}
+	for index := 0; index < len(changes) && err == nil; index++ {
+		r.reportChanges(&changes[index])
+	}
+	return totals, err
 }
 
 func (r *reverter) stageShard(ctx context.Context, shard int, changes *KeyChanges) error {

@@ -19,6 +19,8 @@
 //   - It is closed under real-time order. An entry of epoch k or higher is exposed only after step 3. Step 4 proves
 //     that the leaders of step 2 were still the only ones then, so every entry that is appended later has at least k.
 //   - It has every write that was acknowledged before the round started, because k exceeds each leader's epoch.
+//   - It has all entries of a change, or none, if Host.HasUnfinishedChange holds from each shard's first entry to its last, and if
+//     all first entries are acknowledged before any last one is appended. No node begins a round during that time.
 //   - A replica for which Machine.HasApplied holds has all of it, and no further entry below k can commit.
 //
 // While no term, role or configuration changes, a round visits only the leaders that have had an input since the last one.

@@ -45,13 +45,17 @@ func (m *Machine) handlePoll(from base.NodeID, poll *message) {
 		l.polled = collectRoster(m.host)
 	}
 	count := len(l.polled.leaderships)
+	if m.host.HasUnfinishedChange() {
+		count = 0
+	}
 	l.isPollUnused = count > 0
 	m.sendMessage(from, message{kind: kindLeaders, id: poll.id, epoch: m.epoch, count: uint64(count)})
 }
 
 func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch, unixMilli int64, holdLimit time.Duration) {
 	l := &m.leader
-	if epoch <= m.epoch || !l.isPollUnused { // Entries of that epoch may have been exposed already.
+	mayBeExposed := epoch <= m.epoch || !l.isPollUnused // This concerns entries of that epoch.
+	if mayBeExposed || m.host.HasUnfinishedChange() {
 		m.sendMessage(from, message{kind: kindReport, epoch: epoch})
 		return
 	}

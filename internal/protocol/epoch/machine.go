@@ -41,6 +41,8 @@ type Host interface {
 	// removed or has changed its term, role or configuration, the layouts have changed, or FindReplica or the argument of
 	// UpdateProgress no longer returns a replica.
 	GetReplicaVersion() uint64
+	// HasUnfinishedChange reports whether the log of a leader may end within a change of several entries or shards.
+	HasUnfinishedChange() bool
 	// ReleaseResponses sends the responses that were held because of Machine.MustHold.
 	ReleaseResponses()
 	// PublishSnapshot reports the result of the round that this node coordinated with roundNumber.

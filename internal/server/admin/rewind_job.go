@@ -83,7 +83,7 @@ func (s *backupService) SubmitJob(ctx context.Context, request *adminpb.SubmitJo
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "command: %v", err)
 	}
-	if decoded.Operation == command.JobStage || decoded.Operation == command.JobCommit { // The others also precede the audited start.
+	if decoded.Operation == command.JobStage || decoded.Operation == command.JobDecide || decoded.Operation.MayLock() { // The others also precede the audited start.
 		s.auditor.reportAccess(ctx, "SubmitJob")
 	}
 	var expiryClock int64
@@ -99,7 +99,9 @@ func (s *backupService) SubmitJob(ctx context.Context, request *adminpb.SubmitJo
 		return nil, err
 	}
 	response := &adminpb.SubmitJobResponse{Status: uint32(applied.Result.Status), StateId: uint64(applied.StateID), ExpiryClockMs: expiryClock}
-	if job := s.awaitJobEnd(ctx, shard, decoded.ID); job.Phase != staging.PhaseStaging {
+	if job := s.awaitJobEnd(ctx, shard, decoded.ID); job.Kind == command.JobDecision {
+		response.Status, response.DecisionVersion, response.DecisionEpoch = uint32(job.GetResult().Status), uint64(job.Decision.Version), uint64(job.Commit.Epoch)
+	} else if job.Phase != staging.PhaseStaging {
 		response.Status, response.IsSalvaged = uint32(job.GetResult().Status), s.node.GetStore().GetSalvageIndex(shard) > job.Commit.Index
 		if job.Phase == staging.PhaseRejected {
 			response.Conflict = []byte(job.State)
@@ -129,6 +131,8 @@ func decodeRewindCommand(data []byte, shard base.ShardID, shardCount int) (*comm
 	switch c := decoded.Job; {
 	case c == nil || decoded.Stamp != command.Stamp{}:
 		return nil, fmt.Errorf("format=%d, expected that of a job", data[0])
+	case c.Operation == command.JobBegin && c.Kind == command.JobDecision && shard == command.DecisionShard:
+		return c, nil
 	case c.Operation == command.JobStep || c.Operation == command.JobBegin && c.Kind != command.JobRewind:
 		return nil, fmt.Errorf("operation=%d with kind=%d is not that of a restore or a revert", c.Operation, c.Kind)
 	case c.Operation == command.JobBegin:

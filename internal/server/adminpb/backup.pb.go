@@ -1281,7 +1281,7 @@ func (x *Request) GetAnnotation() []byte {
 type SubmitJobRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	// An encoded command.JobCommand for a command.JobRewind.
+	// An encoded command.JobCommand for a command.JobRewind or its command.JobDecision.
 	Command       []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1341,9 +1341,12 @@ type SubmitJobResponse struct {
 	// The leader's reading of the shard's expiry clock.
 	ExpiryClockMs int64 `protobuf:"varint,4,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
 	// A salvage has followed the job's commit.
-	IsSalvaged    bool `protobuf:"varint,5,opt,name=is_salvaged,json=isSalvaged,proto3" json:"is_salvaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSalvaged bool `protobuf:"varint,5,opt,name=is_salvaged,json=isSalvaged,proto3" json:"is_salvaged,omitempty"`
+	// The command.Decision.Version of a command.JobDecision, and the epoch of its commit.
+	DecisionVersion uint64 `protobuf:"varint,6,opt,name=decision_version,json=decisionVersion,proto3" json:"decision_version,omitempty"`
+	DecisionEpoch   uint64 `protobuf:"varint,7,opt,name=decision_epoch,json=decisionEpoch,proto3" json:"decision_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitJobResponse) Reset() {
@@ -1409,6 +1412,20 @@ func (x *SubmitJobResponse) GetIsSalvaged() bool {
 		return x.IsSalvaged
 	}
 	return false
+}
+
+func (x *SubmitJobResponse) GetDecisionVersion() uint64 {
+	if x != nil {
+		return x.DecisionVersion
+	}
+	return 0
+}
+
+func (x *SubmitJobResponse) GetDecisionEpoch() uint64 {
+	if x != nil {
+		return x.DecisionEpoch
+	}
+	return 0
 }
 
 type RaiseTermRequest struct {
@@ -1821,14 +1838,16 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x11_failed_condition\"`\n" +
 	"\x10SubmitJobRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"\xab\x01\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\"\xfd\x01\n" +
 	"\x11SubmitJobResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bconflict\x18\x02 \x01(\fR\bconflict\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12&\n" +
 	"\x0fexpiry_clock_ms\x18\x04 \x01(\x03R\rexpiryClockMs\x12\x1f\n" +
 	"\vis_salvaged\x18\x05 \x01(\bR\n" +
-	"isSalvaged\"a\n" +
+	"isSalvaged\x12)\n" +
+	"\x10decision_version\x18\x06 \x01(\x04R\x0fdecisionVersion\x12%\n" +
+	"\x0edecision_epoch\x18\a \x01(\x04R\rdecisionEpoch\"a\n" +
 	"\x10RaiseTermRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\rR\aminTerm\"\x80\x01\n" +

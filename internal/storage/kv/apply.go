@@ -107,6 +107,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if b.command.Job != nil {
 		return b.applyJobCommand(handle, b.command.Job)
 	}
+	if prepared := handle.jobs.FindPreparedJob(); prepared != nil && prepared.OverlapsCommand(&b.command) {
+		isLocked = true
+	}
 	if isLocked && b.command.UndoTo == 0 && !b.command.IsPromotionMarker {
 		return command.Result{Status: command.StatusShardLocked}, nil
 	}

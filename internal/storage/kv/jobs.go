@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
-// ErrShardLocked refuses a read that would see a part of a running job.
+// ErrShardLocked refuses a read that would see a part of a running job, or a key that a prepared job may replace.
 var ErrShardLocked = errors.New("the shard is installing a staged change")
 
 // GetJobs returns the committed jobs of shard, from memory. It is safe on any goroutine.
@@ -51,7 +51,7 @@ func (b *Batch) applyJobCommand(handle *shardHandle, c *command.JobCommand) (res
 	job, _ := handle.jobs.FindJob(c.ID)
 	if job.IsRunning() {
 		b.epoch, b.command.Stamp = job.Commit.Epoch, job.Commit.Stamp
-	} else if job.Phase == staging.PhaseStaging && c.Operation == command.JobCommit && isClientJob(&job) {
+	} else if (job.Phase == staging.PhaseStaging || job.Phase == staging.PhasePrepared) && c.Operation.MayLock() && isClientJob(&job) {
 		if isHeld, err := b.startClientCommand(handle, &b.entry); isHeld || err != nil {
 			return command.Result{Status: command.StatusWritesHeld}, err
 		}

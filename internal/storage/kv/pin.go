@@ -2,6 +2,7 @@ package kv
 
 import (
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -17,6 +18,9 @@ const (
 // ComputePinnedEpoch returns the highest epoch that entry pins, or zero. lastCommandEpoch is that of the last command
 // before entry.
 func ComputePinnedEpoch(entry *raft.Entry, lastCommandEpoch base.Epoch) base.Epoch {
+	if entry.Kind == raft.EntryNormal && followsEarlierDecision(entry) {
+		return entry.Epoch
+	}
 	if entry.Kind != raft.EntryNoop {
 		return 0
 	}
@@ -28,4 +32,15 @@ func ComputePinnedEpoch(entry *raft.Entry, lastCommandEpoch base.Epoch) base.Epo
 	default:
 		return 0
 	}
+}
+
+// followsEarlierDecision reports whether entry commits a prepared job whose decision precedes the last switch to async. The end
+// of sync is then a point at which other shards may have the change, and a removal of this entry could not be repeated there.
+func followsEarlierDecision(entry *raft.Entry) bool {
+	if command.GetJobOperation(entry.Data) != command.JobCommit {
+		return false
+	}
+	var decoded command.Command
+	return command.DecodeCommand(entry.Data, &decoded) == nil && decoded.Job.DecisionEpoch != 0 &&
+		decoded.Job.DecisionEpoch.CountAsyncStates() < entry.Epoch.CountAsyncStates()
 }

@@ -33,6 +33,9 @@ func (s *Store) QueryThrough(reader engine.Reader, shard base.ShardID, query *co
 	if err != nil {
 		return command.Page{}, err
 	}
+	if prepared := record.jobs.FindPreparedJob(); prepared != nil && prepared.OverlapsQuery(query) {
+		return command.Page{}, ErrShardLocked
+	}
 	page, err := pastReader{reader, &record, base.MaxEpoch}.runQuery(query)
 	return page, s.damage.observeError(shard, err)
 }

@@ -14,7 +14,7 @@ import (
 
 // The jobs of a shard are in its record, so a salvage cannot lose their state. It can lose their parts and inputs:
 //
-//   - An installation whose remaining parts are intact continues after the salvage.
+//   - An installation or a prepared job whose remaining parts are intact continues after the salvage.
 //   - Any other job that has not ended is rejected with command.StatusProgressLost. If some replica may have installed a
 //     part of it, the Loss lists the keys that it has not written. Those keep their values.
 
@@ -25,14 +25,14 @@ func (m *merger) listJobRecords(id command.JobID) recordloss.Loss {
 	}
 }
 
-// listExecutedJobs returns the IDs of the running job, and of those that entries commit.
+// listExecutedJobs returns the IDs of the running or prepared job, and of those that entries commit or prepare.
 func (m *merger) listExecutedJobs(entries []raft.Entry) (ids []command.JobID) {
-	if job, isRunning := m.handle.jobs.FindRunningJob(); isRunning {
+	if job, isLocking := m.handle.jobs.FindLockingJob(); isLocking {
 		ids = append(ids, job.ID)
 	}
 	var decoded command.Command
 	for _, entry := range entries {
-		isCommit := entry.Kind == raft.EntryNormal && command.GetJobOperation(entry.Data) == command.JobCommit
+		isCommit := entry.Kind == raft.EntryNormal && command.GetJobOperation(entry.Data).MayLock()
 		if isCommit && command.DecodeCommand(entry.Data, &decoded) == nil {
 			ids = append(ids, decoded.Job.ID)
 		}
@@ -152,7 +152,7 @@ func (m *merger) endUnfinishedWork() error {
 		switch job.Phase {
 		case staging.PhaseStaging, staging.PhaseValidating: // The keys that it has compared may be lost.
 			m.rejectJob(job)
-		case staging.PhaseInstalling:
+		case staging.PhasePrepared, staging.PhaseInstalling:
 			if len(recordloss.Merge(m.listJobRecords(job.ID)).Intersect(m.state.unknown)) == 0 {
 				continue
 			}
@@ -174,7 +174,7 @@ func (m *merger) endUnfinishedWork() error {
 func (m *merger) replayAbandonment(loss recordloss.Loss, isPending bool) (err error) {
 	omissions, isDiverged := m.omissions, m.state.isDiverged
 	isUnwritten := func(keys engine.KeyRange) bool { return schema.Kind(keys.Start[0]) == recordloss.KindUnwritten }
-	if job, isRunning := m.handle.jobs.FindRunningJob(); isRunning && slices.ContainsFunc(loss, isUnwritten) {
+	if job, isLocking := m.handle.jobs.FindLockingJob(); isLocking && slices.ContainsFunc(loss, isUnwritten) {
 		err = m.abandonJob(job, isPending)
 	}
 	m.state.foldChanges()

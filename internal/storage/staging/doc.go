@@ -18,8 +18,19 @@
 //   - Each Policy bounds the jobs of its kind. An uncommitted job is deleted by an abort, by too many later ones, or by its
 //     leader once no command has named it for AbandonTimeout.
 //
-// The jobs of different shards commit independently. A sender that needs several stages all of them before the first
-// commit. The Table remembers installed jobs, which tells whether a snapshot has only some.
+// A sender that changes several shards uses two-phase commit. It stages all of them, begins a command.JobDecision, prepares
+// each job, and then commits the decision. A prepare is a commit that stops after the validation:
+//
+//	PhaseStaging ─prepare→ PhaseValidating ─→ PhasePrepared ─commit→ PhaseInstalling
+//
+// Further guarantees:
+//   - No command changes or reads a key with the prefix of a prepared job. So once one shard shows the change, no other shows
+//     the earlier keys. The keys outside the prefix stay available.
+//   - A decision is committed or aborted by one entry. Its leader aborts it after DecisionTimeout without a command.
+//   - The leader of a prepared job asks for that outcome, and appends the commit or the abort.
+//
+// Only a recovery that drops committed entries can leave a change in some shards. The Table remembers installed jobs, which
+// tells whether a snapshot has only some.
 //
 // Every command returns the job's status (Job.GetResult), or command.StatusJobUnknown. A stage or a commit that does not
 // match the staged parts returns command.StatusOutOfOrder. A commit returns command.StatusShardLocked while another job runs.

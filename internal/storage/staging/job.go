@@ -1,6 +1,9 @@
 package staging
 
 import (
+	"bytes"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -8,8 +11,12 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// AbandonTimeout is the time without a command after which a leader aborts a job in PhaseStaging.
-const AbandonTimeout = 10 * time.Minute
+const (
+	// AbandonTimeout is the time without a command after which a leader aborts a job in PhaseStaging.
+	AbandonTimeout = 10 * time.Minute
+	// DecisionTimeout replaces it for a command.JobDecision, for which the keys of other shards wait.
+	DecisionTimeout = 5 * time.Second
+)
 
 // Phase is the state of a Job.
 type Phase uint8
@@ -25,6 +32,9 @@ const (
 	PhaseInstalled
 	// PhaseRejected has ended with any other status.
 	PhaseRejected
+	// PhasePrepared is valid, has changed no key, and locks those with Job.Prefix until the outcome of Job.Decision.
+	PhasePrepared
+	phaseCount
 )
 
 // Policy has the rules for the jobs of one kind. It must be the same on all replicas.
@@ -40,6 +50,9 @@ type Policy struct {
 var policies = [command.JobKindCount]Policy{
 	command.JobRewind:        {MaxStagingCount: 8, MaxInstalledCount: 32, MaxRejectedCount: 8, IsValidWithoutChange: true},
 	command.JobReapplication: {MaxStagingCount: 1, MaxInstalledCount: 1, MaxRejectedCount: 1},
+	// A second decision aborts the first, so two senders cannot wait for each other's shards. A decision is needed while a shard is
+	// prepared for it. Each later one needs a snapshot, which that shard prevents, so only the staged rewinds can follow it.
+	command.JobDecision: {MaxStagingCount: 1, MaxInstalledCount: 16, MaxRejectedCount: 1},
 }
 
 // Entry describes the log entry of a command.
@@ -70,7 +83,9 @@ type Job struct {
 	HasExpiry bool
 	// SkipsValidation implements Policy.IsValidWithoutChange.
 	SkipsValidation bool
-	// Commit is zero in PhaseStaging.
+	// Decision is that of the command.JobPrepare, or else zero. A command.JobDecision has its own.
+	Decision command.Decision
+	// Commit is zero in PhaseStaging. It is the entry of the command.JobPrepare until a command.JobCommit follows.
 	Commit Entry
 	// Cursor is the index of the part of the next step.
 	Cursor int
@@ -83,15 +98,48 @@ type Job struct {
 // IsRunning reports whether j locks its shard.
 func (j *Job) IsRunning() bool { return j.Phase == PhaseValidating || j.Phase == PhaseInstalling }
 
+// GetAbandonTimeout returns AbandonTimeout or DecisionTimeout.
+func (j *Job) GetAbandonTimeout() time.Duration {
+	if j.Kind == command.JobDecision {
+		return DecisionTimeout
+	}
+	return AbandonTimeout
+}
+
+// MakeCommit returns the command that installs a prepared job, whose decision has been committed in decisionEpoch.
+func (j *Job) MakeCommit(decisionEpoch base.Epoch) *command.JobCommand {
+	return &command.JobCommand{
+		Operation: command.JobCommit, ID: j.ID, PartCount: j.PartCount, Checksum: j.Checksum, HasExpiry: j.HasExpiry, DecisionEpoch: decisionEpoch,
+	}
+}
+
+// OverlapsCommand reports whether c may read or change a key with j.Prefix.
+func (j *Job) OverlapsCommand(c *command.Command) bool {
+	return c.Reapplication != nil || c.Imports != nil ||
+		slices.ContainsFunc(c.Writes, func(write command.Write) bool { return j.hasKey(write.Key) }) ||
+		slices.ContainsFunc(c.Conditions, func(condition command.Condition) bool { return j.hasKey(condition.Key) }) ||
+		slices.ContainsFunc(c.DueKeys, func(due command.DueKey) bool { return j.hasKey(due.Key) })
+}
+
+// OverlapsQuery reports whether query may return a key with j.Prefix.
+func (j *Job) OverlapsQuery(query *command.Query) bool {
+	return j.hasKey(query.Key) || query.Kind != command.QueryGet && strings.HasPrefix(j.Prefix, string(query.Key))
+}
+
+func (j *Job) hasKey(key []byte) bool { return bytes.HasPrefix(key, []byte(j.Prefix)) }
+
 func (j *Job) hasEnded() bool { return j.Phase == PhaseInstalled || j.Phase == PhaseRejected }
 
 // IsAtLastPart reports whether Cursor names the last part.
 func (j *Job) IsAtLastPart() bool { return j.Cursor == j.PartCount-1 }
 
-// CountRemainingSteps returns the number of steps after which j has ended at the latest.
+// CountRemainingSteps returns the number of steps after which j has ended or is prepared, at the latest.
 func (j *Job) CountRemainingSteps() int {
 	switch j.Phase {
 	case PhaseValidating:
+		if j.Decision != (command.Decision{}) {
+			return j.PartCount - j.Cursor
+		}
 		return 2*j.PartCount - j.Cursor
 	case PhaseInstalling:
 		return j.PartCount - j.Cursor
@@ -100,14 +148,16 @@ func (j *Job) CountRemainingSteps() int {
 	}
 }
 
-// GetResult returns command.StatusJobStaging with the number of parts in FailedCondition, command.StatusJobRunning, or
-// else Result with Replayed.
+// GetResult returns command.StatusJobStaging with the number of parts in FailedCondition, command.StatusJobRunning,
+// command.StatusJobPrepared, or else Result with Replayed.
 func (j *Job) GetResult() command.Result {
 	switch {
 	case j.Phase == PhaseStaging:
 		return command.Result{Status: command.StatusJobStaging, FailedCondition: j.PartCount}
 	case j.IsRunning():
 		return command.Result{Status: command.StatusJobRunning}
+	case j.Phase == PhasePrepared:
+		return command.Result{Status: command.StatusJobPrepared}
 	default:
 		result := j.Result
 		result.Replayed = true
@@ -126,14 +176,14 @@ func (j *Job) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.Commit.Stamp.Monotonic), j.Commit.Stamp.WallTime)
 	buffer = codec.AppendBool(append(codec.AppendUvarint(buffer, j.Cursor), byte(j.Result.Status)), j.Result.Replayed)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, j.Result.FailedCondition), j.Result.Version)
-	return codec.AppendBytes(codec.AppendBytes(buffer, j.Result.Counters), j.State)
+	return j.Decision.AppendTo(codec.AppendBytes(codec.AppendBytes(buffer, j.Result.Counters), j.State))
 }
 
 // ReadJob is the inverse of Job.AppendTo. The result aliases nothing.
 func ReadJob(reader *codec.Reader) Job {
 	job := Job{
 		ID: command.JobID(reader.ReadUint64()), Kind: command.JobKind(reader.ReadBounded(uint64(command.JobKindCount - 1))),
-		Phase:  Phase(reader.ReadBounded(uint64(PhaseRejected))),
+		Phase:  Phase(reader.ReadBounded(uint64(phaseCount - 1))),
 		Prefix: string(reader.ReadBytes()), Descriptor: string(reader.ReadBytes()),
 		BeginEpoch: base.ReadEpoch(reader), LastIndex: base.LogIndex(reader.ReadUvarint()),
 		PartCount: int(reader.ReadBounded(command.MaxJobPartCount)), Size: int64(reader.ReadUvarint()),
@@ -147,7 +197,7 @@ func ReadJob(reader *codec.Reader) Job {
 			Status: command.Status(reader.ReadUint8()), Replayed: reader.ReadBool(), FailedCondition: int(reader.ReadUvarint()),
 			Version: base.Version(reader.ReadUvarint()), Counters: command.ReadCounters(reader),
 		},
-		State: string(reader.ReadBytes()),
+		State: string(reader.ReadBytes()), Decision: command.ReadDecision(reader),
 	}
 	if job.Kind == 0 || job.IsRunning() && job.Cursor >= job.PartCount {
 		reader.Fail()

@@ -34,6 +34,9 @@ func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*
 	case !isKnown:
 		job = Job{ID: c.ID, Kind: c.Kind, Prefix: string(c.Prefix), Descriptor: string(c.Descriptor), BeginEpoch: entry.Epoch}
 		job.SkipsValidation = policies[c.Kind].IsValidWithoutChange
+		if c.Kind == command.JobDecision {
+			job.Decision = command.Decision{ID: c.ID, Version: entry.GetVersion()}
+		}
 	case c.Operation == command.JobAbort && !job.IsRunning() && job.Phase != PhaseInstalled:
 		shard.DeleteRecords(&job)
 		return t.RemoveJob(job.ID), command.Result{Status: command.StatusJobUnknown}, nil
@@ -41,25 +44,32 @@ func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*
 		if err := runStep(shard, &job); err != nil {
 			return t, command.Result{}, err
 		}
+	case c.Operation == command.JobCommit && job.Phase == PhasePrepared && c.DecisionEpoch != 0 && job.matchesParts(c):
+		if err := startJob(shard, &job, entry, PhaseInstalling); err != nil {
+			return t, command.Result{}, err
+		}
 	case job.Phase != PhaseStaging:
 		return t, job.GetResult(), nil
-	case c.Operation == command.JobStage && c.PartCount > job.PartCount, c.Operation == command.JobCommit && !job.matchesCommit(c):
+	case !job.acceptsCommand(c):
 		return t, command.Result{Status: command.StatusOutOfOrder, FailedCondition: job.PartCount}, nil
 	case c.Operation == command.JobStage && c.PartCount == job.PartCount:
 		shard.StorePart(&job, job.PartCount, c.Part)
 		job.PartCount, job.Size = job.PartCount+1, job.Size+int64(len(c.Part))
 		job.Checksum, job.HasExpiry = command.ExtendJobChecksum(job.Checksum, c.Part), job.HasExpiry || c.HasExpiry
-	case c.Operation == command.JobCommit:
-		if _, isLocked := t.FindRunningJob(); isLocked {
+	case c.Operation == command.JobDecide:
+		job.Phase, job.Commit, job.Result = PhaseInstalled, entry, command.Result{Status: command.StatusApplied, Replayed: true} // It writes no key.
+	case c.Operation.MayLock():
+		if _, isLocked := t.FindLockingJob(); isLocked {
 			return t, command.Result{Status: command.StatusShardLocked}, nil
 		}
-		if err := commitJob(shard, &job, entry); err != nil {
+		job.Decision = c.Decision
+		if err := startJob(shard, &job, entry, job.getFirstPhase()); err != nil {
 			return t, command.Result{}, err
 		}
 	}
 	job.LastIndex = entry.Index
 	next, result := t.storeJob(shard, job), job.GetResult()
-	if c.Operation.MayChangeKeys() {
+	if c.Operation.MayRunStep() {
 		next = next.ObserveChange()
 		next.lastStepIndex = entry.Index
 	}
@@ -67,7 +77,37 @@ func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*
 	return next, result, nil
 }
 
-func (j *Job) matchesCommit(c *command.JobCommand) bool {
+// acceptsCommand takes a job in PhaseStaging.
+func (j *Job) acceptsCommand(c *command.JobCommand) bool {
+	switch c.Operation {
+	case command.JobStage:
+		return j.Kind != command.JobDecision && c.PartCount <= j.PartCount
+	case command.JobCommit, command.JobPrepare:
+		return j.matchesParts(c) && c.DecisionEpoch == 0
+	case command.JobDecide:
+		return j.Kind == command.JobDecision && c.Decision == j.Decision
+	default:
+		return true
+	}
+}
+
+// getFirstPhase returns the phase that follows PhaseStaging.
+func (j *Job) getFirstPhase() Phase {
+	if j.SkipsValidation {
+		return j.getValidPhase()
+	}
+	return PhaseValidating
+}
+
+// getValidPhase returns the phase that follows a successful validation.
+func (j *Job) getValidPhase() Phase {
+	if j.Decision != (command.Decision{}) {
+		return PhasePrepared
+	}
+	return PhaseInstalling
+}
+
+func (j *Job) matchesParts(c *command.JobCommand) bool {
 	return j.PartCount > 0 && c.PartCount == j.PartCount && c.Checksum == j.Checksum && c.HasExpiry == j.HasExpiry
 }
 
@@ -95,11 +135,8 @@ func (t *Table) AddInstalledJob(job Job) *Table {
 	return t.storeJob(nil, job) // An installed job has no records to delete.
 }
 
-func commitJob(shard Shard, job *Job, entry Entry) error {
-	job.Phase, job.Commit, job.Result = PhaseValidating, entry, command.Result{Status: command.StatusApplied, Version: entry.GetVersion()}
-	if job.SkipsValidation {
-		job.Phase = PhaseInstalling
-	}
+func startJob(shard Shard, job *Job, entry Entry, phase Phase) error {
+	job.Phase, job.Commit, job.Result = phase, entry, command.Result{Status: command.StatusApplied, Version: entry.GetVersion()}
 	for job.PartCount == 1 && job.IsRunning() {
 		if err := runStep(shard, job); err != nil {
 			return err
@@ -133,7 +170,7 @@ func validatePart(shard Shard, job *Job, part []byte) error {
 	case !isValid:
 		endJob(shard, job, false)
 	case job.IsAtLastPart():
-		job.Phase, job.Cursor = PhaseInstalling, 0
+		job.Phase, job.Cursor = job.getValidPhase(), 0
 	default:
 		job.Cursor++
 	}

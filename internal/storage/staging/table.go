@@ -60,6 +60,34 @@ func (t *Table) FindJob(id command.JobID) (Job, bool) {
 // FindRunningJob returns a copy of the job that locks the shard.
 func (t *Table) FindRunningJob() (Job, bool) { return t.findFirst((*Job).IsRunning) }
 
+// FindPreparedJob returns the job in PhasePrepared, or nil. The caller must not change it.
+func (t *Table) FindPreparedJob() *Job {
+	for job := range t.IterateActiveJobs {
+		if job.Phase == PhasePrepared {
+			return job
+		}
+	}
+	return nil
+}
+
+// FindLockingJob returns a copy of the job that is running or prepared. A shard has at most one.
+func (t *Table) FindLockingJob() (Job, bool) {
+	return t.findFirst(func(job *Job) bool { return job.IsRunning() || job.Phase == PhasePrepared })
+}
+
+// FindOutcome returns the epoch in which decision was committed, or zero if it is aborted. The table must be that of
+// command.DecisionShard at decision.Version or later.
+func (t *Table) FindOutcome(decision command.Decision) (decisionEpoch base.Epoch, isKnown bool) {
+	switch job, _ := t.FindJob(decision.ID); {
+	case job.Decision != decision:
+		return 0, true
+	case job.Phase == PhaseInstalled:
+		return job.Commit.Epoch, true
+	default:
+		return 0, job.Phase != PhaseStaging
+	}
+}
+
 // IsLockedAt reports whether the snapshot with epoch has the commit of a running job. base.MaxEpoch is the current state.
 func (t *Table) IsLockedAt(epoch base.Epoch) bool {
 	for job := range t.IterateActiveJobs {
@@ -115,7 +143,7 @@ func (t *Table) PutJob(job Job) *Table {
 // findExcessJob returns the oldest job with the kind and the phase of added, if their Policy does not allow that many.
 func (t *Table) findExcessJob(added *Job) (Job, bool) {
 	policy := policies[added.Kind]
-	maxCount := [PhaseRejected + 1]int{
+	maxCount := [phaseCount]int{
 		PhaseStaging: policy.MaxStagingCount, PhaseInstalled: policy.MaxInstalledCount, PhaseRejected: policy.MaxRejectedCount,
 	}[added.Phase]
 	peers := slices.DeleteFunc(slices.Clone(t.jobs), func(job Job) bool { return job.Kind != added.Kind || job.Phase != added.Phase })

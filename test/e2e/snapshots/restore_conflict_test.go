@@ -131,7 +131,7 @@ func TestRevertAndRestoreKeepConcurrentDelete(t *testing.T) {
 	}
 	report, err := backup.Revert(f.Context, f.connectBackupCluster(),
 		backup.RevertOptions{Options: makePhaseOptions("compared", settlePayment), AsOf: asOf})
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "during the revert")
 	require.Equal(t, []string{"pending/1"}, report.Conflicts.Examples)
 	require.Equal(t, backup.KeyChanges{}, report.KeyChanges)
 	require.Empty(t, f.readKeys(f.store, ""))

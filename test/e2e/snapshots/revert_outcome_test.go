@@ -1,15 +1,17 @@
 package snapshots_test
 
 import (
+	"bufio"
+	"errors"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/puvela/twinkv/internal/core/command"
+	"golang.org/x/sys/unix"
 )
 
 func (f *fixture) newRevertProcess(flags ...string) *exec.Cmd {
@@ -35,14 +37,28 @@ func TestInterruptedRevertNamesItsUndo(t *testing.T) {
 	f.writeKeys("a/", 200, strings.Repeat("v", 64<<10))
 	asOf := formatAsOfFlag(f.createSnapshot().GetTime())
 	f.writeKeys("a/", 200, "")
-	exitCode, output := runWithJobHook(f.Fixture, func(c *command.JobCommand) error {
-		if c.Operation == command.JobCommit && len(f.readKeys(f.store, "")) > 0 {
-			return errInjected
-		}
-		return nil
-	}, "revert", "--all-keys", confirmFlag, asOf, "--concurrency=1")
-	require.Equal(t, 1, exitCode)
-	match := regexp.MustCompile(`the revert is incomplete: .* (--as-of=\S+)`).FindStringSubmatch(output)
+	// A pipe of one packet blocks the command at its second unread line of progress, which precedes its end.
+	var descriptors [2]int
+	require.NoError(t, unix.Pipe2(descriptors[:], unix.O_DIRECT|unix.O_CLOEXEC))
+	_, err := unix.FcntlInt(uintptr(descriptors[0]), unix.F_SETPIPE_SZ, os.Getpagesize())
+	require.NoError(t, err)
+	reader, writer := os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer")
+	defer reader.Close()
+	revert := f.newRevertProcess(asOf)
+	revert.Stderr = writer
+	require.NoError(t, errors.Join(revert.Start(), writer.Close()))
+	lines := bufio.NewScanner(reader)
+	for lines.Scan() && !strings.HasPrefix(lines.Text(), "validated 2 of 2 shards") {
+	}
+	f.waitUntil(func() bool { return len(f.readKeys(f.store, "")) == 200 })
+	require.NoError(t, revert.Process.Signal(os.Interrupt))
+	time.Sleep(time.Second) // The command handles the signal while it is blocked.
+	var output string
+	for lines.Scan() {
+		output += lines.Text() + "\n"
+	}
+	require.EqualError(t, revert.Wait(), "exit status 1", output)
+	match := regexp.MustCompile(`the cluster reverts all shards or none: .* (--as-of=\S+)`).FindStringSubmatch(output)
 	require.NotNil(t, match, output)
 	require.Contains(t, output, "highest_state_id=")
 	f.RunCommand("revert", "--all-keys", confirmFlag, match[1])

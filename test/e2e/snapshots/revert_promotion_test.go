@@ -19,7 +19,7 @@ func TestRevertFinishesWhenRepeatedAfterPromotion(t *testing.T) {
 	f.writeKeys("every-shard/", 20, "new")
 	f.sendPayments(f.store, payment)
 	f.writeKeys("m/{1}", 96, "")
-	f.interruptRevert(snapshotTime, "reverted")
+	f.revertOneShard(snapshotTime)
 	f.waitForSecondarySnapshot(f.createSnapshot())
 	f.cutLinkUntilAsync()
 	droppedAsOf := formatAsOfFlag(f.createSnapshot().GetTime())

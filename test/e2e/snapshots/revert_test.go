@@ -72,7 +72,7 @@ func TestRevertKeepsConcurrentWrites(t *testing.T) {
 		return err
 	})
 	f.waitUntil(func() bool { return len(f.readKeys(f.store, contendedKey)) > 0 })
-	f.RequireRefusal(1, "1 shards are unchanged, because their keys were written during the revert",
+	f.RequireRefusal(1, `key="{a}999" during the revert; no key was changed`,
 		"revert", "--prefix={a}", asOf, confirmFlag, "--rate-limit=1MiB")
 	stop <- struct{}{}
 	require.NoError(t, writer.Wait())

@@ -14,11 +14,6 @@ import (
 // watchInterval is less than the time between two steps of a job or a removal.
 const watchInterval = 500 * time.Microsecond
 
-// listAtomicShards returns the shards that a restore or a revert must change at the same instant as shard.
-//
-// This function alone sets the scope of I16 for those commands. To assert their atomicity across shards, return every shard.
-func (s *scenario) listAtomicShards(shard base.ShardID) []base.ShardID { return []base.ShardID{shard} }
-
 // changeWatch reads the accounts of a command whenever one of their replicas has applied an entry. It verifies that the change is
 // visible whole or not at all (I16), and compares the replicas meanwhile. No client may write to those accounts.
 type changeWatch struct {
@@ -165,11 +160,10 @@ func (w *changeWatch) checkReadOrder(final map[*account]map[string]string) {
 		}
 	}
 	for _, changed := range finalReads {
-		shards := w.listAtomicShards(changed.shard)
 		for _, unchanged := range initialReads {
 			isOrdered := unchanged.snapshot.IsZero() && changed.endedAt < unchanged.startedAt ||
 				!unchanged.snapshot.IsZero() && unchanged.snapshot == changed.snapshot
-			if isOrdered && unchanged.generation == changed.generation && slices.Contains(shards, unchanged.shard) {
+			if isOrdered && unchanged.generation == changed.generation {
 				w.Failf("I16: shard=%d with snapshot=%v was unchanged at %s, although shard=%d with snapshot=%v had changed at %s",
 					unchanged.shard, unchanged.snapshot, unchanged.startedAt, changed.shard, changed.snapshot, changed.endedAt)
 			}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -13,7 +12,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -189,7 +187,7 @@ func TestLeaderAbortsAbandonedJob(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLinkCutDuringJobBlocksSecondarySnapshot(t *testing.T) {
+func TestSecondarySnapshotIsReadableAfterLinkCutDuringJob(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 		const partCount = 4000 // The steps then outlast a snapshot round.
 		var writes []command.Write
@@ -207,8 +205,7 @@ func TestKnownIssueLinkCutDuringJobBlocksSecondarySnapshot(t *testing.T) {
 			secondary.GetNode().ReadAtSnapshot(0, snapshot, (*kv.Image).Close, func(result command.Code) { code = result })
 		})
 		s.RunFor(time.Second)
-		require.Contains(t, []command.Code{command.CodeOK, command.CodeSnapshotUnavailable}, code)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code) })
+		require.Equal(t, command.CodeOK, code)
 	})
 }
 
