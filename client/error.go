@@ -56,7 +56,7 @@ const (
 	CodeTimeout Code = "timeout"
 	// CodeCanceled means that the request's context was canceled.
 	CodeCanceled Code = "canceled"
-	// CodeForbidden means that the role of the client's certificate does not permit the request.
+	// CodeForbidden means that the role or the prefixes of the client's certificate do not permit the request.
 	CodeForbidden Code = "forbidden"
 	// CodeClosed means that the [Client] was closed.
 	CodeClosed Code = "closed"
@@ -178,7 +178,7 @@ func convertFailure(outcome router.Outcome) *Error {
 		failure = newError(CodeSnapshotExpired, "the snapshot is older than history_retention or than a forced recovery, "+
 			"its history was dropped because a disk was nearly full, or it belongs to another cluster")
 	case outcome.Response.Code == command.CodeForbidden:
-		failure = newError(CodeForbidden, "a write requires a certificate with role=write")
+		failure = newError(CodeForbidden, "the certificate does not permit this: a write requires role=write, and each key must have one of its prefixes")
 	case outcome.Response.Code == command.CodeSecondaryUnavailable:
 		failure = newError(CodeSecondaryUnavailable, "the request requires both sites, and the secondary site is unreachable or behind in some shard")
 	default:

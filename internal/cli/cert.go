@@ -19,11 +19,11 @@ type certAction func(cluster *config.Cluster, arguments []string, expiresAt time
 
 func newCertCommand(globals *cmdutil.Globals) *cobra.Command {
 	var lifetime time.Duration
-	var role string
+	var issued security.Identity
 	command := &cobra.Command{
 		Use: "cert", Short: "Create and rotate the certificates of the cluster file's certificate_directory",
 		Long: "Create and rotate the certificates of the cluster file's certificate_directory.\n\n" +
-			"These commands only write files. Running processes load changed files within a few seconds.",
+			"Except for revoke, these commands only write files. Running processes load changed files within a few seconds.",
 	}
 	command.PersistentFlags().DurationVar(&lifetime, "lifetime", ca.DefaultLifetime, "validity of new node and client certificates")
 	addSubcommand := func(use, summary string, arguments cobra.PositionalArgs, action certAction) *cobra.Command {
@@ -37,10 +37,14 @@ func newCertCommand(globals *cmdutil.Globals) *cobra.Command {
 		func(cluster *config.Cluster, _ []string, expiresAt time.Time) error {
 			return ca.CreateMissingCertificates(cluster, expiresAt)
 		})
-	addSubcommand("issue NAME --role ROLE", "Issue a client certificate", cobra.ExactArgs(1),
+	issue := addSubcommand("issue NAME --role ROLE [--prefix PREFIX]...", "Issue a client certificate", cobra.ExactArgs(1),
 		func(cluster *config.Cluster, arguments []string, expiresAt time.Time) error {
-			return issueClientCertificate(cluster, arguments[0], security.Role(role), expiresAt)
-		}).Flags().StringVar(&role, "role", "", "read, write or operator")
+			issued.Name = arguments[0]
+			return issueClientCertificate(cluster, issued, expiresAt)
+		})
+	issue.Flags().StringVar((*string)(&issued.Role), "role", "", "monitor, read, write or operator")
+	issue.Flags().StringArrayVar(&issued.Prefixes, "prefix", nil, "limit the role read or write to the keys with this prefix; repeatable (default: all keys)")
+	command.AddCommand(newCertRevokeCommand(globals))
 	addSubcommand("rotate [NAME...]", "Replace the keys and certificates of the named identities, or of all", cobra.ArbitraryArgs, rotateCertificates)
 	addSubcommand("rotate-ca", "Create a new authority, and keep trusting the earlier ones", cobra.NoArgs, rotateAuthority)
 	addSubcommand("retire-ca", "Stop trusting every authority but the newest", cobra.NoArgs, retireAuthorities)
@@ -74,19 +78,24 @@ func runCertAction(command *cobra.Command, globals *cmdutil.Globals, lifetime ti
 		return err
 	}
 	return globals.PrintResult(command, summaries, func(t *cmdutil.Table) {
-		t.AddRow("NAME", "ROLE", "EXPIRES", "ISSUER", "HOSTS")
+		t.AddRow("NAME", "ROLE", "EXPIRES", "ISSUER", "HOSTS", "PREFIXES")
 		for _, summary := range summaries {
 			if summary.IsAuthority {
 				summary.Role = "authority"
 			}
-			t.AddRow(summary.Name, summary.Role, summary.ExpiresAt.Format(time.RFC3339), summary.Issuer, strings.Join(summary.Hosts, ","))
+			t.AddRow(summary.Name, summary.Role, summary.ExpiresAt.Format(time.RFC3339), summary.Issuer, strings.Join(summary.Hosts, ","),
+				strings.Join(summary.Prefixes, " "))
 		}
 	})
 }
 
-func issueClientCertificate(cluster *config.Cluster, name string, role security.Role, expiresAt time.Time) error {
-	if !slices.Contains([]security.Role{security.RoleRead, security.RoleWrite, security.RoleOperator}, role) {
-		return cmdutil.NewUsageError("--role=%q: expected read, write or operator", role)
+func issueClientCertificate(cluster *config.Cluster, issued security.Identity, expiresAt time.Time) error {
+	name, role := issued.Name, issued.Role
+	if !slices.Contains([]security.Role{security.RoleMonitor, security.RoleRead, security.RoleWrite, security.RoleOperator}, role) {
+		return cmdutil.NewUsageError("--role=%q: expected monitor, read, write or operator", role)
+	}
+	if err := issued.ValidatePrefixes(); err != nil {
+		return cmdutil.NewUsageError("--prefix: %w", err)
 	}
 	if err := tomltable.ValidateName(name); err != nil {
 		return cmdutil.NewUsageError("NAME=%q: %v", name, err)
@@ -98,7 +107,7 @@ func issueClientCertificate(cluster *config.Cluster, name string, role security.
 	if err != nil {
 		return err
 	}
-	return authority.IssueCertificate(name, role, nil, expiresAt)
+	return authority.IssueCertificate(name, role, nil, expiresAt, issued.Prefixes...)
 }
 
 func rotateCertificates(cluster *config.Cluster, names []string, expiresAt time.Time) error {
@@ -122,7 +131,7 @@ func rotateCertificates(cluster *config.Cluster, names []string, expiresAt time.
 		if node := cluster.FindServer(summary.Name); node != nil && len(summary.Hosts) > 0 {
 			summary.Hosts = node.ListHosts()
 		}
-		if err := authority.IssueCertificate(summary.Name, summary.Role, summary.Hosts, expiresAt); err != nil {
+		if err := authority.IssueCertificate(summary.Name, summary.Role, summary.Hosts, expiresAt, summary.Prefixes...); err != nil {
 			return err
 		}
 	}

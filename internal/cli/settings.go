@@ -48,6 +48,7 @@ func newSettingsCommand(globals *cmdutil.Globals) *cobra.Command {
 				t.AddRow("history_retention", settings.HistoryRetention)
 				t.AddRow("link_mbit", settings.LinkBitsPerSecond/config.BitsPerMegabit)
 				t.AddRow("link_budget_percent", settings.LinkBudgetPercent)
+				t.AddRow("revoked_names", cmdutil.FormatList(settings.RevokedNames.List()))
 			})
 		},
 	})

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -12,9 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/arbiterclient"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/net/resolve"
-	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/arbiterrpc"
-	"github.com/puvela/twinkv/internal/server/metrics"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -38,8 +37,9 @@ func RunArbiter(ctx context.Context, p *Process) error {
 		return err
 	}
 	service := arbiterrpc.NewService(machine)
-	stopMonitoring, err := server.StartMonitoring(
-		p.Self.Addresses.HTTP, p.Credentials, metrics.NewProcessRegistry(), service.HasCluster, p.Logger)
+	serveContext, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	stopMonitoring, err := p.startMonitoring(service.HasCluster, stop)
 	if err != nil {
 		return err
 	}
@@ -50,9 +50,9 @@ func RunArbiter(ctx context.Context, p *Process) error {
 	}
 	grpcServer := grpc.NewServer(grpc.Creds(p.Credentials.GetGRPCCredentials()))
 	arbiterpb.RegisterArbiterServer(grpcServer, service)
-	defer context.AfterFunc(ctx, grpcServer.Stop)()
+	defer context.AfterFunc(serveContext, grpcServer.Stop)()
 	if err := grpcServer.Serve(listener); ctx.Err() == nil {
-		return err
+		return cmp.Or(context.Cause(serveContext), err)
 	}
 	return nil
 }

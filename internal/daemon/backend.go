@@ -54,7 +54,7 @@ func (p *Process) newBackend(ctx context.Context, machineLoop *loop.Loop, machin
 
 func (p *Process) startServer(b *backend) (*server.Server, error) {
 	return server.Start(server.Options{
-		Self: p.Self.Node, Backend: b, Poller: b.loop.GetPoller(), Credentials: p.Credentials, Logger: p.Logger,
+		Self: p.Self.Node, Backend: b, Poller: b.loop.GetPoller(), Credentials: p.Credentials, Logger: p.Logger, HandleFailure: b.loop.Stop,
 		Dashboard: dashboard.New(b.admin), Gatherer: metrics.NewNodeRegistry(b),
 		RegisterServices: func(grpcServer *grpc.Server) { b.admin.RegisterServices(b.admin.AddVersionCheck(grpcServer), p.Logger) },
 	})

@@ -6,8 +6,6 @@ import (
 	"github.com/puvela/twinkv/internal/controller"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/daemon/loop"
-	"github.com/puvela/twinkv/internal/server"
-	"github.com/puvela/twinkv/internal/server/metrics"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -32,8 +30,8 @@ func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, s
 	if err := p.claimStore(machineLoop, storePath); err != nil {
 		return err
 	}
-	stopMonitoring, err := server.StartMonitoring(p.Self.Addresses.HTTP, p.Credentials, metrics.NewProcessRegistry(),
-		func() bool { return probeMachine(machineLoop, machine.HasLeader) }, p.Logger)
+	p.followRevocations(machineLoop, machine.GetSettings)
+	stopMonitoring, err := p.startMonitoring(func() bool { return probeMachine(machineLoop, machine.HasLeader) }, machineLoop.Stop)
 	if err != nil {
 		return err
 	}

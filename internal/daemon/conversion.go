@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/server"
-	"github.com/puvela/twinkv/internal/server/metrics"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/statedir"
@@ -18,8 +16,8 @@ func (p *Process) convertStore(ctx context.Context, storePath string, log disk.F
 	if !statedir.NeedsConversion(storePath) {
 		return nil
 	}
-	stopMonitoring, err := server.StartMonitoring(p.Self.Addresses.HTTP, p.Credentials, metrics.NewProcessRegistry(),
-		func() bool { return false }, p.Logger)
+	logFailure := func(err error) { p.Logger.Error("the probes fail until the conversion has ended", "error", err) }
+	stopMonitoring, err := p.startMonitoring(func() bool { return false }, logFailure)
 	if err != nil {
 		return err
 	}

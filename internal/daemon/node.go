@@ -77,6 +77,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err := p.claimStore(machineLoop, storePath); err != nil {
 		return err
 	}
+	p.followRevocations(machineLoop, machine.GetAgent().GetSettings)
 	backendContext, stopBackend := context.WithCancel(ctx)
 	defer stopBackend()
 	nodeBackend := p.newBackend(backendContext, machineLoop, machine)

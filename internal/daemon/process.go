@@ -8,6 +8,8 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/transport"
+	"github.com/puvela/twinkv/internal/server"
+	"github.com/puvela/twinkv/internal/server/metrics"
 )
 
 // Process describes one server of a cluster file.
@@ -17,6 +19,14 @@ type Process struct {
 	// Credentials is nil if the cluster does not use TLS.
 	Credentials *security.Credentials
 	Logger      *slog.Logger
+}
+
+// startMonitoring serves the HTTP address of a process that has no server.Server.
+func (p *Process) startMonitoring(isReady func() bool, handleFailure func(error)) (stop func(), err error) {
+	return server.StartMonitoring(server.MonitoringOptions{
+		Address: p.Self.Addresses.HTTP, Credentials: p.Credentials, Gatherer: metrics.NewProcessRegistry(),
+		IsReady: isReady, Logger: p.Logger, HandleFailure: handleFailure,
+	})
 }
 
 // network lets a Loop and its Transport refer to each other.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/security"
@@ -42,7 +44,9 @@ type frontend struct {
 	// credentials are nil if the listeners use plaintext.
 	credentials *security.Credentials
 	logger      *slog.Logger
-	refusals    *refusalLog
+	accessLog   *access.Log
+	// handleFailure takes the error of a listener that accepts no further connection.
+	handleFailure func(error)
 
 	// isAdmitted is set once clients has returned a client.
 	isAdmitted atomic.Bool
@@ -55,7 +59,7 @@ type frontend struct {
 }
 
 func (f *frontend) newKVService() *kvService {
-	return &kvService{clients: f.clients, memory: f.memory, refusals: f.refusals}
+	return &kvService{clients: f.clients, memory: f.memory}
 }
 
 // startServers listens on addresses.GRPC and addresses.HTTP, and returns the addresses that it is bound to.
@@ -70,14 +74,16 @@ func (f *frontend) startServers(
 	if err != nil {
 		return topology.Addresses{}, errors.Join(err, grpcListener.Close())
 	}
-	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger)
+	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger, f.accessLog)
 	registerServices(f.grpcServer)
 	ctx, cancel := context.WithCancel(context.Background())
 	f.stopPauseDetector = cancel
 	f.goroutines.Go(func() { f.pauses.DetectPauses(ctx, periodic.WaitForInterval) })
 	// Each Serve retries temporary failures, and returns once stopServers has closed its listener.
-	f.goroutines.Go(func() { _ = f.grpcServer.Serve(grpcListener) })
-	f.goroutines.Go(func() { _ = f.httpServer.Serve(f.credentials.WrapListener(httpListener)) })
+	f.goroutines.Go(func() { reportServeError("grpc_address", f.grpcServer.Serve(grpcListener), f.handleFailure) })
+	f.goroutines.Go(func() {
+		reportServeError("http_address", f.httpServer.Serve(f.credentials.WrapListener(httpListener)), f.handleFailure)
+	})
 	return topology.Addresses{GRPC: grpcListener.Addr().String(), HTTP: httpListener.Addr().String()}, nil
 }
 
@@ -92,6 +98,13 @@ func (f *frontend) stopServers(timeout time.Duration) {
 	}
 	f.stopPauseDetector()
 	f.goroutines.Wait()
+}
+
+// reportServeError takes the result of Serve, and ignores that of a server that has been stopped.
+func reportServeError(name string, err error, handleFailure func(error)) {
+	if err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, grpc.ErrServerStopped) {
+		handleFailure(fmt.Errorf("accept on %s: %w", name, err))
+	}
 }
 
 func selectSites(embedded *client.Client, requireBothSites bool) *client.Client {

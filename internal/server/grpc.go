@@ -31,7 +31,7 @@ const (
 )
 
 func (f *frontend) newGRPCServer() *grpc.Server {
-	meter := &callMeter{pauses: &f.pauses, refusals: f.refusals}
+	meter := &callMeter{pauses: &f.pauses, accessLog: f.accessLog}
 	server := grpc.NewServer(
 		grpc.Creds(meteredCredentials{cmp.Or(f.credentials.GetGRPCCredentials(), insecure.NewCredentials()), f.memory}),
 		grpc.ReadBufferSize(0), // See meteredConnection.reader.

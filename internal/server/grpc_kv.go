@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-
 	"strings"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/peer"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
@@ -16,7 +14,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/router"
-	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/shardmap"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
@@ -24,9 +21,8 @@ import (
 // kvService implements the KV service. convertCallError turns its errors into statuses.
 type kvService struct {
 	twinkvv1.UnimplementedKVServer
-	clients  clientSource
-	memory   *semaphore.Weighted
-	refusals *refusalLog
+	clients clientSource
+	memory  *semaphore.Weighted
 }
 
 // readFields is what GetRequest, BatchRequest and ScanRequest share.
@@ -37,14 +33,14 @@ type readFields interface {
 }
 
 // selectView returns the context and the client of a read. The caller must cancel that context, also after an error.
-func (s *kvService) selectView(ctx context.Context, fields readFields) (context.Context, context.CancelFunc, *client.Client, error) {
+func (s *kvService) selectView(ctx context.Context, fields readFields) (context.Context, context.CancelFunc, guardedClient, error) {
 	embedded, err := s.clients.getClient(fields.GetRequireBothSites())
 	if err != nil {
-		return ctx, func() {}, nil, err
+		return ctx, func() {}, guardedClient{}, err
 	}
 	ctx, cancel := limitAsOfRead(ctx, embedded, fields.GetAsOf())
 	view, err := embedded.SelectSnapshot(ctx, fields.GetSnapshot(), fields.GetAsOf())
-	return ctx, cancel, view, err
+	return ctx, cancel, guardClient(ctx, view), err
 }
 
 func (s *kvService) CreateSnapshot(ctx context.Context, _ *twinkvv1.CreateSnapshotRequest) (*twinkvv1.CreateSnapshotResponse, error) {
@@ -91,7 +87,7 @@ func (s *kvService) commitTransaction(ctx context.Context, transaction *client.T
 	if err != nil {
 		return nil, err
 	}
-	result, err := embedded.Commit(ctx, transaction)
+	result, err := guardClient(ctx, embedded).Commit(ctx, transaction)
 	return encodeWriteResponse(result), err
 }
 
@@ -124,11 +120,6 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 		if err != nil {
 			return nil, newRefusal(client.CodeInvalid, "operations[%d]: %v", index, err)
 		}
-	}
-	if refusal := checkRole(security.GetGRPCCaller(ctx), getBatchRole(operations)); refusal != nil {
-		caller, _ := peer.FromContext(ctx)
-		s.refusals.recordRefusal(twinkvv1.KV_Batch_FullMethodName, caller.Addr.String(), refusal)
-		return nil, refusal
 	}
 	// From the return on, meterUnaryCall charges the response.
 	memory := &reservation{memory: s.memory}

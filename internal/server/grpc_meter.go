@@ -22,8 +22,10 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 // The gRPC library buffers a whole message before any handler sees it, and a whole response until the
@@ -225,7 +227,7 @@ func (c *meteredConnection) superviseSlowCalls() {
 // callMeter bounds the number of calls.
 type callMeter struct {
 	callCount, watchCount atomic.Int64
-	refusals              *refusalLog
+	accessLog             *access.Log
 	pauses                *inputage.PauseDetector
 }
 
@@ -235,6 +237,7 @@ type meteredCall struct {
 	cancel     context.CancelFunc
 	meter      *callMeter
 	connection *meteredConnection
+	guard      *access.Guard
 	streamID   uint32
 	// isWatch is set if the call counts in meter.watchCount.
 	isWatch bool
@@ -249,29 +252,36 @@ type meteredCallKey struct{}
 
 // Value implements context.Context.
 func (c *meteredCall) Value(key any) any {
-	if key == (meteredCallKey{}) {
+	switch key.(type) {
+	case meteredCallKey:
 		return c
+	case access.ContextKey:
+		return c.guard
+	default:
+		return c.Context.Value(key)
 	}
-	return c.Context.Value(key)
 }
 
-// isWatchMethod reports whether a caller with the read role can keep a call of the method open indefinitely.
+// isWatchMethod reports whether a caller with the monitor role can keep a call of the method open indefinitely.
 func isWatchMethod(fullMethodName string) bool {
 	return fullMethodName == grpc_health_v1.Health_Watch_FullMethodName || strings.HasPrefix(fullMethodName, "/grpc.reflection.")
 }
 
-// admitCall runs when the headers of a call arrive, before its request is buffered.
+// admitCall runs when the headers of a call arrive, before its request is buffered. It must not block.
 func (m *callMeter) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	caller, _ := peer.FromContext(ctx)
-	if refusal := checkRole(security.GetGRPCCaller(ctx), getMethodRole(info.FullMethodName)); refusal != nil {
-		m.refusals.recordRefusal(info.FullMethodName, caller.Addr.String(), refusal)
-		return refuseCall(ctx, info, refusal)
+	var guard *access.Guard
+	if identified := security.GetGRPCCaller(ctx); !identified.IsAnonymous() {
+		guard = m.accessLog.NewGuard(identified, caller.Addr.String())
+	}
+	if err := authorizeCall(guard, info.FullMethodName); err != nil {
+		return refuseCall(ctx, info, makeForbidden(err))
 	}
 	if m.callCount.Add(1) > maxCallCount {
 		m.callCount.Add(-1)
 		return refuseCall(ctx, info, newRefusal(client.CodeOverloaded, "the node is running maxCallCount=%d calls", maxCallCount))
 	}
-	call := &meteredCall{meter: m, connection: caller.Addr.(meteredAddress).connection}
+	call := &meteredCall{meter: m, guard: guard, connection: caller.Addr.(meteredAddress).connection}
 	if call.isWatch = isWatchMethod(info.FullMethodName); call.isWatch && m.watchCount.Add(1) > maxWatchCount {
 		m.watchCount.Add(-1)
 		m.callCount.Add(-1)
@@ -375,7 +385,7 @@ func meterStreamCall(service any, stream grpc.ServerStream, info *grpc.StreamSer
 	call := stream.Context().Value(meteredCallKey{}).(*meteredCall)
 	defer call.releaseCall()
 	call.isClientStream.Store(info.IsClientStream)
-	metered := &meteredStream{ServerStream: stream, call: call}
+	metered := &meteredStream{ServerStream: stream, call: call, method: info.FullMethod}
 	defer func() { call.connection.adjustStreamedSize(-metered.streamedSize.Load()) }()
 	return handler(service, metered)
 }
@@ -383,7 +393,20 @@ func meterStreamCall(service any, stream grpc.ServerStream, info *grpc.StreamSer
 type meteredStream struct {
 	grpc.ServerStream
 	call         *meteredCall
+	method       string
 	streamedSize atomic.Int64
+}
+
+// SendMsg counts the keys of a backup in the access log.
+func (s *meteredStream) SendMsg(response any) error {
+	if copied, hasKeys := response.(*adminpb.CopyShardResponse); hasKeys && s.call.guard != nil {
+		counts := access.Counts{KeyCount: copied.Page.GetKeyCount() + int64(len(copied.Items)), ByteCount: copied.Page.GetDataBytes()}
+		for _, item := range copied.Items {
+			counts.ByteCount += int64(len(item.Key) + len(item.Value))
+		}
+		s.call.guard.RecordCall(getMethodOperation(s.method), counts)
+	}
+	return s.ServerStream.SendMsg(response)
 }
 
 func (s *meteredStream) RecvMsg(request any) error {

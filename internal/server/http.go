@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -15,9 +16,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 	"github.com/puvela/twinkv/internal/server/pbjson"
 )
@@ -27,6 +30,9 @@ const (
 	scanPath      = "/v1/scan"
 	snapshotPath  = "/v1/snapshot"
 	idleTimeout   = 2 * time.Minute
+	// A server logs errorLogBurst failed connections at once, and errorLogRate a second from then on.
+	errorLogRate  = 1
+	errorLogBurst = 100
 )
 
 // handlerFunc writes a response or returns an error, but not both.
@@ -49,19 +55,32 @@ func (r route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
+func newHTTPServer(handler http.Handler, logger *slog.Logger, accessLog *access.Log) *http.Server {
 	protection := http.NewCrossOriginProtection()
 	protection.SetDenyHandler(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writeError(writer, newRefusal(client.CodeForbidden, "a cross-origin browser request may not write"))
 	}))
 	return &http.Server{
-		Handler:        protection.Handler(authorizeRequests(newRefusalLog(logger), handler)),
+		Handler:        protection.Handler(authorizeRequests(accessLog, handler)),
 		ReadTimeout:    transferTimeout, // It includes the headers, and the wait for a connection's first request.
 		WriteTimeout:   transferTimeout, // writeBody restarts it, and so does package pprof.
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderSize,
-		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:       log.New(limitedErrorLog{logger, rate.NewLimiter(errorLogRate, errorLogBurst)}, "", 0),
 	}
+}
+
+// limitedErrorLog bounds the messages of package http, which has one for each failed handshake.
+type limitedErrorLog struct {
+	logger  *slog.Logger
+	limiter *rate.Limiter
+}
+
+func (l limitedErrorLog) Write(message []byte) (int, error) {
+	if l.limiter.Allow() {
+		l.logger.Warn("an HTTP connection has failed", "error", strings.TrimSpace(string(message)))
+	}
+	return len(message), nil
 }
 
 func (f *frontend) newHTTPHandler(gatherer prometheus.Gatherer, dashboard http.Handler) http.Handler {

@@ -14,7 +14,6 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/router"
-	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
@@ -38,11 +37,10 @@ const (
 type exchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
-	client  *client.Client
+	client  guardedClient
 	ctx     context.Context
 	// memory holds the request and the response until the handler returns.
-	memory   *reservation
-	refusals *refusalLog
+	memory *reservation
 }
 
 // forwardTo adapts a handler that needs the embedded client.
@@ -89,7 +87,7 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		}
 		memory := &reservation{memory: f.memory}
 		defer memory.releaseAll()
-		return handle(&exchange{writer: expiring, request: request, client: embedded, ctx: ctx, memory: memory, refusals: f.refusals})
+		return handle(&exchange{writer: expiring, request: request, client: guardClient(ctx, embedded), ctx: ctx, memory: memory})
 	}
 }
 
@@ -246,10 +244,6 @@ func serveBatch(e *exchange) error {
 	operations, err := jsonapi.DecodeMeteredBatch(body, e.memory.addBytes)
 	if err != nil {
 		return err
-	}
-	if refusal := checkRole(security.GetHTTPCaller(e.request.TLS), getBatchRole(operations)); refusal != nil {
-		e.refusals.recordRefusal(e.request.Method, e.request.RemoteAddr, refusal)
-		return refusal
 	}
 	// The batch may have written, so without memory only its values are dropped.
 	results, err := e.client.RunBatch(router.WithValueHook(e.ctx, e.memory.addJSONValue), operations)

@@ -23,7 +23,7 @@ func TestResponseClosesConnectionThatExpiresBeforeIdleTimeout(t *testing.T) {
 		}
 		writeBody(e.writer, http.StatusOK, "text/plain", nil)
 		return nil
-	})}, slog.New(slog.DiscardHandler))
+	})}, slog.New(slog.DiscardHandler), nil)
 	defer server.Close()
 	for maxAge, isCloseExpected := range map[time.Duration]bool{inputage.MaxAge: false, idleTimeout: true} {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})

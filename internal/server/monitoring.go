@@ -18,17 +18,32 @@ import (
 // maxScrapeCount bounds the concurrent requests for /metrics.
 const maxScrapeCount = 8
 
+// MonitoringOptions configure StartMonitoring.
+type MonitoringOptions struct {
+	Address     string
+	Credentials *security.Credentials
+	Gatherer    prometheus.Gatherer
+	IsReady     func() bool
+	Logger      *slog.Logger
+	// HandleFailure takes the error of a listener that accepts no further connection.
+	HandleFailure func(error)
+}
+
 // StartMonitoring serves the metrics, probes and profiles of a process that has no Server, until stop.
-func StartMonitoring(address string, credentials *security.Credentials, gatherer prometheus.Gatherer, isReady func() bool, logger *slog.Logger) (stop func(), err error) {
-	listener, err := listenTCP("http_address", address, connlimit.New(fdlimit.GetQuotas().ClientConnectionCount))
+func StartMonitoring(options MonitoringOptions) (stop func(), err error) {
+	listener, err := listenTCP("http_address", options.Address, connlimit.New(fdlimit.GetQuotas().ClientConnectionCount))
 	if err != nil {
 		return nil, err
 	}
-	httpServer := newHTTPServer(newMonitoringHandler(gatherer, credentials, isReady), logger)
-	go func() { _ = httpServer.Serve(credentials.WrapListener(listener)) }() // It returns once the listener is closed.
+	accessLog := newAccessLog(options.Logger, options.Credentials)
+	httpServer := newHTTPServer(newMonitoringHandler(options.Gatherer, options.Credentials, options.IsReady), options.Logger, accessLog)
+	go func() {
+		reportServeError("http_address", httpServer.Serve(options.Credentials.WrapListener(listener)), options.HandleFailure)
+	}()
 	return func() {
 		_ = httpServer.Close()
 		_ = listener.Close() // Serve may not have started.
+		accessLog.Flush()
 	}, nil
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/fdlimit"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
@@ -39,11 +41,13 @@ type ProxyOptions struct {
 	// Gatherer serves /metrics.
 	Gatherer prometheus.Gatherer
 	Logger   *slog.Logger
+	// HandleFailure takes the error of a listener that accepts no further connection.
+	HandleFailure func(error)
 }
 
 // Proxy serves the key-value operations of a storage node's gRPC and HTTP interfaces on an application's machine.
 //
-// It does not authenticate callers, and therefore listens only on loopback. Every caller has the role of the
+// It does not authenticate callers, and therefore listens only on loopback. Every caller has the role and the prefixes of the
 // certificate in Endpoints, which the storage nodes enforce. No operator method is relayed.
 type Proxy struct {
 	options   ProxyOptions
@@ -64,7 +68,7 @@ func StartProxy(options ProxyOptions) (*Proxy, error) {
 	p := &Proxy{options: options}
 	p.frontend = &frontend{
 		clients: p, status: p, memory: semaphore.NewWeighted(maxBufferMemory), logger: options.Logger,
-		refusals: newRefusalLog(options.Logger),
+		accessLog: access.NewLog(options.Logger), handleFailure: options.HandleFailure,
 	}
 	// An application usually has one connection. Beyond maxCallCount its calls are refused, so none waits.
 	p.frontend.maxStreamCount = math.MaxUint32
@@ -87,9 +91,9 @@ func (p *Proxy) restrictRequests(next http.Handler) http.Handler {
 			writeError(writer, newRefusal(client.CodeForbidden, "header Host=%.64q, expected localhost or a loopback address", request.Host))
 			return
 		}
-		if getRequestRole(request) == security.RoleOperator {
-			if refusal := checkRole(p.options.Endpoints.TLS.GetLocalCaller(), security.RoleOperator); refusal != nil {
-				writeError(writer, refusal)
+		if role, _ := classifyRequest(request); role == security.RoleOperator {
+			if err := p.options.Endpoints.TLS.GetLocalCaller().CheckRole(role); err != nil {
+				writeError(writer, makeForbidden(err))
 				return
 			}
 		}
@@ -110,7 +114,10 @@ func (p *Proxy) GetStatus(ctx context.Context) (*twinkvv1.Status, error) {
 }
 
 // IsReady reports whether the leader of a random shard answers a read.
-func (p *Proxy) IsReady() bool { return probeRandomShard(p) }
+func (p *Proxy) IsReady() bool {
+	identity, _ := p.options.Endpoints.TLS.GetLocalCaller().GetIdentity() // It has no prefix without TLS.
+	return probeRandomShard(p, cmp.Or(identity.Prefixes...))
+}
 
 // GetAddresses returns the addresses that the listeners are bound to.
 func (p *Proxy) GetAddresses() topology.Addresses { return p.addresses }

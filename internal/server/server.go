@@ -69,6 +69,8 @@ type Options struct {
 	// Gatherer, if set, adds to /metrics.
 	Gatherer prometheus.Gatherer
 	Logger   *slog.Logger
+	// HandleFailure takes the error of a listener that accepts no further connection.
+	HandleFailure func(error)
 }
 
 // Server owns the listeners of one storage node.
@@ -96,11 +98,11 @@ func Start(options Options) (*Server, error) {
 	s.streams = stream.NewServer(options.Backend, s.memory)
 	s.streams.GetShardMap = (&shardMapCache{backend: options.Backend}).getEncodedMap
 	s.streams.GetMaxWriteStall = func() time.Duration { return options.Backend.GetSettings().MaxWriteStall }
-	s.streams.RecordRefusal = newRefusalLog(options.Logger).recordStreamRefusal
+	s.streams.AccessLog = newAccessLog(options.Logger, options.Credentials)
 	s.forwarder = newForwarder(options.Self, options.Credentials.GetConfigSource(), options.Backend, s.streams)
 	s.frontend = &frontend{
 		clients: s.forwarder, status: nodeStatus{options.Backend, s.forwarder}, memory: s.memory, credentials: options.Credentials, logger: options.Logger,
-		maxStreamCount: maxCallCountPerConnection, refusals: newRefusalLog(options.Logger),
+		maxStreamCount: maxCallCountPerConnection, accessLog: s.streams.AccessLog, handleFailure: options.HandleFailure,
 	}
 	handler := s.frontend.newHTTPHandler(s.newGatherer(), options.Dashboard)
 	if s.addresses, err = s.frontend.startServers(options.Self.Addresses, limiter, s.registerServices, handler); err != nil {
@@ -128,4 +130,5 @@ func (s *Server) Close() {
 	s.frontend.stopServers(shutdownTimeout)
 	s.goroutines.Wait()
 	s.forwarder.router.Close()
+	s.streams.AccessLog.Flush()
 }

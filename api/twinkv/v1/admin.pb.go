@@ -1806,7 +1806,9 @@ type Settings struct {
 	// The arbiter's gRPC address. In an update, an empty address that is present removes the arbiter.
 	ArbiterAddress *string `protobuf:"bytes,21,opt,name=arbiter_address,json=arbiterAddress,proto3,oneof" json:"arbiter_address,omitempty"`
 	// Set from `dr promote --hold-writes` until `dr resume-writes`. Client writes then fail with writes_held.
-	WritesHeld    *bool `protobuf:"varint,30,opt,name=writes_held,json=writesHeld,proto3,oneof" json:"writes_held,omitempty"`
+	WritesHeld *bool `protobuf:"varint,30,opt,name=writes_held,json=writesHeld,proto3,oneof" json:"writes_held,omitempty"`
+	// The names whose certificates every server refuses. An update adds to them. It needs cluster version 5.
+	RevokedNames  []string `protobuf:"bytes,40,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1916,6 +1918,13 @@ func (x *Settings) GetWritesHeld() bool {
 		return *x.WritesHeld
 	}
 	return false
+}
+
+func (x *Settings) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
 }
 
 type GetHistoryRequest struct {
@@ -4867,7 +4876,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\x85\x04\n" +
+	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xaa\x04\n" +
 	"\bSettings\x12+\n" +
 	"\x12max_write_stall_ms\x18\x01 \x01(\x03R\x0fmaxWriteStallMs\x12$\n" +
 	"\x0easync_after_ms\x18\x02 \x01(\x03R\fasyncAfterMs\x12(\n" +
@@ -4880,7 +4889,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fasync_policy\x18\x14 \x01(\tR\vasyncPolicy\x12,\n" +
 	"\x0farbiter_address\x18\x15 \x01(\tH\x00R\x0earbiterAddress\x88\x01\x01\x12$\n" +
 	"\vwrites_held\x18\x1e \x01(\bH\x01R\n" +
-	"writesHeld\x88\x01\x01B\x12\n" +
+	"writesHeld\x88\x01\x01\x12#\n" +
+	"\rrevoked_names\x18( \x03(\tR\frevokedNamesB\x12\n" +
 	"\x10_arbiter_addressB\x0e\n" +
 	"\f_writes_held\"\x13\n" +
 	"\x11GetHistoryRequest\"\x92\x01\n" +

@@ -101,7 +101,7 @@ func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
 		RecoverAfterMs: settings.RecoverAfter.Milliseconds(), ClockMarginMs: settings.ClockMargin.Milliseconds(),
 		RepairAfterMs: settings.RepairAfter.Milliseconds(), LinkBitsPerSecond: settings.LinkBitsPerSecond,
 		LinkBudgetPercent: int32(settings.LinkBudgetPercent), AsyncPolicy: string(settings.AsyncPolicy),
-		HistoryRetentionMs: settings.HistoryRetention.Milliseconds(),
+		HistoryRetentionMs: settings.HistoryRetention.Milliseconds(), RevokedNames: settings.RevokedNames.List(),
 	}
 	if settings.ArbiterAddress != "" {
 		encoded.ArbiterAddress = &settings.ArbiterAddress
@@ -127,6 +127,7 @@ func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
 		AsyncPolicy:       cmp.Or(topology.AsyncPolicy(settings.GetAsyncPolicy()), topology.AsyncAutomatic),
 		ArbiterAddress:    settings.GetArbiterAddress(),
 		WritesHeld:        settings.GetWritesHeld(),
+		RevokedNames:      topology.MakeNameList(settings.GetRevokedNames()),
 	}
 }
 
@@ -216,9 +217,12 @@ func DescribeSettingsChange(previous, next *twinkvv1.Settings) (changes []string
 	for index := range fields.Len() {
 		field := fields.Get(index)
 		from, to := previous.ProtoReflect().Get(field).Interface(), next.ProtoReflect().Get(field).Interface()
-		if from != to {
+		if !field.IsList() && from != to {
 			changes = append(changes, fmt.Sprintf("%s from %#v to %#v", field.Name(), from, to))
 		}
+	}
+	if added := next.RevokedNames[min(len(previous.GetRevokedNames()), len(next.RevokedNames)):]; len(added) > 0 {
+		changes = append(changes, fmt.Sprintf("revoked_names by adding %q", added))
 	}
 	return changes
 }

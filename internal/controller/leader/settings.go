@@ -2,7 +2,10 @@ package leader
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,6 +15,8 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 const alarmLongLease alarm.Kind = "long-lease"
@@ -19,6 +24,10 @@ const alarmLongLease alarm.Kind = "long-lease"
 func (l *Leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, string, error) {
 	next := proto.CloneOf(l.state.Stored.Settings)
 	proto.Merge(next, update)
+	var err error
+	if next.RevokedNames, err = addRevokedNames(l.state.Stored.Settings.RevokedNames, update.GetRevokedNames(), l.state.Topology); err != nil {
+		return nil, "", status.Error(codes.InvalidArgument, err.Error())
+	}
 	if err := controlpb.ValidateSettings(next); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -32,6 +41,35 @@ func (l *Leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, s
 	}
 	return &controlpb.Change{Settings: next, Mode: metadata.EncodeMode(&modeState)}, "changed " + strings.Join(changes,
 		", "), nil
+}
+
+// These bound the settings, which each node stores. X.509 has the same limit for a common name, in characters.
+const (
+	maxRevokedNameCount  = 1000
+	maxRevokedNameLength = 64
+)
+
+// addRevokedNames returns revoked, followed by those of added that it lacks.
+func addRevokedNames(revoked, added []string, current *topology.Topology) ([]string, error) {
+	revoked = slices.Clone(revoked)
+	for _, name := range added {
+		if err := version.CheckFinalized("a revocation", current.ClusterVersion); err != nil {
+			return nil, err
+		}
+		isMember := func(node topology.Node) bool { return node.Name == name && node.State != topology.NodeRemoved }
+		switch {
+		case name == "" || utf8.RuneCountInString(name) > maxRevokedNameLength || strings.ContainsFunc(name, unicode.IsControl):
+			return nil, fmt.Errorf("name=%.80q, expected 1 to %d printable characters", name, maxRevokedNameLength)
+		case slices.ContainsFunc(current.Nodes, isMember):
+			return nil, fmt.Errorf("name=%q is a member of the cluster; run `twinkv node remove` first", name)
+		case slices.Contains(revoked, name):
+		case len(revoked) == maxRevokedNameCount:
+			return nil, fmt.Errorf("the cluster has %d revoked names, which is the limit; replace the authority instead", len(revoked))
+		default:
+			revoked = append(revoked, name)
+		}
+	}
+	return revoked, nil
 }
 
 // updateLeaseAlarm names the nodes whose leases would delay a switch to async beyond async_after.

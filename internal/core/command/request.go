@@ -62,7 +62,7 @@ const (
 	// CodeLeadershipLost means that a Command was appended to the log and the node then stopped leading, or
 	// waiting for the floor.
 	CodeLeadershipLost
-	// CodeForbidden refuses a Command from a client whose certificate lacks the write role.
+	// CodeForbidden refuses a request that the role or the prefixes of the client's certificate do not permit.
 	CodeForbidden
 	// CodeDiskFull refuses a Command that stores data, because the disk of one of the shard's replicas is full.
 	CodeDiskFull

@@ -56,7 +56,8 @@ type Credentials struct {
 	files  Files
 	logger *slog.Logger
 	// check is a further condition on the certificate of a server. It is nil in a client.
-	check func(*material) error
+	check      func(*material) error
+	revocation revocationState
 
 	mutex     sync.Mutex // Guards the fields below.
 	current   *material

@@ -1,18 +1,24 @@
 // Package security implements mutual TLS: certificates that are reloaded without a restart, and roles.
 //
 // A certificate's subject is its identity: the common name is the holder, the organizational unit is
-// the role, and the organization is the cluster. Only node and arbiter certificates are valid for servers.
+// the role, and the organization is the cluster. Each further unit "prefix:P" limits it to the keys that start with a P. Only
+// node and arbiter certificates are valid for servers.
 // Each side closes a connection once the other's certificate has expired or its authority is no longer trusted.
+// A server also closes those of a revoked name.
 package security
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -23,7 +29,9 @@ type Role string
 
 // The roles.
 const (
-	// RoleRead may read keys, the status and metrics.
+	// RoleMonitor may read the status, probes and metrics.
+	RoleMonitor Role = "monitor"
+	// RoleRead may also read keys.
 	RoleRead Role = "read"
 	// RoleWrite may also write keys.
 	RoleWrite Role = "write"
@@ -36,10 +44,11 @@ const (
 )
 
 var includedRoles = map[Role][]Role{
-	RoleRead:     {RoleRead},
-	RoleWrite:    {RoleRead, RoleWrite},
-	RoleOperator: {RoleRead, RoleWrite, RoleOperator},
-	RoleNode:     {RoleRead, RoleWrite, RoleNode},
+	RoleMonitor:  {RoleMonitor},
+	RoleRead:     {RoleMonitor, RoleRead},
+	RoleWrite:    {RoleMonitor, RoleRead, RoleWrite},
+	RoleOperator: {RoleMonitor, RoleRead, RoleWrite, RoleOperator},
+	RoleNode:     {RoleMonitor, RoleRead, RoleWrite, RoleNode},
 	RoleArbiter:  {RoleArbiter},
 }
 
@@ -51,15 +60,73 @@ type Identity struct {
 	Name        string `json:"name"`
 	Role        Role   `json:"role"`
 	ClusterName string `json:"cluster_name"`
+	// Prefixes is empty if the role covers all keys.
+	Prefixes []string `json:"prefixes"`
 }
+
+// prefixUnit starts an organizational unit with a prefix. A release without prefixes refuses a subject with a second unit.
+const prefixUnit = "prefix:"
+
+// The limits of Identity.Prefixes. Each request compares its keys with all of them.
+const (
+	maxPrefixCount = 64
+	maxPrefixSize  = 256
+)
 
 // ParseIdentity reads the subject of certificate.
 func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
-	subject := certificate.Subject
-	if len(subject.Organization) != 1 || len(subject.OrganizationalUnit) != 1 || includedRoles[Role(subject.OrganizationalUnit[0])] == nil {
-		return Identity{}, fmt.Errorf("certificate subject=%q: expected one O, the cluster name, and one OU of read, write, operator, node or arbiter", subject)
+	subject := &certificate.Subject
+	identity, roleCount := Identity{Name: subject.CommonName}, 0
+	for _, unit := range subject.OrganizationalUnit {
+		if prefix, isPrefix := strings.CutPrefix(unit, prefixUnit); isPrefix {
+			identity.Prefixes = append(identity.Prefixes, prefix)
+		} else {
+			identity.Role, roleCount = Role(unit), roleCount+1
+		}
 	}
-	return Identity{Name: subject.CommonName, Role: Role(subject.OrganizationalUnit[0]), ClusterName: subject.Organization[0]}, nil
+	if len(subject.Organization) != 1 || roleCount != 1 || includedRoles[identity.Role] == nil {
+		return Identity{}, fmt.Errorf("certificate subject=%q: expected one O, the cluster name, and one OU of monitor, read, write, operator, node or arbiter", subject)
+	}
+	identity.ClusterName = subject.Organization[0]
+	return identity, identity.ValidatePrefixes()
+}
+
+// MakeSubject is the inverse of ParseIdentity.
+func (i Identity) MakeSubject() pkix.Name {
+	subject := pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, Organization: []string{i.ClusterName}}
+	for _, prefix := range i.Prefixes {
+		subject.OrganizationalUnit = append(subject.OrganizationalUnit, prefixUnit+prefix)
+	}
+	return subject
+}
+
+// ValidatePrefixes refuses prefixes with a role that can reach any key by other means.
+func (i Identity) ValidatePrefixes() error {
+	if len(i.Prefixes) > 0 && i.Role != RoleRead && i.Role != RoleWrite {
+		return fmt.Errorf("role=%s cannot have a prefix, expected read or write", i.Role)
+	}
+	if len(i.Prefixes) > maxPrefixCount {
+		return fmt.Errorf("prefix count=%d, expected at most %d", len(i.Prefixes), maxPrefixCount)
+	}
+	for _, prefix := range i.Prefixes {
+		if prefix == "" || len(prefix) > maxPrefixSize || !utf8.ValidString(prefix) {
+			return fmt.Errorf("prefix=%.64q, expected 1 to %d bytes of UTF-8", prefix, maxPrefixSize)
+		}
+	}
+	return nil
+}
+
+// CheckRole returns an ErrForbidden unless i.Role includes required.
+func (i Identity) CheckRole(required Role) error {
+	if !slices.Contains(includedRoles[i.Role], required) {
+		return fmt.Errorf("%w: certificate name=%q has role=%s, and this requires role=%s", ErrForbidden, i.Name, i.Role, required)
+	}
+	return nil
+}
+
+// CoversPrefix reports whether i.Prefixes include every key that starts with prefix.
+func (i Identity) CoversPrefix(prefix []byte) bool {
+	return len(i.Prefixes) == 0 || slices.ContainsFunc(i.Prefixes, func(own string) bool { return bytes.HasPrefix(prefix, []byte(own)) })
 }
 
 // Caller is the other side of a connection. Without TLS it is anonymous and may do everything, so a
@@ -88,8 +155,12 @@ func GetConnectionCaller(conn net.Conn) Caller {
 	return Caller{}
 }
 
-func (c Caller) getIdentity() (Identity, error) {
-	if len(c.state.VerifiedChains) == 0 {
+// IsAnonymous reports whether the connection has no TLS.
+func (c Caller) IsAnonymous() bool { return c.state == nil }
+
+// GetIdentity fails for an anonymous caller.
+func (c Caller) GetIdentity() (Identity, error) {
+	if c.state == nil || len(c.state.VerifiedChains) == 0 {
 		return Identity{}, errors.New("the connection has no verified certificate")
 	}
 	return ParseIdentity(c.state.VerifiedChains[0][0])
@@ -97,10 +168,7 @@ func (c Caller) getIdentity() (Identity, error) {
 
 // GetName returns the common name of the caller's certificate, or the empty string without TLS.
 func (c Caller) GetName() string {
-	if c.state == nil {
-		return ""
-	}
-	identity, _ := c.getIdentity()
+	identity, _ := c.GetIdentity()
 	return identity.Name
 }
 
@@ -109,14 +177,11 @@ func (c Caller) CheckRole(required Role) error {
 	if c.state == nil {
 		return nil
 	}
-	identity, err := c.getIdentity()
+	identity, err := c.GetIdentity()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrForbidden, err)
 	}
-	if !slices.Contains(includedRoles[identity.Role], required) {
-		return fmt.Errorf("%w: certificate name=%q has role=%s, and this requires role=%s", ErrForbidden, identity.Name, identity.Role, required)
-	}
-	return nil
+	return identity.CheckRole(required)
 }
 
 // IsHandshakeRejection reports whether err means that one side of a TLS handshake did not accept the other.

@@ -21,6 +21,8 @@ type revalidatedConn struct {
 	getRoots func() *x509.CertPool
 	// usage is what the remote certificate must be valid for.
 	usage x509.ExtKeyUsage
+	// checkRevocation is nil in a dialed connection.
+	checkRevocation func() error
 	// onInvalid, if set, is called before an invalid connection is closed.
 	onInvalid func(name string, err error)
 
@@ -71,6 +73,9 @@ func (c *revalidatedConn) revalidateChain() {
 	if roots != c.checkedRoots || slices.ContainsFunc(c.chain, hasExpired) {
 		c.checkedRoots = roots
 		_, err = verifyChain(c.chain, roots, c.usage)
+	}
+	if err == nil && c.checkRevocation != nil {
+		err = c.checkRevocation()
 	}
 	if err == nil {
 		c.scheduleRevalidation()

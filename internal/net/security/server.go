@@ -20,19 +20,20 @@ func (c *Credentials) prepareServer(conn net.Conn) (net.Conn, *tls.Config) {
 	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, current.roots
 	config.WrapSession = current.resumption.ticketKeys.EncryptTicket
 	config.UnwrapSession = current.resumption.ticketKeys.DecryptTicket
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		identity, err := Caller{&state}.getIdentity()
-		if err != nil {
+	var identity Identity
+	checkRevocation := func() error { return c.checkRevocation(identity, conn.RemoteAddr()) }
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if identity, err = (Caller{&state}).GetIdentity(); err != nil {
 			return err
 		}
 		if identity.ClusterName != current.identity.ClusterName {
 			return fmt.Errorf("certificate name=%q belongs to cluster=%q", identity.Name, identity.ClusterName)
 		}
-		return nil
+		return checkRevocation()
 	}
 	accepted := &revalidatedConn{
 		handshakeLimitedConn: limitHandshake(conn, conn.LocalAddr().String()), usage: x509.ExtKeyUsageClientAuth,
-		getRoots: func() *x509.CertPool { return c.getMaterial().roots },
+		getRoots: func() *x509.CertPool { return c.getMaterial().roots }, checkRevocation: checkRevocation,
 		onInvalid: func(name string, err error) {
 			c.logger.Info("closing a connection whose certificate is no longer valid", "name", name, "error", err)
 		},

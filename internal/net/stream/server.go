@@ -2,6 +2,7 @@ package stream
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/access"
 )
 
 const acceptRetryDelay = 50 * time.Millisecond
@@ -29,9 +31,8 @@ type Server struct {
 	GetShardMap func() []byte
 	// GetMaxWriteStall, if set before the first connection, returns the setting that the Server announces to clients.
 	GetMaxWriteStall func() time.Duration
-	// RecordRefusal, if set before the first connection, learns of each write by a client without that role,
-	// and of each request by a client of an unsupported release.
-	RecordRefusal func(remoteAddress net.Addr, reason error)
+	// AccessLog may be replaced before the first connection.
+	AccessLog *access.Log
 
 	backend Backend
 	// memory bounds the partly received frames and the unsent pages that exceed unreservedSize.
@@ -49,6 +50,7 @@ type Server struct {
 // NewServer returns a Server that reserves its large buffers, in bytes, from memory.
 func NewServer(backend Backend, memory *semaphore.Weighted) *Server {
 	return &Server{
+		AccessLog:       access.NewLog(slog.New(slog.DiscardHandler)),
 		backend:         backend,
 		memory:          memory,
 		transferTimeout: defaultTransferTimeout,

@@ -15,7 +15,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/net/inputage"
-	"github.com/puvela/twinkv/internal/net/security"
 )
 
 const (
@@ -37,8 +36,7 @@ const (
 type session struct {
 	server    *Server
 	clusterID base.ClusterID
-	// writeRefusal is nil if the client has the write role.
-	writeRefusal error
+	guard     sessionGuard
 	// socket is nil unless the connection is a PolledConnection.
 	socket PolledSocket
 	reader *frameReader
@@ -75,7 +73,8 @@ func serveSession(server *Server, connection net.Conn) {
 		connection, s.socket = polled.Conn, polled.Socket
 		s.writer.enableInlineWrites(polled)
 	}
-	s.writeRefusal = security.GetConnectionCaller(connection).CheckRole(security.RoleWrite)
+	s.guard.open(server.AccessLog, connection)
+	defer s.guard.flushTotals()
 	input := inputage.WrapConnection(connection, establishedAt, inputage.MaxAge)
 	s.reader = newFrameReader(input, server.transferTimeout, s.noteReceived)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -143,9 +142,10 @@ func (s *session) readFrame() error {
 	case header.kind != kindCommand && header.kind != kindQuery:
 		return fmt.Errorf("%w: frame kind=%d, expected a request", codec.ErrMalformed, header.kind)
 	case header.tag&releaseTagBit == 0:
-		return s.refuseAndRecord(header, command.CodeInvalid, errEarlierClient)
-	case header.kind == kindCommand && s.writeRefusal != nil:
-		return s.refuseAndRecord(header, command.CodeForbidden, s.writeRefusal)
+		s.server.AccessLog.RecordRefusal(s.guard.identity, s.reader.connection.RemoteAddr(), errEarlierClient)
+		return s.refuseFrame(header, command.CodeInvalid)
+	case header.kind == kindCommand && s.guard.checkWriteRole() != nil:
+		return s.refuseFrame(header, command.CodeForbidden)
 	case header.payloadSize > unreservedSize:
 		if !s.server.memory.TryAcquire(int64(header.payloadSize)) {
 			s.refuseRequest(header.tag, command.CodeOverloaded)
@@ -164,11 +164,7 @@ func (s *session) readFrame() error {
 // errEarlierClient refuses a client that would drop a ttl, or take a rejection for final that a promotion can revive.
 var errEarlierClient = errors.New("the Go client or proxy is of cluster version 3 or earlier; upgrade it")
 
-func (s *session) refuseAndRecord(header frameHeader, code command.Code, reason error) error {
-	if s.server.RecordRefusal != nil {
-		s.detachReader() // The log may block.
-		s.server.RecordRefusal(s.reader.connection.RemoteAddr(), reason)
-	}
+func (s *session) refuseFrame(header frameHeader, code command.Code) error {
 	s.refuseRequest(header.tag, code)
 	return s.reader.discardPayload(header.payloadSize)
 }
@@ -187,11 +183,15 @@ func (s *session) addRequest(header frameHeader, payload []byte) {
 	if err == nil {
 		err = command.ValidateRequest(&request, len(current.Layouts), &s.scratch)
 	}
+	refusalCode := command.CodeInvalid
+	if err == nil {
+		refusalCode, err = command.CodeForbidden, s.guard.admitRequest(&request, &s.scratch)
+	}
 	if len(payload) > unreservedSize || cap(s.scratch.Writes)+cap(s.scratch.Conditions) > maxRetainedOperationCount {
 		s.scratch = command.Command{}
 	}
 	if err != nil {
-		s.refuseRequest(header.tag, command.CodeInvalid)
+		s.refuseRequest(header.tag, refusalCode)
 		return
 	}
 	request.Responder = s
@@ -213,6 +213,7 @@ func (s *session) announceMaxWriteStall() {
 }
 
 func (s *session) submitBatch() {
+	s.guard.flushTotals()
 	if len(s.batch) > 0 {
 		s.server.backend.SubmitRequests(s.batch)
 		clear(s.batch)
@@ -230,6 +231,7 @@ func (s *session) Respond(tag uint64, response *command.Response) {
 	for _, item := range response.Page.Items {
 		pageSize += int64(len(item.Key) + len(item.Value))
 	}
+	s.guard.observeResponse(tag, len(response.Page.Items), pageSize)
 	s.writer.lockBuffer()
 	if backlog := s.writer.getBacklog() + pageSize; pageSize > 0 && backlog > unreservedSize {
 		if backlog > maxPageBacklog || !s.writer.reserveMemory(pageSize) {

@@ -92,8 +92,8 @@ func (s *session) readStateReport(header frameHeader) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	isDuplicate := s.writeRefusal != nil // Every other node would discard the report too.
-	if store, isStore := s.server.backend.(StateReportStore); isStore && s.writeRefusal == nil {
+	isDuplicate := !s.guard.mayWrite // Every other node would discard the report too.
+	if store, isStore := s.server.backend.(StateReportStore); isStore && s.guard.mayWrite {
 		s.detachReader()
 		ctx, cancel := context.WithTimeout(context.Background(), s.server.transferTimeout)
 		defer cancel()

@@ -58,7 +58,7 @@ func answerConnection(conn net.Conn, credentials *security.Credentials, role sec
 		if err := encrypted.Handshake(); err != nil {
 			return encrypted, preface, err
 		}
-		conn, refusal = encrypted, security.GetConnectionCaller(encrypted).CheckRole(role)
+		conn, refusal = encrypted, credentials.CheckConnectionRole(encrypted, role)
 	}
 	if refusal == nil {
 		refusal = check(preface)

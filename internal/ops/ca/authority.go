@@ -95,8 +95,12 @@ func OpenAuthority(directory string) (*Authority, error) {
 func (a *Authority) GetClusterName() string { return a.certificate.Subject.Organization[0] }
 
 // IssueCertificate writes a new key and certificate for name, replacing any that exist. hosts are the
-// DNS names and IP addresses of a node.
-func (a *Authority) IssueCertificate(name string, role security.Role, hosts []string, expiresAt time.Time) error {
+// DNS names and IP addresses of a node. Without prefixes, role covers all keys.
+func (a *Authority) IssueCertificate(name string, role security.Role, hosts []string, expiresAt time.Time, prefixes ...string) error {
+	identity := security.Identity{Name: name, Role: role, ClusterName: a.GetClusterName(), Prefixes: prefixes}
+	if err := identity.ValidatePrefixes(); err != nil {
+		return err
+	}
 	if strings.EqualFold(name, security.AuthorityName) {
 		return fmt.Errorf("name=%q is reserved for the authority", name)
 	}
@@ -104,7 +108,7 @@ func (a *Authority) IssueCertificate(name string, role security.Role, hosts []st
 		return fmt.Errorf("the certificate would expire at %s, after its authority at %s", expiresAt.Format(time.DateOnly), a.certificate.NotAfter.Format(time.DateOnly))
 	}
 	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}, Organization: []string{a.GetClusterName()}},
+		Subject:  identity.MakeSubject(),
 		NotAfter: expiresAt, NotBefore: time.Now().Add(-backdating), BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

@@ -28,6 +28,7 @@ type Summary struct {
 	Issuer      string        `json:"issuer"`
 	ExpiresAt   time.Time     `json:"expires_at"`
 	Hosts       []string      `json:"hosts"`
+	Prefixes    []string      `json:"prefixes"`
 }
 
 // ListCertificates describes the trusted authorities and every identity in directory.
@@ -58,6 +59,7 @@ func ListCertificates(directory string) ([]Summary, error) {
 			return nil, fmt.Errorf("%s: %w", entry.Name(), err)
 		}
 		summary := Summary{Name: name, Role: identity.Role, Issuer: leaf.Issuer.CommonName, ExpiresAt: leaf.NotAfter, Hosts: leaf.DNSNames}
+		summary.Prefixes = identity.Prefixes
 		for _, ip := range leaf.IPAddresses {
 			summary.Hosts = append(summary.Hosts, ip.String())
 		}

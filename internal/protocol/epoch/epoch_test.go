@@ -45,7 +45,7 @@ func (*raftHost) SaveEntries(raft.EntryID, []raft.Entry) {}
 func (h *raftHost) SendMessageAfterSync(m *raft.Message) { h.messages = append(h.messages, *m) }
 
 func (*testNode) GetWallTime() time.Time                               { return time.Unix(0, 0) }
-func (*testNode) HasUnfinishedChange() bool { return false }
+func (*testNode) HasUnfinishedChange() bool                            { return false }
 func (*testNode) GetStateID() base.StateID                             { return base.InitialStateID }
 func (*testNode) ListReachableNodes() []base.NodeID                    { return nil }
 func (*testNode) ListRelayTargets() []base.NodeID                      { return nil }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
@@ -116,6 +117,9 @@ func (s *Service) ForceAsync(ctx context.Context, request *twinkvv1.ForceAsyncRe
 }
 
 func (s *Service) UpdateSettings(ctx context.Context, request *twinkvv1.UpdateSettingsRequest) (*outcome, error) {
+	if name := security.GetGRPCCaller(ctx).GetName(); name != "" && slices.Contains(request.Settings.GetRevokedNames(), name) {
+		return nil, status.Errorf(codes.InvalidArgument, "name=%q is that of the caller's certificate; use another operator's", name)
+	}
 	return s.forwardOperation(ctx, request)
 }
 

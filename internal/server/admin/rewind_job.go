@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -11,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -220,7 +222,9 @@ func (s *backupService) ListInstalledRewinds(ctx context.Context, request *admin
 		return nil, err
 	}
 	defer view.Close()
-	return encodeInstalledRewinds(view), nil
+	installed, guard := encodeInstalledRewinds(view), access.GetGuard(ctx)
+	installed.Rewinds = slices.DeleteFunc(installed.Rewinds, func(rewind *adminpb.InstalledRewind) bool { return !guard.CanReadAnyKeyWith(rewind.Prefix) })
+	return installed, nil
 }
 
 func encodeInstalledRewinds(view *kv.Image) *adminpb.InstalledRewinds {

@@ -13,14 +13,26 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/server/hotspot"
 )
 
 const defaultUsageLimit = 10
 
-// GetUsage asks every storage node directly, so it needs no controller.
+// GetUsage omits the keys that the caller may not read.
 func (s *Service) GetUsage(ctx context.Context, request *twinkvv1.GetUsageRequest) (*twinkvv1.Usage, error) {
+	usage, err := s.measureUsage(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	guard := access.GetGuard(ctx)
+	usage.HotKeys = slices.DeleteFunc(usage.HotKeys, func(key *twinkvv1.HotKey) bool { return !guard.CanRead(key.KeyBytes) })
+	return usage, nil
+}
+
+// measureUsage asks every storage node directly, so it needs no controller.
+func (s *Service) measureUsage(ctx context.Context, request *twinkvv1.GetUsageRequest) (*twinkvv1.Usage, error) {
 	current := s.node.GetTopology()
 	if current == nil || len(current.Layouts) == 0 {
 		return nil, errNoShardMap

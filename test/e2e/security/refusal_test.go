@@ -38,6 +38,7 @@ import (
 
 // The certificates that each kind of endpoint must accept. It must refuse all others.
 var (
+	monitors  = []string{"monitor", "read", "write", "operator", "node"}
 	readers   = []string{"read", "write", "operator", "node"}
 	writers   = []string{"write", "operator", "node"}
 	operators = []string{"operator"}
@@ -47,9 +48,9 @@ var (
 // callersByMethod lists the gRPC methods that are not for operators only.
 var callersByMethod = map[string][]string{
 	"Get": readers, "Scan": readers, "Batch": readers, "GetShardMap": readers, "Put": writers, "Delete": writers, "Commit": writers,
-	"CreateSnapshot": readers, "GetUsage": readers, "HoldHistory": readers, "ListInstalledRewinds": readers, "ReadLossMarker": readers,
-	"GetStatus": readers, "GetHistory": readers, "ListShards": readers, "ListShardLevels": readers,
-	"Check": readers, "List": readers, "Watch": readers, "ServerReflectionInfo": readers,
+	"CreateSnapshot": readers, "GetUsage": monitors, "HoldHistory": readers, "ListInstalledRewinds": readers, "ReadLossMarker": readers,
+	"GetStatus": monitors, "GetHistory": readers, "ListShards": monitors,
+	"Check": monitors, "List": monitors, "Watch": monitors, "ServerReflectionInfo": monitors,
 }
 
 type endpoint struct {
@@ -63,13 +64,13 @@ func TestEveryEndpointChecksTheCertificate(t *testing.T) {
 	f := e2e.Start(t, devcluster.Options{TLS: true, ControllersPerSite: 1})
 	file := f.LoadConfig()
 	sources := createCallers(t, file)
+	f.RunCommand("cert", "revoke", "test-revoked-operator")
+	f.RunCommand("cert", "revoke", "test-revoked-node")
+	time.Sleep(reloadDelay)
 	node, controller := file.FindNode("east-1"), file.FindNode("east-controller-1")
 	endpoints := slices.Concat(
 		listGRPCEndpoints(t, node, sources["operator"]), listHTTPEndpoints(node, controller), listStreamEndpoints(node),
 		[]endpoint{makePeerEndpoint(node), makePeerEndpoint(controller)})
-	t.Cleanup(func() { // It runs after the parallel subtests.
-		require.Regexp(t, `"refused a request".*"method":"/twinkv.*name=\\"test-read\\"`, f.Cluster.ReadLogTail(node.Name, 10_000))
-	})
 	for _, target := range endpoints {
 		t.Run(target.name, func(t *testing.T) {
 			t.Parallel()
@@ -113,10 +114,11 @@ func createCallers(t *testing.T, file *config.Cluster) map[string]security.Confi
 		addCaller(name, &certificate)
 	}
 	addCaller("missing", &tls.Certificate{})
-	for _, role := range append(slices.Clone(readers), "unknown-role") {
+	for _, role := range append(slices.Clone(monitors), "unknown-role") {
 		issueCaller(own, directory, role, security.Role(role), time.Hour)
 	}
 	for _, role := range []security.Role{security.RoleOperator, security.RoleNode} {
+		issueCaller(own, directory, "revoked-"+string(role), role, time.Hour)
 		issueCaller(own, directory, "expired-"+string(role), role, -time.Minute)
 		issueCaller(foreign, foreignDirectory, "foreign-"+string(role), role, time.Hour)
 		issueCaller(sibling, siblingDirectory, "sibling-"+string(role), role, time.Hour)
@@ -200,13 +202,16 @@ func listHTTPEndpoints(node, controller *config.Node) []endpoint {
 	}
 	for _, target := range []*config.Node{node, controller} {
 		for _, path := range []string{"/metrics", "/healthz", "/readyz"} {
-			addEndpoint(target, http.MethodGet, path, "", readers)
+			addEndpoint(target, http.MethodGet, path, "", monitors)
 		}
 		for _, path := range []string{"/debug/pprof/", "/debug/pprof/heap", "/%64ebug/pprof/heap", "/v1/../debug/pprof/heap"} {
 			addEndpoint(target, http.MethodGet, path, "", operators)
 		}
 	}
-	for _, path := range []string{"/", "/dashboard/main.js", "/dashboard/shards", "/dashboard/usage", "/v1/status", "/v1/kv/absent", "/v1/scan?prefix=a"} {
+	for _, path := range []string{"/", "/dashboard/main.js", "/dashboard/shards", "/dashboard/usage", "/v1/status"} {
+		addEndpoint(node, http.MethodGet, path, "", monitors)
+	}
+	for _, path := range []string{"/v1/kv/absent", "/v1/scan?prefix=a", "/x/../v1/scan?prefix=a"} {
 		addEndpoint(node, http.MethodGet, path, "", readers)
 	}
 	addEndpoint(node, http.MethodPut, "/v1/kv/key", "value", writers)

@@ -1,0 +1,34 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+)
+
+// revocationPollInterval adds to the time after which the connections of a revoked certificate are closed.
+const revocationPollInterval = 500 * time.Millisecond
+
+// followRevocations passes the revoked names of a machine's settings to the credentials, until machineLoop stops. It must
+// precede the run of that loop, and the start of the listeners for clients.
+func (p *Process) followRevocations(machineLoop *loop.Loop, getSettings func() topology.Settings) {
+	if p.Credentials == nil {
+		return
+	}
+	known := getSettings().RevokedNames
+	p.Credentials.RevokeNames(known.List())
+	go func() {
+		for ticks := time.Tick(revocationPollInterval); ; <-ticks {
+			names, err := loop.Await(context.Background(), machineLoop, func(done func(topology.NameList)) { done(getSettings().RevokedNames) })
+			if err != nil {
+				return
+			}
+			if names != known {
+				known = names
+				p.Credentials.RevokeNames(names.List())
+			}
+		}
+	}()
+}

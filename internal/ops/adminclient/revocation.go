@@ -1,0 +1,48 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/ops/failoverclient"
+	"github.com/puvela/twinkv/internal/ops/retry"
+)
+
+// revocationTimeout bounds the wait for the nodes to store a revocation.
+const revocationTimeout = 5 * time.Second
+
+// RevokeName adds name to the revoked ones. It then asks each storage node for its stored settings, which a promotion would
+// start from, and returns the nodes that do not show the revocation.
+func (c Client) RevokeName(ctx context.Context, name string) (response *twinkvv1.OperationResponse, lackingNodes []string, err error) {
+	endpoints, err := c.ResolveEndpoints()
+	if err != nil {
+		return nil, nil, err
+	}
+	if endpoints.TLS == nil {
+		return nil, nil, classifiedError{errors.New("the connection has no TLS, so no certificate can be revoked"), ErrInvalidRequest}
+	}
+	response, err = c.ChangeCluster(ctx, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+		return admin.UpdateSettings(ctx, &twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{RevokedNames: []string{name}}})
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	coordinator, deadline := failoverclient.NewCoordinator(ctx, endpoints, ""), time.Now().Add(revocationTimeout)
+	err = retry.PollUntil(ctx, progressInterval, func() (bool, error) {
+		view, err := coordinator.ProbeCluster()
+		if err != nil {
+			return false, err
+		}
+		lackingNodes = nil
+		for _, node := range view.ListNodes() {
+			if !slices.Contains(view.States[node.ID].GetMembership().GetSettings().GetRevokedNames(), name) {
+				lackingNodes = append(lackingNodes, node.Name)
+			}
+		}
+		return len(lackingNodes) == 0 || time.Now().After(deadline), nil
+	})
+	return response, lackingNodes, err
+}

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/net/access"
+	"github.com/puvela/twinkv/internal/net/security"
+)
+
+// guardedClient is the only way from a gRPC or HTTP handler to keys. The embedded client has the node's certificate, so
+// nothing after it checks the caller's.
+type guardedClient struct {
+	embedded *client.Client
+	guard    *access.Guard
+}
+
+func guardClient(ctx context.Context, embedded *client.Client) guardedClient {
+	return guardedClient{embedded, access.GetGuard(ctx)}
+}
+
+func (c guardedClient) GetSnapshot() client.Snapshot { return c.embedded.GetSnapshot() }
+
+func (c guardedClient) CreateSnapshot(ctx context.Context) (client.Snapshot, error) {
+	return c.embedded.CreateSnapshot(ctx)
+}
+
+func (c guardedClient) Get(ctx context.Context, key []byte) (client.Item, error) {
+	if err := c.guard.CheckKey(access.OperationGet, key); err != nil {
+		return client.Item{}, makeForbidden(err)
+	}
+	c.guard.AddTotals(1, 0)
+	return c.embedded.Get(ctx, key)
+}
+
+func (c guardedClient) Commit(ctx context.Context, transaction *client.Transaction) (client.WriteResult, error) {
+	if err := c.checkTransaction(transaction); err != nil {
+		return client.WriteResult{}, makeForbidden(err)
+	}
+	c.guard.AddTotals(0, 1)
+	return c.embedded.Commit(ctx, transaction)
+}
+
+func (c guardedClient) checkTransaction(transaction *client.Transaction) error {
+	err := c.guard.CheckRole(access.OperationWrite, security.RoleWrite)
+	for index := 0; index < len(transaction.Writes) && err == nil; index++ {
+		err = c.guard.CheckKey(access.OperationWrite, transaction.Writes[index].Key)
+	}
+	for index := 0; index < len(transaction.Conditions) && err == nil; index++ {
+		err = c.guard.CheckKey(access.OperationWrite, transaction.Conditions[index].Key)
+	}
+	return err
+}
+
+// RunBatch refuses all operations if it refuses one.
+func (c guardedClient) RunBatch(ctx context.Context, operations []client.Operation) (_ []client.OperationResult, err error) {
+	writeCount := 0
+	for index := range operations {
+		if transaction := operations[index].Transaction; transaction != nil {
+			writeCount, err = writeCount+1, c.checkTransaction(transaction)
+		} else {
+			err = c.guard.CheckKey(access.OperationGet, operations[index].GetKey)
+		}
+		if err != nil {
+			return nil, newRefusal(client.CodeForbidden, "operations[%d]: %v", index, err)
+		}
+	}
+	c.guard.AddTotals(len(operations)-writeCount, writeCount)
+	return c.embedded.RunBatch(ctx, operations)
+}
+
+func (c guardedClient) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
+	if err := c.guard.CheckPrefix(access.OperationScan, options.Prefix); err != nil {
+		return client.ScanPage{}, makeForbidden(err)
+	}
+	page, err := c.embedded.Scan(ctx, options)
+	counts := access.Counts{RequestCount: 1, KeyCount: int64(len(page.Items))}
+	for _, item := range page.Items {
+		counts.ByteCount += int64(len(item.Key) + len(item.Value))
+	}
+	c.guard.RecordScan(options.Prefix, c.GetSnapshot().String(), counts)
+	return page, err
+}

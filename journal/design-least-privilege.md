@@ -1,0 +1,18 @@
+# Prefixes, revocation and the access log
+
+## Problem
+
+Every certificate covered all keys, monitoring needed the read role, one certificate could be withdrawn only with its authority, and a scan left no trace.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where the prefixes are | Further `OU` values of the subject. Earlier binaries require exactly one, so they refuse the certificate | A URI name or an extension, which they would ignore during an upgrade. A table in the cluster, which a promotion could roll back |
+| Where they are checked | In the stream session, and in `guardedClient`, which is the only client that a gRPC or HTTP handler gets | Passing the identity with each forwarded request: a new frame format, for nodes that trust each other anyway |
+| What is revoked | A name, permanently | A serial number, which misses the certificates that `cert rotate` has replaced. A time, because `NotBefore` is backdated by an amount that another authority chooses |
+| Where revocations are | The settings, which every node stores and a promotion copies. The command reads them back from each node | A file beside `ca.crt`, which needs a copy to every server |
+| Where the log goes | stderr, like all logs | A file with rotation: a flood would rotate other callers' lines away, so it needs the same budget, and adds a writer to the data disk |
+| Floods | A token bucket for each identity, and merging beyond it | One limit for a listener, which dropped refusals and let one caller hide another |
+
+The log takes a mutex for each event and writes from a timer, so gRPC's tap handle does not block. A stream session adds its totals once for each batch.
