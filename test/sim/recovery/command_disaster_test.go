@@ -133,13 +133,16 @@ func (s *scenario) interruptApply() {
 	isSettled := losses.IsSettled(losses.FindPromotion(s.GetSummary(), s.GetSummary().GetGeneration()))
 	hasMergedUnit := slices.ContainsFunc(slices.Collect(maps.Values(s.readExports(s.promotion.listExports()))), func(u *unit) bool { return u.isMerged })
 	startedAt, reasons, expected := s.GetTime(), s.runApply(paths), map[*account]state{}
+	isAnsweredAgain := func(e *lostExecution) bool { return e.transaction.answeredAt > s.promotion.promotedAt } // As a delayed call.
 	for _, id := range ids {
 		for _, e := range units[id].executions {
 			switch {
 			case e.account.getState().deadlines[e.execution] != 0:
 			case reasons[id] == "":
 				first.reapplyExecution(e, getExpectedState(expected, e.account))
+			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
 			case reasons[id] == "possibly_rejected" && first.salvagedShards[id.Shard]: // As in predictConflicts.
+			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
 			case reasons[id] == "possibly_rejected" && hasMergedUnit: // That omits the dropped rejections.
 			case reasons[id] != "later_promotion" || isSettled || s.promotion.report.findShard(id.Shard).LastRetainedVersion == 0:
 				s.Failf("unpredicted conflict=%s after a second promotion: %v", reasons[id], units[id])
