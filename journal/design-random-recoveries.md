@@ -32,6 +32,11 @@ The other failures were errors of the test. In 72000145 the bridge passed a scan
 data was lost, and the export rightly exited with 1. Seven of 400 seeds reported a false all-clear or an unsafe purge. The three that were traced came from the model: it forgot the result of an
 apply that a second promotion follows, and counted a wiped disk as a fenced store.
 
+## Open
+
+In 84000598 a dropped addition is retried after 36 minutes, and `apply` then adds it again. The retry is outside the deduplication window, but `interruptApply` predicts no such addition.
+The longest sweep had about 690 seeds, so the target of 3,000 without a failure is not met.
+
 ## Not covered
 
 The table of stores decides alone only if a node has no record of its admissions, so that step deletes those. A kill between two file operations needs a step between them, and there is none.
