@@ -53,7 +53,7 @@ func setScriptOptions(name string, options *sim.Options) {
 	case containsAny(name, "salvage-after", "import-after"):
 		options.NodeCount, options.ShardCount = 3, 1
 	case name == "salvage-of-shared-range":
-		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 3, 2, time.Hour
+		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 3, 6, time.Hour
 	case name == "export-without-current-replica":
 		options.NodeCount, options.ShardCount, options.Settings.RepairAfter, options.MaxArchiveSize = 3, 1, time.Hour, 2<<10
 	}
