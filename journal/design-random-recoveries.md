@@ -34,7 +34,7 @@ apply that a second promotion follows, and counted a wiped disk as a fenced stor
 
 ## Open
 
-In 84000598 a dropped addition is retried after 36 minutes, and `apply` then adds it again. The retry is outside the deduplication window, but `interruptApply` predicts no such addition.
+In 84000598 a dropped addition is retried after 36 minutes, and `apply` then adds it again. That is right outside the deduplication window, but `interruptApply` did not predict it.
 The longest sweep had about 690 seeds, so the target of 3,000 without a failure is not met.
 
 ## Not covered
