@@ -22,5 +22,5 @@ func TestNumbersAndZeroValuesArePrinted(t *testing.T) {
 
 	output, err = json.Marshal(Wrap(&twinkvv1.GetHistoryResponse{}))
 	require.NoError(t, err)
-	require.JSONEq(t, `{"events":[],"stale":false}`, string(output))
+	require.JSONEq(t, `{"events":[],"stale":false,"has_only_client_requests":false}`, string(output))
 }
