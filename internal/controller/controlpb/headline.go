@@ -172,15 +172,18 @@ func chooseUnavailableAdvice(status *twinkvv1.Status) string {
 	if status.AwaitingRejoin && !hasFailedNode { // The promotion found no replica of those shards.
 		page = "docs/operating/runbook-primary-loss.md"
 	}
+	deadNames := listDeadNodeNames(status)
+	deadSiteIndex := slices.IndexFunc(deadNames, func(name string) bool { return name == status.PrimarySite || name == status.SecondarySite })
 	switch {
 	case !hasFailedNode:
 		return "Wait for the shards to elect their leaders. If they stay unavailable, see " + page + "."
-	case status.SwitchoverRunning:
-		return restartAdvice + " If a whole site is lost, fence it and promote the other: " +
-			"see docs/operating/runbook-primary-loss.md."
-	case len(listDeadNodeNames(status)) > 0:
+	case status.SwitchoverRunning && deadSiteIndex >= 0:
+		return fmt.Sprintf("Restore the link and the nodes of %[1]s. If that is impossible, stop every process of %[1]s, "+
+			"run `twinkv dr fence --confirm-primary-fenced %[2]s --primary-stopped-at TIME`, and promote: see docs/operating/runbook-primary-loss.md.",
+			deadNames[deadSiteIndex], status.ClusterName)
+	case len(deadNames) > 0:
 		return fmt.Sprintf("%s If that is impossible, make sure that they stay down and run `twinkv dr recover --dead-nodes %s --confirm-nodes-dead %s`. "+
-			"If one of their disks is readable, first see %s.", restartAdvice, strings.Join(listDeadNodeNames(status), ","), status.ClusterName, page)
+			"If one of their disks is readable, first see %s.", restartAdvice, strings.Join(deadNames, ","), status.ClusterName, page)
 	default:
 		return restartAdvice + " If the shards stay unavailable and those disks are lost, see " + page + "."
 	}

@@ -18,13 +18,14 @@ const settleTimeout = 2 * timing.StableAfter
 // exchangeProgress is the state of step 3.
 type exchangeProgress struct {
 	areLayoutsExchanged bool
-	// unsettledCount last changed at progressAt.
-	unsettledCount int
-	progressAt     env.Instant
+	// progressAt is the last change of either count. A stall says nothing about the time after a node's failure or return.
+	unsettledCount, upCount int
+	progressAt              env.Instant
 }
 
 // shardCounts sums the reports of the storage nodes that are up.
 type shardCounts struct {
+	upCount int
 	// servingCount has only the shards that are led in the primary site.
 	unsettledCount, servingCount, protectedCount int
 	// outdatedNodes lack the current topology, and unsettledNodes lead an unsettled shard.
@@ -37,6 +38,7 @@ func (d *Driver) countShards() (counts shardCounts) {
 			continue
 		}
 		load := s.Report.Load
+		counts.upCount++
 		counts.unsettledCount += int(load.GetUnsettledCount())
 		counts.protectedCount += int(load.GetServingCount()) - int(load.GetUnprotectedCount())
 		if node.Site == d.State.Topology.PrimarySite {
@@ -75,8 +77,8 @@ func (d *Driver) decideExchange() *controlpb.Change {
 		progress.areLayoutsExchanged, progress.progressAt = true, now
 	}
 	counts := d.countShards()
-	if counts.unsettledCount != progress.unsettledCount {
-		progress.unsettledCount, progress.progressAt = counts.unsettledCount, now
+	if counts.unsettledCount != progress.unsettledCount || counts.upCount != progress.upCount {
+		progress.unsettledCount, progress.upCount, progress.progressAt = counts.unsettledCount, counts.upCount, now
 	}
 	isReported, siteName := len(counts.outdatedNodes) == 0, current.SiteNames[current.PrimarySite]
 	d.description = fmt.Sprintf("switchover: %d shards remain", max(counts.unsettledCount, len(current.Layouts)-counts.servingCount))

@@ -32,9 +32,10 @@ type Procedure struct {
 	// neededSince is the start of the period in which IsNeededForMajority has held, or env.Never.
 	neededSince   env.Instant
 	isHandingOver bool
-	// dutyCount is the last result of CountVotingDuties. progressAt is when it last decreased.
-	dutyCount  int
-	progressAt env.Instant
+	// dutyCount is the last result of CountVotingDuties. stallDuration has passed since it last decreased.
+	dutyCount     int
+	stallDuration time.Duration
+	advancedAt    env.Instant
 }
 
 // NewProcedure returns a stop that is requested at now, and lasts at least minDuration.
@@ -47,20 +48,22 @@ func (p *Procedure) Advance(now env.Instant) (mayExit bool) {
 	if now.Sub(p.startedAt) >= timing.MaxStopDuration {
 		return true
 	}
+	interval := now.Sub(p.advancedAt)
+	p.advancedAt = now
 	if p.isAwaitingMajority(now) {
-		p.progressAt = now // The handover may have been blocked by the same fault.
-		return false
+		return false // The same fault may block the handover, so this time does not count as its stall.
 	}
+	p.stallDuration += interval
 	if !p.isHandingOver {
-		p.isHandingOver, p.progressAt = true, now
+		p.isHandingOver, p.stallDuration = true, 0
 		p.roles.BeginHandover()
 	}
 	dutyCount := p.roles.CountVotingDuties()
 	if dutyCount < p.dutyCount {
-		p.progressAt = now
+		p.stallDuration = 0
 	}
 	p.dutyCount = dutyCount
-	return (dutyCount == 0 || now.Sub(p.progressAt) >= timing.HandoverTimeout) && now.Sub(p.startedAt) >= p.minDuration
+	return (dutyCount == 0 || p.stallDuration >= timing.HandoverTimeout) && now.Sub(p.startedAt) >= p.minDuration
 }
 
 func (p *Procedure) isAwaitingMajority(now env.Instant) bool {

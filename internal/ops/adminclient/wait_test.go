@@ -109,6 +109,12 @@ func TestWaitEndsDespiteShortGapsOfBlocker(t *testing.T) {
 	}
 }
 
+func TestSwitchoverWaitOutlastsStatusWithoutOperation(t *testing.T) {
+	elapsed, err := simulateWait(t, MakeSwitchoverCondition("west"), func(s *twinkvv1.Status) { s.SwitchoverRunning = true })
+	require.Error(t, err)
+	require.InDelta(t, blockerTimeout, elapsed, float64(progressInterval))
+}
+
 func TestSwitchoverWaitEndsWithoutProgress(t *testing.T) {
 	elapsed, err := simulateWait(t, MakeSwitchoverCondition("west"), func(s *twinkvv1.Status) {
 		s.PrimarySite, s.SecondarySite = "west", "east"

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -8,6 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/test/e2e"
@@ -94,6 +99,34 @@ func runFaultPair(f *e2e.Fixture, first, second string) {
 	time.Sleep(time.Second)
 	assert.NoError(f.T, realFaults[second](f, shard.PrimaryVoter, shard.SecondaryVoter))
 	faults.Wait()
+}
+
+var printedCommandPattern = regexp.MustCompile("`twinkv ([^`]+)`")
+
+// This is a sample of the pairs that docs/operating/fault-pairs.md marks with a command.
+func TestFaultPairsNeedOnlyThePrintedCommand(t *testing.T) {
+	t.Parallel()
+	for _, second := range []string{"primary-node", "link-cut"} {
+		t.Run("primary-node,"+second, func(t *testing.T) {
+			t.Parallel()
+			f := e2e.Start(t, devcluster.Options{NodeCount: 8})
+			f.WaitUntilSettled()
+			load := f.StartLoad(200)
+			runFaultPair(f, "primary-node", second)
+			// The advice names a node after ColdStartGrace, and `dr recover` omits a site after its leases have expired.
+			time.Sleep(timing.ColdStartGrace + topology.MakeDefaultSettings().AsyncAfter)
+			advice := f.WaitForStatus(func(status *twinkvv1.Status) bool { return !status.Stale && status.UnavailableShardCount > 0 }).Advice
+			require.Regexp(t, printedCommandPattern, advice)
+			f.RunCommand(strings.Fields(printedCommandPattern.FindStringSubmatch(advice)[1])...)
+			f.WaitForStatus(func(status *twinkvv1.Status) bool { return !status.Stale && status.UnavailableShardCount == 0 })
+			load.VerifyHistory()
+
+			load = f.StartLoad(200)
+			time.Sleep(2 * time.Second)
+			report, _ := load.VerifyHistory()
+			require.Zero(t, report.ErrorCount, report.Errors)
+		})
+	}
 }
 
 // This is a sample of the pairs that docs/operating/fault-pairs.md marks as failing no write.

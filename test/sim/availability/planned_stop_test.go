@@ -48,6 +48,7 @@ func TestStoppingNodeServesWithoutReadiness(t *testing.T) {
 	const shutdownDelay = 5 * time.Second
 	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
 		leader := layout[topology.SlotLeader]
+		c.RunFor(time.Second)
 		require.True(t, leader.GetNode().CanServeRequests())
 		leader.RequestStop(shutdownDelay, leader.Start)
 		require.False(t, leader.GetNode().CanServeRequests())

@@ -13,13 +13,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
-var printedCommandPattern = regexp.MustCompile("`twinkv ([^`]+)`")
+var (
+	printedCommandPattern = regexp.MustCompile("`twinkv ([^`]+)`")
+	stoppedSitePattern    = regexp.MustCompile(`stop every process of (\w+)`)
+)
 
 // fetchAdvice asks the running nodes in turn, as `twinkv status` does. A current status takes precedence over a stale one.
 func fetchAdvice(c *sim.Cluster) (advice string) {
@@ -53,6 +57,8 @@ func runPrintedCommand(c *sim.Cluster, advice string) (result commandResult, err
 	flags := pflag.NewFlagSet("twinkv", pflag.ContinueOnError)
 	deadNodes, confirmedName := flags.StringSlice("dead-nodes", nil, ""), flags.String("confirm-nodes-dead", "", "")
 	controllersLostName := flags.String("confirm-controllers-lost", "", "")
+	fencedName := flags.String("confirm-primary-fenced", "", "")
+	flags.String("primary-stopped-at", "", "")
 	if err := flags.Parse(strings.Fields(match[1])); err != nil {
 		return result, err
 	}
@@ -65,6 +71,13 @@ func runPrintedCommand(c *sim.Cluster, advice string) (result commandResult, err
 		return result, err
 	case "dr recover-controllers":
 		return result, recoverControllers(c, *controllersLostName)
+	case "dr fence":
+		site := slices.Index(sim.SiteNames[:], stoppedSitePattern.FindStringSubmatch(advice)[1])
+		evidence := c.DestroySite(base.SiteID(site))
+		evidence.ClusterName = *fencedName
+		report, _ := c.Promote(evidence)
+		result.mayLoseWrites = report.Verdict != verdict.NoDataLoss
+		return result, nil
 	default:
 		return result, fmt.Errorf("the simulated operator does not know command=%q", result.name)
 	}

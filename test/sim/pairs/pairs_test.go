@@ -67,16 +67,23 @@ func findFault(name string) fault {
 	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
 }
 
-func runPair(t *testing.T, p pair) (result outcome) {
+func runPair(t *testing.T, p pair) outcome {
+	return runFaults(t, p.gap, func(faultTargets *targets) {
+		findFault(p.first).inject(faultTargets)
+		faultTargets.cluster.Schedule(p.gap, func() { findFault(p.second).inject(faultTargets) })
+	})
+}
+
+// runFaults calls startFaults under load. The last fault must begin within duration.
+func runFaults(t *testing.T, duration time.Duration, startFaults func(*targets)) (result outcome) {
 	options := sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 4, Settings: topology.MakeDefaultSettings()}
 	simtest.RunScenario(t, options, func(c *sim.Cluster) {
 		c.AllowsRebuilds = true
 		c.WaitUntilSettled()
 		c.RunFor(timing.StableAfter)
-		writes, faultTargets := newWorkload(c), &targets{cluster: c}
-		c.Schedule(time.Second, func() { findFault(p.first).inject(faultTargets) })
-		c.Schedule(time.Second+p.gap, func() { findFault(p.second).inject(faultTargets) })
-		if writes.runWrites(time.Second+p.gap+observationDuration) == 0 {
+		writes := newWorkload(c)
+		c.Schedule(time.Second, func() { startFaults(&targets{cluster: c}) })
+		if writes.runWrites(time.Second+duration+observationDuration) == 0 {
 			t.Logf("longestStall=%s", writes.longestStall)
 			writes.checkHistory()
 			result = outcomeNoFailure
@@ -134,5 +141,33 @@ func TestPairs(t *testing.T) {
 	require.NotContains(t, slices.Collect(maps.Values(expected)), outcomeStuck)
 	for p, actual := range runPairs(t, listPairs()) {
 		assert.Contains(t, []outcome{outcomeNoFailure, expected[p]}, actual, "pair=%s", p)
+	}
+}
+
+// With few shards, a switchover ends within the gap of 1 s. With thousands, the second fault can hit the shards' moves.
+func TestFaultWhileSwitchoverMovesShards(t *testing.T) {
+	for _, second := range faults {
+		t.Run(second.name, func(t *testing.T) {
+			t.Parallel()
+			actual := runFaults(t, time.Second, func(faultTargets *targets) {
+				c := faultTargets.cluster
+				formerLayout := c.GetLayout(0)
+				var injectAfterExchange func()
+				injectAfterExchange = func() {
+					if c.GetLayout(0) == formerLayout {
+						c.Schedule(time.Millisecond, injectAfterExchange)
+					} else {
+						second.inject(faultTargets)
+					}
+				}
+				findFault("switchover").inject(faultTargets)
+				injectAfterExchange()
+			})
+			expected := outcomeNoFailure
+			if second.name == "link-cut" {
+				expected = "dr fence"
+			}
+			require.Equal(t, expected, actual)
+		})
 	}
 }
