@@ -127,7 +127,8 @@ type survivorFacts struct {
 	asyncID base.StateID
 	// hasUnknownDisk is set if a disk is absent, replaced, damaged or not proven current.
 	hasUnknownDisk bool
-	// hasUnknownMajority is set if that is true of most members of the newest node set that a survivor has stored.
+	// hasUnknownMajority is set if that is true of most members of the newest node set that a survivor has stored,
+	// or if the survivors are no majority of it: the others can then have stored a later set.
 	hasUnknownMajority bool
 	// hasOrderProof is set if the barrier of asyncID is known, or no command before it has arrived late.
 	hasOrderProof bool
@@ -163,7 +164,7 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, survivors []*Process) (
 	facts.hasUnknownDisk = facts.hasUnknownDisk || slices.ContainsFunc(survivors, func(p *Process) bool {
 		return p.Store != nil && p.GetNode().GetIdentity().Store.GetStoreSerial() > 1 && p.Store.firstStateID+2 >= facts.asyncID
 	})
-	facts.hasUnknownMajority = 2*unknownCount > len(members)
+	facts.hasUnknownMajority = 2*unknownCount > len(members) || 2*countSetMembers(members, survivors) <= len(members)
 	facts.lateShards = map[base.ShardID]bool{}
 	for _, arrival := range arrivals {
 		if arrival.epoch < facts.asyncID.GetFirstEpoch() && (arrival.coveredID == 0 || arrival.coveredID > facts.asyncID) {

@@ -88,7 +88,12 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 			evidence.ConfirmDataLoss = ClusterName
 		case attemptCount > 60 && (errors.Is(err, failover.ErrNoMajority) || errors.Is(err, failover.ErrUnreachable)) &&
 			!c.hasIntactMajority(site):
-			return nil
+			refusal, isRefusal := errors.AsType[*failover.QuorumError](err)
+			if !isRefusal || refusal.IntactCount == 0 || len(evidence.DeadNodes) > 0 || isFenced {
+				return nil
+			}
+			evidence.DeadNodes, evidence.ConfirmDataLoss, faultCount, attemptCount = refusal.MissingNodes, ClusterName, 1+c.Random.IntN(3), 0
+			c.Counts["promotion of a minority"]++
 		case attemptCount > 80:
 			c.Failf("liveness: the promotion does not finish: %v", err)
 		}
@@ -188,6 +193,9 @@ func (c *Cluster) hasIntactMajority(site base.SiteID) bool {
 	return 2*len(intact) > len(set.GetNodes())
 }
 
+// minorityPeriod is the distance between the seeds that lose half of the secondary site too.
+const minorityPeriod = 7
+
 // RunRandomPromotion destroys the primary site at a random instant of a faulty run, promotes under further
 // faults, checks I8 and the export of lost writes, and then rejoins and checks convergence.
 func RunRandomPromotion(c *Cluster) {
@@ -245,6 +253,11 @@ func (c *Cluster) runDisaster() bool {
 	survivors := c.GetSiteNodes(primary.GetOther())
 	if c.Options.NodeCount > 2 && !hasLongDownNode && c.DrawChance(0.3) {
 		DrawItem(c, survivors).HoldDown()
+	}
+	if c.Options.Seed%minorityPeriod == minorityPeriod-1 {
+		for _, p := range survivors[:(len(survivors)+1)/2] {
+			p.HoldDown()
+		}
 	}
 	if c.DrawChance(0.1) {
 		c.SkewSiteClocks(primary.GetOther(), 0)

@@ -150,7 +150,7 @@ func readStoppedStores(globals *cmdutil.Globals, command *cobra.Command, directo
 		if err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), "Warning:", cmdutil.QuoteUnprintable(err.Error()))
 		}
-		if len(store.Logs) > 0 {
+		if len(store.Logs)+len(store.VoterLogs) > 0 {
 			stores = append(stores, store)
 		}
 	}

@@ -39,7 +39,7 @@ func ReadStoppedStore(source offline.Source) (shardrecovery.StoppedStore, error)
 		stopped.IsDamaged, stopped.IsRolledBack = store.LogDamage != nil, source.IsRolledBack
 		stopped.History, stopped.LastSequence, stopped.Witnesses = store.Identity.History, store.GetLastSequence(), store.Witnesses
 		stopped.ClusterVersion = store.ClusterVersion
-		stopped.Logs, err = listLogs(store)
+		stopped.Logs, stopped.VoterLogs, err = listLogs(store)
 		return errors.Join(store.StateDamage, err)
 	})
 	if err != nil {
@@ -84,8 +84,8 @@ func checkChosenLog(log, chosen *lineage.ReplicaLog) error {
 	return nil
 }
 
-// listLogs returns the readable logs of the replicas with data in store, and the errors of the others.
-func listLogs(store *offline.Store) (logs []lineage.ReplicaLog, failure error) {
+// listLogs returns the readable logs of the replicas in store with data and without, and the errors of the others.
+func listLogs(store *offline.Store) (logs, voterLogs []lineage.ReplicaLog, failure error) {
 	for _, shard := range store.ListShards() {
 		group, err := store.LoadGroup(shard)
 		failure = errors.Join(failure, err)
@@ -95,9 +95,13 @@ func listLogs(store *offline.Store) (logs []lineage.ReplicaLog, failure error) {
 				return store.State.ReadReappliedPosition(shard, generation, offline.ListUnappliedEntries(group))
 			})
 			logs = append(logs, log)
+		} else if group != nil && store.StateDamage == nil { // Otherwise the group lacks its configuration.
+			if log, hasState := lineage.DescribeLog(shard, group); hasState {
+				voterLogs = append(voterLogs, log)
+			}
 		}
 	}
-	return logs, failure
+	return logs, voterLogs, failure
 }
 
 // sendShards implements shardrecovery.StoppedStore.SendShards. chosen is the earlier result of reading source.

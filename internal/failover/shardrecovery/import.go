@@ -1,6 +1,7 @@
 package shardrecovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ type StoppedStore struct {
 	Generation base.Generation
 	ID         base.StoreID
 	Logs       []lineage.ReplicaLog
+	// VoterLogs are those of the log-only replicas. They can only show that another log has every committed entry.
+	VoterLogs []lineage.ReplicaLog
 	// ClusterVersion is the highest at which the store has run.
 	ClusterVersion version.Version
 	// IsDamaged is set if Logs may lack their last entries.
@@ -150,7 +153,7 @@ func planImport(
 		index, isStored := storeIndexes[log.ID.GetStore()]
 		return isStored && (options.Stores[index].IsDamaged || rolledBack[index])
 	}
-	forcibleCount := 0
+	forcibleCount, voterLogs := 0, groupVoterLogs(view, options.Stores, storeIndexes)
 	for shard, live := range liveLogs {
 		ranked := lineage.RankAcrossRecoveries(slices.Concat(live, storedLogs[shard]))
 		if len(ranked) == 0 {
@@ -159,7 +162,8 @@ func planImport(
 		}
 		best := ranked[0]
 		storeIndex, isStored := storeIndexes[best.ID.GetStore()]
-		isComplete := lineage.HasEveryCommittedEntry(ranked, servedNumbers[shard], isDamaged)
+		witnesses := lineage.RankAcrossRecoveries(slices.Concat(ranked, voterLogs[shard]))
+		isComplete := lineage.HasEveryCommittedEntry(witnesses, servedNumbers[shard], isDamaged)
 		switch {
 		case len(live) > 0 && lineage.CanElectLeader(live):
 		case !isStored:
@@ -178,6 +182,8 @@ func planImport(
 			plan.copies[best.Shard] = listCopies(ranked, storeIndexes)
 			plan.copies[best.Shard].isMinority = !isComplete
 			plan.copies[best.Shard].learner = lineage.ChooseFollower(&best, live, view.GetSecondarySite())
+			others := slices.DeleteFunc(slices.Clone(live), func(log lineage.ReplicaLog) bool { return log.ID.GetNode() == plan.targets[best.Shard].ID })
+			plan.copies[best.Shard].spareMember = lineage.ChooseFollower(&best, others, view.PrimarySite)
 			report.Shards = append(report.Shards, lineage.DescribeShard(shard, ranked))
 		}
 	}
@@ -212,6 +218,19 @@ func groupStoredLogs(view *failover.ClusterView, stores []StoppedStore) ([][]lin
 		return nil, nil, fmt.Errorf("none of the %d stopped stores is a former store of cluster %q", len(stores), view.Name)
 	}
 	return logsByShard, indexes, nil
+}
+
+// groupVoterLogs returns, by shard, the VoterLogs of those of stores that groupStoredLogs has accepted.
+func groupVoterLogs(view *failover.ClusterView, stores []StoppedStore, storeIndexes map[base.StoreID]int) [][]lineage.ReplicaLog {
+	logsByShard := make([][]lineage.ReplicaLog, view.ShardCount)
+	for index, store := range stores {
+		if acceptedIndex, isAccepted := storeIndexes[store.ID]; isAccepted && acceptedIndex == index {
+			for _, log := range store.VoterLogs {
+				logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
+			}
+		}
+	}
+	return logsByShard
 }
 
 // chooseImportTarget prefers the node that had the replica, because the shard's layout probably names it.
@@ -255,7 +274,7 @@ func executeImport(c *failover.Coordinator, view *failover.ClusterView, plan *im
 	}
 	secondVoters := createImportVoters(c, view, plan, recoveryNumbers)
 	send := func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
-		chunk.SecondVoter = uint64(secondVoters[shard])
+		chunk.SecondVoter = cmp.Or(uint64(secondVoters[shard]), chunk.SecondVoter)
 		chunk.MinRecoveryNumber, chunk.MinEpoch = recoveryNumbers[shard], uint64(minEpoch)
 		_, err := c.RunStep(view, []failover.NodeResponse{plan.targets[shard]},
 			&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
@@ -264,7 +283,7 @@ func executeImport(c *failover.Coordinator, view *failover.ClusterView, plan *im
 	salvage := &importSalvage{coordinator: c, view: view, plan: plan, options: options, send: send}
 	for index, shards := range plan.shardsByStore {
 		corruptShards, err := options.Stores[index].SendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
-			chunk.Learner = uint64(plan.copies[shard].learner)
+			chunk.Learner, chunk.SecondVoter = uint64(plan.copies[shard].learner), uint64(plan.copies[shard].spareMember)
 			return send(shard, chunk)
 		})
 		if err != nil && len(corruptShards) == 0 {

@@ -45,7 +45,9 @@ type shardCopies struct {
 	runningNodes []base.NodeID
 	// learner is the running replica that stays a member, or zero. It cannot follow a salvaged image, which may lack records.
 	learner base.ReplicaID
-	// ExcludedHosts must not have the second voter.
+	// spareMember is lineage.Choice.SpareMember. It cannot follow a salvaged image either.
+	spareMember base.ReplicaID
+	// excludedHosts must not have the second voter.
 	excludedHosts []base.NodeID
 }
 

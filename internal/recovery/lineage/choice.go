@@ -117,8 +117,7 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: c.IsVoter(id), LogOnly: id == c.Log.ID && group.IsLogOnly()})
 		}
 	}
-	member := group.GetConfig().FindMember(c.SecondVoter)
-	appendSecondVoter(config, c.SecondVoter, member == nil || member.LogOnly, cluster)
+	appendSecondVoter(config, c.SecondVoter, group.GetConfig(), cluster)
 	if err := config.Validate(); err != nil {
 		return fmt.Errorf("shard=%d: %w", c.Log.Shard, err)
 	}

@@ -32,7 +32,7 @@ func (s *ImportedShard) MakeConfig(id base.ReplicaID, cluster *topology.Topology
 	if node := cluster.FindNode(s.Learner.GetNode()); node != nil && node.ID != id.GetNode() {
 		config.Members = append(config.Members, raft.Member{ID: s.Learner, Site: node.Site})
 	}
-	appendSecondVoter(config, s.SecondVoter, true, cluster)
+	appendSecondVoter(config, s.SecondVoter, s.Meta.Config, cluster)
 	s.Log.RecordRecovery(config, raft.RecoveryImport, s.Term, cluster)
 	return config
 }

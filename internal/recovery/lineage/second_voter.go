@@ -64,10 +64,11 @@ func (l *ReplicaLog) canAlwaysVote(id base.ReplicaID) bool {
 	})
 }
 
-// appendSecondVoter makes id, unless it is zero, a voter of the forced config.
-func appendSecondVoter(config *raft.Config, id base.ReplicaID, isLogOnly bool, cluster *topology.Topology) {
+// appendSecondVoter makes id, unless it is zero, a voter of the forced config. It is log-only unless previous has it with data.
+func appendSecondVoter(config *raft.Config, id base.ReplicaID, previous *raft.Config, cluster *topology.Topology) {
 	if node := cluster.FindNode(id.GetNode()); node != nil {
-		config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true, LogOnly: isLogOnly})
+		member := previous.FindMember(id)
+		config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true, LogOnly: member == nil || member.LogOnly})
 		config.NextSerial = max(config.NextSerial, id.GetSerial()+1)
 	}
 }

@@ -103,6 +103,64 @@ func TestPrimaryLearnerBecomesSecondVoter(t *testing.T) {
 	})
 }
 
+// Behind a cut link, the voters are two primary replicas and a third voter. The disk of one replica is lost.
+func TestStoppedThirdVoterCountsInImport(t *testing.T) {
+	for name, isAhead := range map[string]bool{"equal log": false, "longer log": true} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+				simtest.PreventOptionalCopies(c)
+				heal := simtest.CutLinkUntilAsync(c)
+				thirdVoter := simtest.WaitForThirdVoter(c)
+				simtest.RunPuts(c, 1)
+				c.RunFor(time.Second)
+				if isAhead {
+					simtest.DropEntriesTo(c, layout[topology.SlotPrimaryVoter])
+					simtest.RunPuts(c, 1)
+				}
+				require.True(t, thirdVoter.GetGroup(0).IsLogOnly())
+				options := simtest.MakeImportOptionsWithout(c, layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter], thirdVoter)
+				heal()
+				options.Stores = slices.DeleteFunc(options.Stores, func(store shardrecovery.StoppedStore) bool {
+					return store.ID.GetNode() == layout[topology.SlotLeader].Spec.ID
+				})
+				_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+				if isAhead {
+					require.ErrorIs(t, err, shardrecovery.ErrCopiesIncomplete)
+				} else {
+					require.NoError(t, err)
+					simtest.RunPuts(c, 1)
+				}
+			})
+		})
+	}
+}
+
+// Of the two running primary nodes, one can receive the import while the other has a replica.
+func TestPrimaryReplicaBecomesSecondVoterOfImport(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 6}, func(c *sim.Cluster) {
+		c.AllowsRebuilds = true
+		c.WaitUntilSettled()
+		dead := c.GetLayout(0)[topology.SlotLeader]
+		for shard := range base.ShardID(c.Options.ShardCount) {
+			c.RunOperations(time.Second, c.NewPut(shard, 0))
+		}
+		secondaries := c.GetSiteNodes(simtest.West)
+		options := simtest.MakeImportOptionsWithout(c, dead, secondaries[0], secondaries[1])
+		report, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+		require.NoError(t, err)
+		require.NotEmpty(t, report.Shards)
+		c.Network.CutLink()
+		for _, affected := range report.Shards {
+			put := c.NewPut(base.ShardID(affected.Shard), 1)
+			c.RunOperations(20*time.Second, put)
+			for _, p := range c.GetSiteNodes(simtest.East) {
+				require.True(t, p == dead || p.HoldsEntry(base.ShardID(affected.Shard), put.Attempts[len(put.Attempts)-1].Entry), "node=%s", p)
+			}
+		}
+	})
+}
+
 // No other primary node is left, so the survivor must be the only voter.
 func TestRecoveryBehindCutLinkResumesShardOnLastNode(t *testing.T) {
 	t.Parallel()
