@@ -36,6 +36,14 @@ For the same reason, two nodes that have detached attach only through the contro
 
 Controllers that restart behind a cut link used to admit no node, even if all nodes had kept serving. A running majority of the site's nodes now counts as a site that has not stopped.
 
+## Measurement
+
+One run with 8 storage processes and 20,000 shards on a shared machine, at 500 requests/s: after all six controllers were wiped, the command took 0.9 s. No request failed,
+the longest stall was 149 ms, and the mode stayed sync.
+
+`TestRandomFaultsWithLostControllers` found that a removed controller with the lowest ID blocked the recovery. Every controller of the site now collects the answers, and the
+node table decides which one creates the group. The test then passed 200 seeds.
+
 ## Limits that this does not remove
 
 | Test | Two histories that look the same |
