@@ -47,7 +47,8 @@ func (p *Process) newBackend(ctx context.Context, machineLoop *loop.Loop, machin
 	b := &backend{Node: machine, loop: machineLoop, queue: newRequestQueue(), sampler: hotspot.StartSampler(ctx)}
 	b.drain = b.drainRequests
 	b.admin = admin.NewService(nodeThread{machineLoop}, machine, admin.Options{
-		Self: p.Self.Node, Peers: p.getEndpoints(), Sampler: b.sampler,
+		ReadThreadTime: admin.ReadThreadTime,
+		Self:           p.Self.Node, Peers: p.getEndpoints(), Sampler: b.sampler,
 	})
 	return b
 }

@@ -54,6 +54,8 @@ type Options struct {
 	Peers rpc.Endpoints
 	// Sampler observes the requests of the node.
 	Sampler *hotspot.Sampler
+	// ReadThreadTime is the function of that name, except in a simulation.
+	ReadThreadTime func() time.Duration
 }
 
 // NewService returns the Admin service of machine, which runs on thread.
@@ -69,7 +71,10 @@ func (s *Service) RegisterServices(server grpc.ServiceRegistrar, logger *slog.Lo
 	failoverpb.RegisterRecoveryServer(server, &failoverService{thread: s.thread, node: s.node, logger: logger})
 	auditor := &accessAuditor{thread: s.thread, node: s.node, logger: logger, reportedAt: map[shardAccess]time.Time{}}
 	adminpb.RegisterBackupServer(server,
-		&backupService{thread: s.thread, node: s.node, auditor: auditor, exports: semaphore.NewWeighted(maxExportCount)})
+		&backupService{
+			thread: s.thread, node: s.node, auditor: auditor, exports: semaphore.NewWeighted(maxExportCount),
+			readThreadTime: s.options.ReadThreadTime,
+		})
 	adminpb.RegisterSalvageServer(server, &salvageService{admin: s})
 	adminpb.RegisterVerifierServer(server, &verifyService{thread: s.thread, node: s.node})
 }

@@ -22,9 +22,10 @@ const maxReadRoleHoldAge = topology.MaxHistoryRetention + 24*time.Hour
 // backupService implements adminpb.BackupServer on a storage node.
 type backupService struct {
 	adminpb.UnimplementedBackupServer
-	thread  Thread
-	node    *node.Node
-	auditor *accessAuditor
+	thread         Thread
+	node           *node.Node
+	auditor        *accessAuditor
+	readThreadTime func() time.Duration
 
 	// exports has maxExportCount units.
 	exports *semaphore.Weighted

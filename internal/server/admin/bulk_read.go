@@ -10,9 +10,9 @@ import (
 // minChargedWork is the processor time that a read of a whole shard accumulates before it asks the node for its pause.
 const minChargedWork = time.Millisecond
 
-// readThreadTime returns the processor time of the calling thread. Waits for the disk are not charged, because an
+// ReadThreadTime returns the processor time of the calling thread. Waits for the disk are not charged, because an
 // incremental backup of uncached keys would then be slower than the writes that it copies.
-func readThreadTime() time.Duration {
+func ReadThreadTime() time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // It fails only for invalid arguments.
 	return time.Duration(used.Nano())
@@ -20,7 +20,7 @@ func readThreadTime() time.Duration {
 
 // yieldToWrites waits for as long as the processor time of the export's thread requires (journal/backup-throughput.md).
 func (e *shardExport) yieldToWrites() error {
-	workDuration, ctx := readThreadTime()-e.chargedTime, e.stream.Context()
+	workDuration, ctx := e.service.readThreadTime()-e.chargedTime, e.stream.Context()
 	if e.request.Unthrottled || workDuration < minChargedWork {
 		return nil
 	}

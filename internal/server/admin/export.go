@@ -151,7 +151,7 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 	defer runtime.UnlockOSThread()
 	export := &shardExport{
 		snapshotInterval: interval, request: request, view: view, stream: stream,
-		encoder: adminpb.AcquirePageEncoder(), service: s, chargedTime: readThreadTime(),
+		encoder: adminpb.AcquirePageEncoder(), service: s, chargedTime: s.readThreadTime(),
 		refusesExpiry: !request.KeepsExpiry && s.node.GetTopology().ClusterVersion >= version.V4,
 	}
 	export.summary.InstalledRewinds = encodeInstalledRewinds(view)

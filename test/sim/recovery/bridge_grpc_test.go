@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -40,7 +41,7 @@ func (b *bridge) findServer(p *sim.Process) *nodeServer {
 		return b.servers[index]
 	}
 	s := &nodeServer{nodeThread: nodeThread{b, p, p.GetNode(), make(chan struct{})}, handlers: map[string]func(grpc.ServerStream) error{}}
-	options := admin.Options{Self: p.Spec, Peers: rpc.Endpoints{DialOptions: b.makeDialOptions()}}
+	options := admin.Options{Self: p.Spec, Peers: rpc.Endpoints{DialOptions: b.makeDialOptions()}, ReadThreadTime: func() time.Duration { return 0 }}
 	admin.NewService(&s.nodeThread, s.machine, options).RegisterServices(s, slog.New(slog.DiscardHandler))
 	b.servers = append(b.servers, s)
 	return s
