@@ -67,6 +67,27 @@ func TestSwitchoverWithoutMajorityInNewSitePermitsPromotion(t *testing.T) {
 	})
 }
 
+// The node returns while the controllers notice the loss of east. The earlier stall must not end the switchover then.
+func TestStalledSwitchoverOutlastsLossOfOldSite(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < time.Second; delay += 100 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				learner := c.GetLayout(0)[topology.SlotLearner]
+				simtest.StartSwitchoverToWest(c)
+				learner.Kill()
+				c.RunFor(15 * time.Second)
+				c.DestroySite(simtest.East)
+				c.RunFor(delay)
+				learner.Start()
+				c.RunFor(15 * time.Second)
+				require.True(t, c.GetSummary().SwitchoverRunning)
+			})
+		})
+	}
+}
+
 // West can be promoted until the switchover ends, so its node set would have to prepare the return to sync.
 func TestStalledSwitchoverEndsSoThatSyncReturns(t *testing.T) {
 	t.Parallel()
