@@ -46,6 +46,9 @@ A process that is down is not waited for, because a switchover must continue aft
 Step 2 is reversed by exchanging the primary site again. Both node sets exist throughout, so the reversal is the tail of an ordinary switchover. Step 3 cannot be reversed
 safely: the nodes that block it would block the way back too.
 
+The wait of 10 s for absent nodes of the old site restarts whenever a node fails or returns. Without that, a switchover that had stalled on a dead node ended as soon as the node
+returned, even if the old site had just been lost, and neither site could be promoted.
+
 Step 3 stalls for good if the new primary site has two nodes and one is dead. In sync it keeps waiting, because the site can still be promoted if the old one is lost.
 In async it ends, because that site's node set cannot prepare sync-recover. The loss of the old site then needs `dr recover` instead of a promotion, but sync protects
 every new write.

@@ -41,7 +41,7 @@ func TestDrainBesideDeadPartnerEndsWithRepair(t *testing.T) {
 	}
 }
 
-// Each test in this file is the schedule of a random seed that once failed, reduced to its cause. They are
+// Each test below is the schedule of a random seed that once failed, reduced to its cause. They are
 // scripts because any change to a machine changes what a seed does.
 
 func TestReplacedVoterIsDeletedAfterItReturns(t *testing.T) {

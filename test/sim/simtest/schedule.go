@@ -55,10 +55,8 @@ func FetchStatusThrough(p *sim.Process) (status *twinkvv1.Status) {
 	return status
 }
 
-// The tests in this file replay schedules that break simpler designs. In their comments, A is the leader of
-// the only shard, B the other primary voter, S the secondary voter and L the learner.
-
 // RunSchedule runs script on a settled cluster with one shard, for several seeds, and then checks convergence.
+// a is the leader, b the other primary voter, s the secondary voter and l the learner. Comments call them A, B, S and L.
 func RunSchedule(t *testing.T, script func(c *sim.Cluster, a, b, s, l *sim.Process)) {
 	t.Parallel()
 	for seed := range uint64(3) {
