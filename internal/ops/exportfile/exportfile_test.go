@@ -1,11 +1,13 @@
 package exportfile
 
 import (
+	"bytes"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -142,4 +144,33 @@ func FuzzReadTransactions(f *testing.F) {
 			require.Equal(t, encoded, command.AppendReapplication(nil, decoded))
 		}
 	})
+}
+
+// BenchmarkReadPayments validates an export and reads it again, as `dr reconcile apply` does.
+func BenchmarkReadPayments(b *testing.B) {
+	const transactionCount = 20_000
+	var output bytes.Buffer
+	writer := NewWriter(&output, testOrigin)
+	for version := range base.Version(transactionCount) {
+		next := reconcile.Write{
+			Transaction: 1<<46 + version, Rules: command.ReapplicationRules{IsCommand: true, Epoch: 1 << 35}, RequestID: []byte("0123456789abcdef"),
+			Fingerprint: 1 << 63, Counters: command.MakeCounters(100, 200), Time: time.Unix(1<<30, 0).UTC(), Committed: true,
+		}
+		addition := command.ExportedWrite{Write: command.Write{Key: []byte("{a}position"), Value: []byte("100")}, Delta: &command.Addition{Amount: 1}, IsCommutative: true}
+		record := command.ExportedWrite{Write: command.Write{Key: []byte("{a}payment"), Value: bytes.Repeat([]byte{'v'}, 300)}}
+		for _, next.ExportedWrite = range []command.ExportedWrite{addition, addition, record} {
+			next.Version = next.Transaction
+			require.NoError(b, writer.WriteDropped(&next))
+		}
+	}
+	require.NoError(b, writer.Flush())
+	b.ReportAllocs()
+	for b.Loop() {
+		index := NewIndex(testOrigin, 1)
+		require.NoError(b, index.AddFile("export", bytes.NewReader(output.Bytes())))
+		for _, err := range index.IterateTransactions {
+			require.NoError(b, err)
+		}
+	}
+	b.ReportMetric(float64(b.N*transactionCount)/b.Elapsed().Seconds(), "transactions/s")
 }

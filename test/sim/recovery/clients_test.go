@@ -140,6 +140,10 @@ func (s *scenario) drawTransaction(a *account) *transaction {
 		addition := &command.Addition{Amount: s.Random.Int64N(200) - 110, Max: math.MaxInt64}
 		t.Writes = append(t.Writes, command.Write{Key: []byte(a.prefix + "balance"), Add: addition})
 	}
+	if s.DrawChance(0.4) { // Unlike the balance it has no ttl, so a dropped addition can follow new ones.
+		addition := &command.Addition{Amount: s.Random.Int64N(200) - 90, Max: math.MaxInt64}
+		t.Writes = append(t.Writes, command.Write{Key: []byte(a.prefix + "position"), Add: addition})
+	}
 	for _, index := range s.Random.Perm(itemCount)[:s.Random.IntN(3)] {
 		key := fmt.Appendf(nil, "%sitem/%d", a.prefix, index)
 		if s.DrawChance(0.5) {

@@ -104,6 +104,9 @@ func (s *scenario) interruptApply() {
 	units, conflicts := s.readExports(paths), s.runApply(append(paths, "--dry-run"))
 	exitCode := o.destroyDuringCommand(append([]string{"dr", "reconcile", "apply"}, paths...)...).exitCode
 	s.promotion = nil
+	for id := range conflicts {
+		first.blockKeys(units[id])
+	}
 	ids := slices.DeleteFunc(listUnitIDs(units), func(id unitID) bool {
 		_, isProcessed := first.hasConflict[id]
 		return isProcessed || conflicts[id] != "" || first.findRetry(units[id]) != nil
@@ -113,10 +116,9 @@ func (s *scenario) interruptApply() {
 			next := revision{state: a.getState().cloneState(), startedAt: startedAt, endedAt: s.GetTime()}
 			for _, e := range units[id].executions {
 				if e.account == a {
-					first.reapplyExecution(e, next.state)
 					next.reapplied = append(next.reapplied, &lostExecution{
 						execution: e.execution, account: a, deadline: e.deadline, isAcknowledged: exitCode == 0 || exitCode == exitConflicts,
-						isReapplied: true,
+						isReapplied: true, reappliedWrites: first.reapplyExecution(units[id], e, next.state),
 					})
 				}
 			}
@@ -139,8 +141,7 @@ func (s *scenario) interruptApply() {
 			switch {
 			case e.account.getState().deadlines[e.execution] != 0:
 			case reasons[id] == "":
-				first.reapplyExecution(e, getExpectedState(expected, e.account))
-			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
+				first.reapplyExecution(units[id], e, getExpectedState(expected, e.account))
 			case reasons[id] == "possibly_rejected" && first.salvagedShards[id.Shard]: // As in predictConflicts.
 			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
 			case reasons[id] == "possibly_rejected" && hasMergedUnit: // That omits the dropped rejections.

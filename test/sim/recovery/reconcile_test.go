@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +26,8 @@ type lostExecution struct {
 	isAcknowledged bool
 	// isReapplied is set if the promotion took back its `dr reconcile apply`. A removal has such an epoch as one transaction.
 	isReapplied bool
+	// reappliedWrites, unless it is nil, has the values that this apply wrote.
+	reappliedWrites map[string]string
 	// unit is zero until an export has the execution.
 	unit unitID
 }
@@ -55,7 +58,11 @@ type exportLine struct {
 	Version    base.Version
 	Merged     bool
 	Command    bool
-	ComparedAt base.Version `json:"compared_at"`
+	// Add is the amount of an addition.
+	Add          *int64
+	Commutative  bool
+	LastDiverged base.Version `json:"last_diverged"`
+	ComparedAt   base.Version `json:"compared_at"`
 }
 
 // conflict is an element of the output of `dr reconcile apply`.
@@ -68,19 +75,23 @@ type conflict struct {
 type reconciliation struct {
 	// changedKeys were written or deleted since the promotion. addressedKeys also has the deletes of absent keys.
 	changedKeys, addressedKeys map[string]bool
+	// replacedKeys are the changedKeys that were not only added to.
+	replacedKeys map[string]bool
 	// unacknowledgedKeys have a retained version that no client received, so the old site may have discarded that write.
 	unacknowledgedKeys map[string]bool
 	// rejectedKeys are the keys of the transactions that were rejected since the promotion.
 	rejectedKeys map[string]bool
 	// conditionKeys are those on which a transaction since the promotion had a condition that held.
 	conditionKeys map[string]bool
-	// conflictKeys are those of the units with a conflict.
-	conflictKeys   map[string]bool
-	salvagedShards map[base.ShardID]bool
+	// conflictKeys are those of the units with a conflict. skippedCounters has those to which they only added instead.
+	conflictKeys, skippedCounters map[string]bool
+	salvagedShards                map[base.ShardID]bool
 	// rewoundPrefixes are those of the restores and reverts since the promotion.
 	rewoundPrefixes []string
 	// hasConflict has the outcome of each unit that a run has processed.
-	hasConflict           map[unitID]bool
+	hasConflict map[unitID]bool
+	// reasons has those of the last run.
+	reasons               map[unitID]string
 	isExported, isApplied bool
 	// hasExportWarning is set if the export has named shards whose writes it may lack.
 	hasExportWarning bool
@@ -89,8 +100,8 @@ type reconciliation struct {
 func makeReconciliation() reconciliation {
 	return reconciliation{
 		changedKeys: map[string]bool{}, addressedKeys: map[string]bool{}, conflictKeys: map[string]bool{},
-		unacknowledgedKeys: map[string]bool{}, salvagedShards: map[base.ShardID]bool{}, hasConflict: map[unitID]bool{},
-		rejectedKeys: map[string]bool{}, conditionKeys: map[string]bool{},
+		unacknowledgedKeys: map[string]bool{}, salvagedShards: map[base.ShardID]bool{}, hasConflict: map[unitID]bool{}, reasons: map[unitID]string{},
+		rejectedKeys: map[string]bool{}, conditionKeys: map[string]bool{}, replacedKeys: map[string]bool{}, skippedCounters: map[string]bool{},
 	}
 }
 
@@ -104,6 +115,7 @@ func (r *reconciliation) recordChanges(previous state, next revision) {
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(previous.versions)), maps.Keys(next.versions)) {
 		if previous.versions[key] != next.versions[key] {
 			r.changedKeys[key], r.addressedKeys[key] = true, true
+			r.replacedKeys[key] = r.replacedKeys[key] || next.execution == nil || next.execution.transaction.findAddition(key) == nil
 		}
 	}
 	if next.execution != nil {
@@ -216,7 +228,7 @@ func (s *scenario) applyExports() {
 		} else if hadConflict != (reasons[id] != "") {
 			s.Failf("a rerun has conflict=%q for %v, and the first run had conflict=%t", reasons[id], units[id], hadConflict)
 		}
-		p.hasConflict[id] = reasons[id] != ""
+		p.hasConflict[id], p.reasons[id] = reasons[id] != "", reasons[id]
 		delete(reasons, id)
 	}
 	if len(reasons) > 0 {
@@ -227,6 +239,7 @@ func (s *scenario) applyExports() {
 	watch.checkReads("a transaction of dr reconcile apply", wholeStates...)
 	s.promotion, p.isApplied = p, p.isExported
 	s.observeApply(units)
+	s.checkWorkList(units)
 	s.counts["reconcile"]++
 }
 
@@ -263,7 +276,7 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 	} else if slices.ContainsFunc(u.executions, func(e *lostExecution) bool { return e.account != u.executions[0].account }) {
 		s.Failf("one conflict would discard transactions that share no key: %v", u)
 	}
-	permitted, requirement := s.predictConflicts(u)
+	permitted, requirement := s.predictConflicts(u, expected)
 	if retry := p.findRetry(u); retry != nil && reason == "" {
 		s.counts["transaction passed after its retry"]++
 		// A retry after the deduplication window is another execution, unless the shard still remembers it.
@@ -280,13 +293,14 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 	}
 	if reason != "" {
 		s.counts["conflict "+reason]++
-		for _, key := range u.keys {
-			p.conflictKeys[key] = true
-		}
+		p.blockKeys(u)
 		return
 	}
 	for _, e := range u.executions {
-		p.reapplyExecution(e, getExpectedState(expected, e.account))
+		if slices.ContainsFunc(u.keys, func(key string) bool { return u.isCommutative(key) && (p.changedKeys[key] || p.skippedCounters[key]) }) {
+			s.counts["rebased addition"]++
+		}
+		p.reapplyExecution(u, e, getExpectedState(expected, e.account))
 		s.counts["reconciled transaction"]++
 	}
 	if slices.ContainsFunc(u.lines, func(line exportLine) bool { return command.IsRewindRequestID([]byte(line.RequestID)) }) {
@@ -344,17 +358,25 @@ func getExpectedState(expected map[*account]state, a *account) state {
 	return expected[a]
 }
 
-func (r *reconciliation) reapplyExecution(e *lostExecution, next state) {
-	for key, value := range e.writes {
-		if !r.changedKeys[key] { // Otherwise the unit of e has no net effect on key, and precedes the change.
-			next.setKey(key, value, e.result.Version)
+// reapplyExecution takes an execution of u, and returns the values that it writes.
+func (r *reconciliation) reapplyExecution(u *unit, e *lostExecution, next state) (writes map[string]string) {
+	if writes = maps.Clone(e.reappliedWrites); writes == nil {
+		writes = maps.Clone(e.writes)
+	}
+	for _, key := range slices.Sorted(maps.Keys(writes)) {
+		if sum, isRebased := r.rebaseAddition(u, key, next); isRebased {
+			writes[key] = strconv.FormatInt(sum, 10)
+		} else if r.changedKeys[key] { // The unit of e has no net effect on key, and precedes the change.
+			continue
 		}
+		next.setKey(key, writes[key], e.result.Version)
 	}
 	next.deadlines[e.execution] = e.deadline
+	return writes
 }
 
 // predictConflicts returns the documented reasons that apply to u, and why it must have a conflict, if it must.
-func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, requirement string) {
+func (s *scenario) predictConflicts(u *unit, expected map[*account]state) (permitted map[string]bool, requirement string) {
 	p, permitted := s.promotion, map[string]bool{}
 	addReason := func(reason, subject string, isPermitted, isRequired bool) {
 		if isPermitted || isRequired {
@@ -368,7 +390,16 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 	addReason("writes_not_held", "", u.needsHeldWrites && !s.areWritesHeld, false)
 	addReason("restore_dropped", "", p.mayDropRewind && (len(u.executions) == 0 || u.isMerged), false)
 	for _, key := range u.keys {
-		addReason("key_changed", key, p.addressedKeys[key], p.changedKeys[key])
+		if u.isCommutative(key) && len(u.executions) == 1 {
+			sum, isRebased := p.rebaseAddition(u, key, getCurrentState(expected, u.executions[0].account))
+			// A restore can import the result of the transaction, and a salvage can drop what shows that a key was only added to.
+			addReason("key_changed", key, p.changedKeys[key] && len(p.rewoundPrefixes)+len(p.salvagedShards) > 0, p.replacedKeys[key])
+			addReason("earlier_conflict", key, p.skippedCounters[key] && len(p.rewoundPrefixes) > 0, false)
+			addReason("out_of_bounds", key, false, isRebased && sum < 0)
+		} else {
+			addReason("key_changed", key, p.addressedKeys[key], p.changedKeys[key])
+			addReason("earlier_conflict", key, false, p.skippedCounters[key])
+		}
 		addReason("key_diverged", key, p.unacknowledgedKeys[key], false)
 		addReason("key_restored", key, slices.ContainsFunc(p.rewoundPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }), false)
 		addReason("possibly_rejected", key, u.isMerged && p.rejectedKeys[key], false)
@@ -395,7 +426,7 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 		maps.Copy(lastValues, e.writes)
 	}
 	for _, key := range slices.Sorted(maps.Keys(lastValues)) {
-		addReason("key_changed", key, false, p.changedKeys[key] && lastValues[key] != "")
+		addReason("key_changed", key, false, p.changedKeys[key] && lastValues[key] != "" && !u.isCommutative(key))
 	}
 	return permitted, requirement
 }
