@@ -98,6 +98,8 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		current, _, _ := globals.FetchStatus(command.Context()) // Without it, the export of an earlier promotion waits.
 		options.IsLastPromotionSettled = losses.IsSettled(losses.FindPromotion(current, plan.Report.Generation))
+		previous := losses.FindPromotion(current, plan.Report.Generation-1)
+		options.IsPreviousPromotionClosed = previous != nil && !previous.Open
 		options.ReportProgress, options.Outlines = makeApplyProgressPrinter(command, index.CountTransactions()), index.IterateOutlines
 		transactions := func(yield func(*reconcile.Transaction, error) bool) {
 			index.IterateTransactions(func(next *reconcile.Transaction, err error) bool {

@@ -32,6 +32,7 @@ const (
 	inexactBit = 1 << iota
 	invertedBit
 	endVersionBit
+	firstVersionBit
 )
 
 // RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
@@ -90,9 +91,14 @@ func (r *Rewind) appendTo(buffer []byte) []byte {
 	if buffer = codec.AppendBool(codec.AppendBool(buffer, r.IsFinished), r.IsInexact); r.IsInverted {
 		buffer[len(buffer)-1] |= invertedBit
 	}
+	flagsIndex := len(buffer) - 1
 	if r.EndVersion != 0 {
-		buffer[len(buffer)-1] |= endVersionBit
+		buffer[flagsIndex] |= endVersionBit
 		buffer = codec.AppendUvarint(buffer, r.EndVersion)
+	}
+	if r.FirstVersion != 0 {
+		buffer[flagsIndex] |= firstVersionBit
+		buffer = codec.AppendUvarint(buffer, r.FirstVersion)
 	}
 	return appendBounds(appendHashes(buffer, r.KeptHashes), r.Bounds)
 }
@@ -100,9 +106,12 @@ func (r *Rewind) appendTo(buffer []byte) []byte {
 // readRewind reads all remaining bytes.
 func readRewind(reader *codec.Reader) *Rewind {
 	r := &Rewind{Prefix: reader.ReadBytes(), First: base.ReadEpoch(reader), End: base.ReadEpoch(reader), IsFinished: reader.ReadBool()}
-	flags := reader.ReadBounded(inexactBit | invertedBit | endVersionBit)
+	flags := reader.ReadBounded(inexactBit | invertedBit | endVersionBit | firstVersionBit)
 	if flags&endVersionBit != 0 {
 		r.EndVersion = base.Version(reader.ReadUvarint())
+	}
+	if flags&firstVersionBit != 0 {
+		r.FirstVersion = base.Version(reader.ReadUvarint())
 	}
 	r.IsInexact, r.IsInverted, r.KeptHashes = flags&inexactBit != 0, flags&invertedBit != 0, readHashes(reader)
 	for reader.GetRemaining() > 0 {

@@ -138,6 +138,8 @@ type Reapplication struct {
 	IsTentative bool
 	// WithheldStatus, unless zero, adds an undecided transaction to the work list with that conflict, and leaves it undecided.
 	WithheldStatus Status
+	// Reverted belongs to a transaction with the end of one revert.
+	Reverted RevertedVersions
 	// Resolution belongs to ReapplyForce and ReapplyDiscard.
 	Resolution Resolution
 	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
@@ -201,8 +203,10 @@ func IsReapplication(data []byte) bool {
 	return len(data) > 0 && (data[0] == reapplicationFormat || isLegacyReapplicationFormat(data[0]))
 }
 
-func (r *Reapplication) listVersions() [7]*base.Version {
-	return [...]*base.Version{&r.Version, &r.After, &r.Previous, &r.ComparedAt, &r.FirstDiverged, &r.LastDiverged, &r.OriginalVersion}
+func (r *Reapplication) listVersions() [9]*base.Version {
+	return [...]*base.Version{
+		&r.Version, &r.After, &r.Previous, &r.ComparedAt, &r.FirstDiverged, &r.LastDiverged, &r.OriginalVersion, &r.Reverted.First, &r.Reverted.End,
+	}
 }
 
 func (r *Reapplication) listFlags() [8]*bool {

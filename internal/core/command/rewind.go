@@ -64,6 +64,8 @@ type Rewind struct {
 	IsInexact bool
 	// EndVersion, unless it is zero, exempts the writes from that version on. It needs version.V4.
 	EndVersion base.Version
+	// FirstVersion exempts the writes before that version. It needs version.V5.
+	FirstVersion base.Version
 	// Epoch is that of the entry that stored the Rewind. It is not encoded.
 	Epoch base.Epoch
 	// listID is the hash of KeptHashes and Bounds, which CollectRewinds sets if hasKeyList. It is not encoded.
@@ -146,8 +148,18 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 			rewinds = append(rewinds, &rewind)
 		}
 	}
-	slices.SortStableFunc(rewinds, func(a, b *Rewind) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	slices.SortStableFunc(rewinds, func(a, b *Rewind) int {
+		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.getRankInEpoch(), b.getRankInEpoch()))
+	})
 	return rewinds
+}
+
+// getRankInEpoch is 1 for an exact Rewind of a reapplied revert, which is the oldest of its epoch, and otherwise 0.
+func (r *Rewind) getRankInEpoch() int {
+	if r.EndVersion != 0 && !r.IsInexact {
+		return 1
+	}
+	return 0
 }
 
 // ComputePresence returns the Presence in key of the write that record describes.
@@ -159,10 +171,10 @@ func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
 	return max(r.evaluateRule(record.Scope.findRule(key), key), r.selectForRecord(record).evaluateEpoch(record.Epoch, key, isExempt))
 }
 
-// selectForRecord omits each Rewind whose EndVersion exempts record.
+// selectForRecord omits each Rewind whose versions exempt record.
 func (r Rewinds) selectForRecord(record *RequestRecord) Rewinds {
 	return slices.DeleteFunc(slices.Clone(r), func(rewind *Rewind) bool {
-		return rewind.EndVersion != 0 && record.Result.Version >= rewind.EndVersion
+		return rewind.EndVersion != 0 && record.Result.Version >= rewind.EndVersion || record.Result.Version < rewind.FirstVersion
 	})
 }
 

@@ -21,14 +21,34 @@ const (
 func MakeRewindJobRequestID(id JobID) []byte { return MakeRewindRequestID(fmt.Sprintf("%016x", id)) }
 
 // MakeRewindEnd returns the record that stands for the finished rewind, whose entry has version, in an export. The first
-// Rewind in such an entry of a restore starts at epoch zero. The Fingerprint for a revert is its End.
+// Rewind in such an entry of a restore starts at epoch zero. The Fingerprint for a revert is its End, and its Counters are
+// exactRevertMark if DecodeRevertEnd omits nothing.
 func MakeRewindEnd(rewind *Rewind, version base.Version) RequestRecord {
 	record := RequestRecord{RequestID: []byte(restoreEndID), Result: Result{Status: StatusApplied, Version: version}}
 	if rewind.First != 0 {
 		record.RequestID, record.Fingerprint = makeRevertEndID(rewind), uint64(rewind.End)
+		if !rewind.IsInexact && !rewind.hasKeyList() && rewind.EndVersion == 0 && len(record.RequestID) < MaxRequestIDSize {
+			record.Result.Counters = exactRevertMark
+		}
 	}
 	return record
 }
+
+var exactRevertMark = MakeCounters(1)
+
+// IsExactRevertEnd reports whether DecodeRevertEnd returns the whole Rewind of r, except for IsFinished.
+func (r *RequestRecord) IsExactRevertEnd() bool {
+	return r.IsRevertEnd() && r.Result.Counters == exactRevertMark
+}
+
+// RevertedVersions has the exported transactions that a revert in the same export covers. End is zero if those are unknown.
+type RevertedVersions struct {
+	// First is zero if the revert may also cover retained writes. End is exclusive, and NoRevertedVersion if it covers only those.
+	First, End base.Version
+}
+
+// NoRevertedVersion is a RevertedVersions.End.
+const NoRevertedVersion base.Version = 1
 
 // epochDigitCount is the length of an epoch in the result of makeRevertEndID.
 const epochDigitCount = 16

@@ -20,6 +20,8 @@ type ApplyOptions struct {
 	// IsLastPromotionSettled states that the exports of the last promotion are applied, or that their loss is accepted. Until then
 	// they may have a write or a rejection that contradicts the export of the promotion before.
 	IsLastPromotionSettled bool
+	// IsPreviousPromotionClosed states that no export of the promotion before the last remains to be applied.
+	IsPreviousPromotionClosed bool
 	// ReportProgress, unless it is nil, is called with the number of transactions that have a result.
 	ReportProgress func(finishedCount int)
 	// Outlines, unless it is nil, saves a pass over the transactions. It has the same ones, except that one result of
@@ -75,6 +77,7 @@ func ApplyTransactions(
 		}
 	}
 	window := applyWindow{reapplier: reapplier, summary: summary, isDryRun: options.DryRun, removalPath: plan.Report.Removal.GetExportPath()}
+	window.mayPrecedeEarlierExport = promoted.endedGeneration > 1 && !options.IsPreviousPromotionClosed
 	if options.ReportProgress != nil {
 		window.reportProgress = func() {
 			options.ReportProgress(summary.AppliedCount + summary.SkippedCount + len(summary.Conflicts))

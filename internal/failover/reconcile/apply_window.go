@@ -26,6 +26,8 @@ type applyWindow struct {
 	reapplier *reapplier.Reapplier
 	summary   *ApplySummary
 	isDryRun  bool
+	// mayPrecedeEarlierExport is set if that of the promotion before the last can still add request IDs to the epochs of this run.
+	mayPrecedeEarlierExport bool
 	// removalPath is where the last promotion stored the writes that it removed.
 	removalPath string
 	// reportProgress, unless it is nil, follows each window.
@@ -48,6 +50,7 @@ type shardGroup struct {
 	conflicts      earlierConflicts
 	// previewedKeys is used only by a dry run.
 	previewedKeys previewedKeys
+	timeline      epochTimeline
 	// revertMembers wait for the end of their revertRange.
 	revertMembers []*Transaction
 }
@@ -76,7 +79,10 @@ func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) err
 		return w.summary.addResult(t, command.Result{}, &earlierConflicts{})
 	}
 	group := w.selectGroup(outline)
-	outline.reviseWithheldReason(t)
+	if outline.reviseWithheldReason(t); outline.reverts.hasRevertEnd {
+		group.timeline.isInexact = group.timeline.isInexact || w.mayPrecedeEarlierExport
+		t.Reverted = group.timeline.addTransaction(t)
+	}
 	if t.After == group.lastVersion {
 		group.removalVersion = group.lastVersion
 	}

@@ -100,7 +100,7 @@ func combineTransactions(members []*Transaction) *Transaction {
 		combined.FirstDiverged, combined.LastDiverged = cmp.Or(combined.FirstDiverged, member.FirstDiverged), max(combined.LastDiverged, member.LastDiverged)
 	}
 	combined.NeedsUnchangedShard, combined.IsCommand, combined.IsRejection = true, false, false
-	combined.OriginalGeneration, combined.OriginalVersion = 0, 0
+	combined.OriginalGeneration, combined.OriginalVersion, combined.Reverted = 0, 0, members[len(members)-1].Reverted
 	return combined
 }
 

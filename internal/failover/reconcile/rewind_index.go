@@ -40,6 +40,7 @@ type revertIndex struct {
 	unfinishedCounts map[base.Version]int
 	// pending are the writes since the last finished revert, and uncovered those of them that no end has covered yet.
 	pending, uncovered []rewindMarker
+	hasRevertEnd       bool
 }
 
 func (x *revertIndex) addTransaction(t *Transaction) error {
@@ -56,6 +57,7 @@ func (x *revertIndex) addTransaction(t *Transaction) error {
 			x.unfinishedCounts[t.Version]++
 			x.pending, x.uncovered = nil, nil
 		case markerRevertEnd:
+			x.hasRevertEnd = true
 			x.addRevertEnd(marker)
 		}
 	}

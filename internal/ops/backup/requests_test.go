@@ -39,7 +39,7 @@ func TestCachedScopesEqualComputedScopes(t *testing.T) {
 			rewinds = append(rewinds, command.RequestRecord{Epoch: drawEpoch(), Rewind: &command.Rewind{
 				Prefix: drawPrefix(), First: drawEpoch(), End: drawEpoch(), IsFinished: rapid.Bool().Draw(t, "isFinished"),
 				KeptHashes: rapid.SliceOfN(rapid.Uint64Range(1, 2), 0, 1).Draw(t, "keptHashes"),
-				EndVersion: base.Version(rapid.IntRange(0, 3).Draw(t, "endVersion")),
+				EndVersion: base.Version(rapid.IntRange(0, 3).Draw(t, "endVersion")), FirstVersion: base.Version(rapid.IntRange(0, 3).Draw(t, "firstVersion")),
 			}})
 		}
 		for range 30 {

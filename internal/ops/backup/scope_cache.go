@@ -23,7 +23,7 @@ type scopeCache struct {
 	prefix  []byte
 	// epochBounds has the First and the End of each of rewinds, sorted.
 	epochBounds []base.Epoch
-	// versionBounds has the EndVersion of each of rewinds, sorted.
+	// versionBounds has the FirstVersion and the EndVersion of each of rewinds, sorted.
 	versionBounds []base.Version
 	scopes        map[scopeInput]command.Scope
 }
@@ -32,7 +32,7 @@ func newScopeCache(rewinds command.Rewinds, prefix []byte) *scopeCache {
 	c := &scopeCache{rewinds: rewinds, prefix: prefix, scopes: map[scopeInput]command.Scope{}}
 	for _, rewind := range rewinds {
 		c.epochBounds = append(c.epochBounds, rewind.First, rewind.End)
-		c.versionBounds = append(c.versionBounds, rewind.EndVersion)
+		c.versionBounds = append(c.versionBounds, rewind.FirstVersion, rewind.EndVersion)
 	}
 	slices.Sort(c.versionBounds)
 	slices.Sort(c.epochBounds)

@@ -192,7 +192,7 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch b
 	if err != nil {
 		return err
 	}
-	if requests.rewinds, requests.firstRewindSlot, err = s.listRevertRewinds(part.Requests, firstEpoch); err != nil {
+	if requests.rewinds, requests.firstRewindSlot, err = s.listRevertRewinds(part, firstEpoch); err != nil {
 		return err
 	}
 	for index := range part.Requests {

@@ -38,7 +38,7 @@ func (r reapplier) planLegacyRequests(position base.Version) (plan reappliedRequ
 	if _, plan.firstRewindSlot, err = r.batch.listSlots(r.handle, nil); err != nil {
 		return plan, err
 	}
-	ends, _, err := r.listRevertRewinds(r.Requests, firstCommand.epoch)
+	ends, _, err := r.listRevertRewinds(&command.Reapplication{Requests: r.Requests}, firstCommand.epoch)
 	plan.rewinds = append(plan.rewinds, ends...)
 	return plan, err
 }

@@ -144,6 +144,9 @@ func (t *Transaction) previewCounters(part *command.Reapplication) (command.Coun
 // rebasePart returns part with the writes to perform.
 func (t *Transaction) rebasePart(part *command.Reapplication) *command.Reapplication {
 	rebased := *part
-	rebased.Action = t.header.Action
+	rebased.Action, rebased.Reverted = t.header.Action, command.RevertedVersions{}
+	if t.header.Reverted.End != 0 && !t.isInterleavedWithOtherExport() {
+		rebased.Reverted = t.header.Reverted
+	}
 	return rebased.ComputeInstalledForm(command.EncodeRebasedSums(t.sums), t.context.Version)
 }

@@ -79,6 +79,12 @@ func (t *Transaction) updateOverlaps(part *command.Reapplication, overlaps []bas
 	}
 }
 
+// isInterleavedWithOtherExport reports whether the epochs of this export's decisions may have transactions of the other one.
+func (t *Transaction) isInterleavedWithOtherExport() bool {
+	earlier := t.state.FindProgress(t.header.Generation - 1)
+	return t.isEarlierExport() || earlier != nil && earlier.LastEpoch >= t.getFirstEpoch()
+}
+
 // isPassedByEarlierExport is true for an undone write, which that export never reaches again.
 func (t *Transaction) isPassedByEarlierExport(write *command.ExportedWrite) bool {
 	earlier := t.state.FindProgress(t.header.Generation - 1)

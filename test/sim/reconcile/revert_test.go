@@ -220,8 +220,40 @@ func TestReappliedRevertCoversWriteWithoutNetEffect(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReappliedRevertRefusesEarlierRetries(t *testing.T) {
-	runRevertWithoutNetEffect(t, false, func(s *simtest.ReconciledShard, _, reverted, _ *sim.Operation) {
+// Each of five writes has an epoch of its own. The promotion retains the first two, and drops the revert of a range of them.
+func TestRetryAfterReappliedRevertExecutesOnlyIfReverted(t *testing.T) {
+	const writeCount, retainedCount = 5, 2
+	for _, reverted := range [][2]int{{0, 1}, {1, 2}, {1, 4}, {2, 3}, {3, 4}, {3, 5}, {4, 4}} {
+		t.Run(fmt.Sprint(reverted), func(t *testing.T) {
+			simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+				var epochs []base.Epoch
+				var writes []*sim.Operation
+				for index := range writeCount {
+					if index == retainedCount {
+						simtest.CutLinkUntilAsync(s.Cluster)
+					}
+					epochs = append(epochs, s.CreateSnapshot(time.Minute).Epoch)
+					writes = append(writes, s.CommitTransaction(s.MakePut(fmt.Sprintf("hold%d/0", index), 0)))
+				}
+				epochs = append(epochs, s.CreateSnapshot(time.Minute).Epoch)
+				finishRewind(s, command.Rewind{Prefix: s.MakeKey("hold"), First: epochs[reverted[0]], End: epochs[reverted[1]]})
+				s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
+				file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
+				require.Empty(t, s.ApplyExport(file))
+				s.ResumeWrites()
+				for index, write := range writes {
+					result := s.RetryTransaction(write)
+					require.Equal(t, command.StatusApplied, result.Status, "index=%d", index)
+					require.Equal(t, index < reverted[0] || index >= reverted[1], result.Replayed, "index=%d", index)
+					require.True(t, s.RetryTransaction(write).Replayed, "index=%d", index)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueMergedRevertRefusesEarlierRetries(t *testing.T) {
+	runRevertWithoutNetEffect(t, true, func(s *simtest.ReconciledShard, _, reverted, _ *sim.Operation) {
 		status := s.RetryTransaction(reverted).Status
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplied, status) })
 	})
