@@ -231,6 +231,15 @@ func (e *earlierConflicts) describeKeys(t *Transaction, result command.Result) (
 	return conflict, nil
 }
 
+// blocksTransaction reports whether t depends on a write of one of e.
+func (e *earlierConflicts) blocksTransaction(t *Transaction) (bool, error) {
+	if len(e.hasOnlyDeltas) == 0 {
+		return false, nil
+	}
+	conflict, err := e.describeKeys(t, command.Result{})
+	return conflict.Reason != "", err
+}
+
 func (e *earlierConflicts) addTransaction(t *Transaction) error {
 	if e.hasOnlyDeltas == nil {
 		e.hasOnlyDeltas = map[uint64]bool{}

@@ -11,7 +11,7 @@ import (
 // Outcome is the result of a resolution.
 type Outcome string
 
-// The values of Outcome. The conflict stays open after the last two.
+// The values of Outcome. The conflict stays open after the last three.
 const (
 	OutcomeApplied   Outcome = "applied"
 	OutcomeDiscarded Outcome = "discarded"
@@ -21,6 +21,8 @@ const (
 	OutcomeOutOfBounds      Outcome = "out_of_bounds"
 	// OutcomeNotInteger means that the key of an addition is no longer a counter.
 	OutcomeNotInteger Outcome = "not_integer"
+	// OutcomeEarlierOpen means that the transaction builds on an earlier one that has stayed open in the same call.
+	OutcomeEarlierOpen Outcome = "earlier_open"
 )
 
 // ResolvedItem is the Outcome for one WorkItem.
@@ -31,42 +33,79 @@ type ResolvedItem struct {
 
 // Resolve executes each of items as a new transaction without conditions or, with command.ReapplyDiscard, drops it. Each is
 // resolved whole and once, in the order of items. After an error, the result has those whose outcome has arrived.
-func (l *WorkList) Resolve(items []WorkItem, action command.ReapplyAction, resolution command.Resolution) (resolved []ResolvedItem, _ error) {
-	window := applyWindow{reapplier: l.reapplier}
-	var outline *exportOutline
-	queueResolution := func(item *WorkItem, t *Transaction) error {
-		if item.State != reapply.ItemOpen {
-			resolved = append(resolved, ResolvedItem{item.GetID(), outcomesByState[item.State]})
-			return nil
-		}
-		if outline == nil || outline.shard != item.Shard {
-			outline = &exportOutline{shard: item.Shard}
-		}
-		if action == command.ReapplyDiscard {
-			t = &Transaction{Shard: item.Shard}
-			t.Generation, t.Version, t.IsMerged = item.ID.Generation, item.ID.Version, item.ID.IsMerged
-		}
-		t.Action, t.Resolution = action, resolution
-		return window.queueTransaction(window.selectGroup(outline), t, func(result command.Result) error {
-			outcome, err := convertToOutcome(item, result)
-			if err == nil {
-				resolved = append(resolved, ResolvedItem{item.GetID(), outcome})
-			}
-			return err
-		})
-	}
+func (l *WorkList) Resolve(items []WorkItem, action command.ReapplyAction, resolution command.Resolution) ([]ResolvedItem, error) {
+	r := &resolver{window: applyWindow{reapplier: l.reapplier}, action: action, resolution: resolution}
 	var err error
 	if action == command.ReapplyForce {
-		err = l.VisitTransactions(items, queueResolution)
+		err = l.VisitTransactions(items, r.addItem)
 	}
 	for index := 0; action == command.ReapplyDiscard && index < len(items) && err == nil; index++ {
-		err = queueResolution(&items[index], nil)
+		t := &Transaction{Shard: items[index].Shard}
+		t.Generation, t.Version, t.IsMerged = items[index].ID.Generation, items[index].ID.Version, items[index].ID.IsMerged
+		err = r.addItem(&items[index], t)
 	}
 	if err == nil {
-		err = window.sendCommands()
+		err = r.window.sendCommands()
 	}
-	slices.SortFunc(resolved, func(a, b ResolvedItem) int { return compareIDs(a.ID, b.ID) })
-	return resolved, err
+	slices.SortFunc(r.resolved, func(a, b ResolvedItem) int { return compareIDs(a.ID, b.ID) })
+	return r.resolved, err
+}
+
+// resolver is one call of WorkList.Resolve.
+type resolver struct {
+	window     applyWindow
+	action     command.ReapplyAction
+	resolution command.Resolution
+	resolved   []ResolvedItem
+	// outline is that of the current shard. unresolved has its transactions that stay open, and pending those that still may.
+	outline             *exportOutline
+	unresolved, pending *earlierConflicts
+}
+
+// addItem takes a nil t only for a resolved item.
+func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
+	if item.State != reapply.ItemOpen {
+		r.resolved = append(r.resolved, ResolvedItem{item.GetID(), outcomesByState[item.State]})
+		return nil
+	}
+	if r.outline == nil || r.outline.shard != item.Shard {
+		r.outline, r.unresolved, r.pending = &exportOutline{shard: item.Shard}, &earlierConflicts{}, &earlierConflicts{}
+	}
+	unresolved := r.unresolved
+	if isDependent, err := r.dependsOnOpenItem(t); err != nil {
+		return err
+	} else if isDependent {
+		r.resolved = append(r.resolved, ResolvedItem{item.GetID(), OutcomeEarlierOpen})
+		return unresolved.addTransaction(t)
+	}
+	if t.HasDelta() { // No other write can fail.
+		if err := r.pending.addTransaction(t); err != nil {
+			return err
+		}
+	}
+	t.Action, t.Resolution = r.action, r.resolution
+	return r.window.queueTransaction(r.window.selectGroup(r.outline), t, func(result command.Result) error {
+		outcome, err := convertToOutcome(item, result)
+		if err != nil {
+			return err
+		}
+		if r.resolved = append(r.resolved, ResolvedItem{item.GetID(), outcome}); outcome == OutcomeOutOfBounds || outcome == OutcomeNotInteger {
+			return unresolved.addTransaction(t)
+		}
+		return nil
+	})
+}
+
+// dependsOnOpenItem first awaits the outcome of any pending transaction on which t depends.
+func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
+	isPending, err := r.pending.blocksTransaction(t)
+	if isPending && err == nil {
+		r.pending, err = &earlierConflicts{}, r.window.sendCommands()
+	}
+	if err != nil {
+		return false, err
+	}
+	return r.unresolved.blocksTransaction(t)
 }
 
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}

@@ -38,7 +38,7 @@ func drawLegacyReapplication(random *rand.Rand, promotionCount int, index base.V
 		}
 		r.Writes = append(r.Writes, write)
 	}
-	request := command.MakeRewindEnd(&command.Rewind{First: 1, End: 2}, r.Version)
+	request := command.MakeRewindEnd(&command.Rewind{First: 1, End: 2, IsInexact: true}, r.Version) // Version 4 marked none as exact.
 	if !drawFlag() {
 		request.RequestID = fmt.Append(nil, random.IntN(50))
 	}

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,6 +64,26 @@ func TestConflictIsResolvedOnceAndWithinBounds(t *testing.T) {
 		require.True(t, s.RetryTransaction(first).Replayed)
 		require.Equal(t, []string{"460", ""}, []string{readValue(s, "balance0"), readValue(s, "second0")})
 		require.Equal(t, readVersion(s, "balance0"), readVersion(s, "first0"))
+	})
+}
+
+func TestResolutionLeavesDependentsOfFailedTransactionOpen(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		commitPayment(s, "opening0", 100)
+		file := dropCommands(s, func() {
+			commitPayment(s, "debit0", -60)
+			s.CommitTransaction(command.Write{Key: s.MakeKey("debit0"), Delete: true}, s.MakePut("settled0", 0))
+			s.CommitTransaction(s.MakePut("settled0", 0))
+			commitPayment(s, "changed0", 5)
+		})
+		commitPayment(s, "changed0", -80)
+		require.Len(t, s.ApplyExport(file), 4)
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeOutOfBounds, reconcile.OutcomeEarlierOpen, reconcile.OutcomeEarlierOpen, reconcile.OutcomeApplied},
+			resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
+		require.Equal(t, []string{"25", ""}, []string{readValue(s, "balance0"), readValue(s, "settled0")})
+		commitPayment(s, "funding0", 35)
+		require.Equal(t, slices.Repeat([]reconcile.Outcome{reconcile.OutcomeApplied}, 3), resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
+		require.Equal(t, []string{"0", ""}, []string{readValue(s, "balance0"), readValue(s, "debit0")})
 	})
 }
 

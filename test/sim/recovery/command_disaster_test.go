@@ -88,16 +88,16 @@ func (s *scenario) drawRewindRunner(selected []*account) func(arguments ...strin
 // each transaction must be whole, or listed as a conflict.
 func (s *scenario) interruptApply() {
 	first := s.promotion
+	if !first.isRejoined {
+		s.rejoinSite()
+	}
+	s.waitForReplicas()
 	for _, u := range s.readExports(first.listExports()) { // Only the keys after a whole run tell whether it executes such a unit.
 		if retry := first.findRetry(u); retry != nil && retry.sentAt > first.promotedAt+deduplicationWindow {
 			s.applyExports()
 			return
 		}
 	}
-	if !first.isRejoined {
-		s.rejoinSite()
-	}
-	s.waitForReplicas()
 	o := &outage{scenario: s, primarySite: s.getPrimarySite(), healLink: func() {}}
 	sim.DrawItem(s.Cluster, []func(){func() {}, o.enterAsync, o.replicateUnevenly})()
 	paths, startedAt := first.listExports(), s.GetTime()

@@ -35,7 +35,7 @@ const minRareCoverageSeedCount = 1000
 // requiredCounts keeps a sweep from passing because commands were refused, or never ran.
 var requiredCounts = []string{
 	"plain promotion", "consistent promotion", "promotion with held writes", "transaction lost by a promotion",
-	"export", "reconcile", "reconciled transaction", "conflict key_changed", "rejoin", "switchover",
+	"export", "reconcile", "reconciled transaction", "conflict key_changed", "conflict on the work list", "rebased addition", "rejoin", "switchover",
 	"full backup", "incremental backup", "incremental backup without history",
 	"restore into a new cluster", "restore --prefix", "restore --overwrite", "restore --as-of", "revert", "salvage",
 	"delayed call with an outdated token", "replayed retry", "retry after the expiry of its request ID", "retry of an absent transaction",
