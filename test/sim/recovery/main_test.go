@@ -6,6 +6,8 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -16,6 +18,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/net/resolve"
 )
 
 var (
@@ -64,6 +68,8 @@ type seedResult struct {
 func TestRandomRecoveries(t *testing.T) {
 	if *isChild {
 		synctest.Test(t, func(t *testing.T) {
+			// Commands preload the names of their endpoints. A query to the system's resolver would stop the simulated clock.
+			resolve.Default = resolve.NewCache(func(host string) ([]netip.Addr, error) { return nil, &net.DNSError{Name: host, IsNotFound: true} })
 			require.NoError(t, json.NewEncoder(os.Stdout).Encode(runScenario(*firstSeed)))
 			os.Exit(0) // After a failure, the goroutines of a command are still blocked.
 		})
