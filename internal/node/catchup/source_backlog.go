@@ -6,13 +6,19 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/node/maintenance"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
-	// However late its writes are, a source sends the entries that its pullers lack within backlogDuration, if that
-	// takes at most maxRequiredRate. At that rate 30 nodes send 300 GB, and the writes that arrive meanwhile, in 6 minutes.
+	// While the latency of its writes is tolerable, a source sends the entries that its pullers lack within backlogDuration, if
+	// that takes at most maxRequiredRate. At that rate 30 nodes send 300 GB, and the writes that arrive meanwhile, in 6 minutes.
 	backlogDuration                  = 15 * time.Second
 	maxRequiredRate maintenance.Rate = 32 << 20
+	// However late its writes are, it then has minOverdueDebt. That requires two thirds of the log's rate, which is twice that
+	// of its own writes if it is also a follower and a third voter. The debt doubles within debtRiseDuration, for a source
+	// of more shards than it leads.
+	minOverdueDebt   = maintenance.BacklogDebt / 2
+	debtRiseDuration = 10 * time.Minute
 	// It also answers each puller within maxTurnDuration, so that none times out.
 	maxTurnDuration = minRequestTimeout / 2
 )
@@ -36,12 +42,6 @@ func (s *server) updateEntryDebt(now env.Instant) {
 		s.backlogDueAt = now.Add(backlogDuration)
 	}
 	s.entriesSentAt = now
-	pacer := s.entryPacer.Pacer
-	if now >= s.backlogDueAt {
-		// The writes themselves may be faster than maxRequiredRate.
-		pacer.Rates.Min, pacer.Debt = maxRequiredRate, maintenance.BacklogDebt
-		return
-	}
 	var size, turnSize int64
 	for _, puller := range s.peers {
 		size += puller.backlog.totalSize
@@ -49,6 +49,12 @@ func (s *server) updateEntryDebt(now env.Instant) {
 			turnSize += int64(puller.queue[0].sizeLimit)
 		}
 	}
-	rate := max(float64(size)/s.backlogDueAt.Sub(now).Seconds(), float64(turnSize)/maxTurnDuration.Seconds())
-	pacer.Rates.Min, pacer.Debt = min(maintenance.Rate(rate), maxRequiredRate), 0
+	pacer, timelyRate := s.entryPacer.Pacer, maxRequiredRate
+	if remaining := s.backlogDueAt.Sub(now); remaining > 0 {
+		pacer.Debt, timelyRate = 0, min(maintenance.Rate(float64(size)/remaining.Seconds()), maxRequiredRate)
+	} else {
+		pacer.Debt = minOverdueDebt * engine.Debt(1+min(-remaining.Seconds()/debtRiseDuration.Seconds(), 1))
+	}
+	turnRate := min(maintenance.Rate(float64(turnSize)/maxTurnDuration.Seconds()), maxRequiredRate)
+	pacer.Rates.Min = max(pacer.LimitToTolerableRate(timelyRate), turnRate)
 }

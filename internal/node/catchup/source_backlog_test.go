@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 )
 
@@ -37,4 +38,42 @@ func TestSourceLearnsBacklogFromItsAnswers(t *testing.T) {
 	c.runFor(backlogDuration / 2)
 	require.InEpsilon(t, backlogSize/2, source.peers[0].backlog.totalSize, 0.1)
 	require.InEpsilon(t, backlogDuration/2, c.requireCaughtUp(voterNode), 0.05)
+}
+
+func TestCatchUpYieldsToLateWritesWithoutStarving(t *testing.T) {
+	const syncLatency, logBytesPerSecond, secondCount = 10 * time.Millisecond, 2_000_000, 20
+	scheduler, puller := new(maintenance.Scheduler), &peer{backlog: peerBacklog{totalSize: 10e9}}
+	s := server{peers: []*peer{puller}}
+	s.entryPacer.Pacer = scheduler.NewPacer(entryRates)
+	now, logSize, sentSize := env.Instant(time.Second), 0, 0
+	runWrites := func(latency time.Duration, isSync bool) {
+		for range secondCount * 1000 {
+			now, logSize = now.Add(time.Millisecond), logSize+logBytesPerSecond/1000
+			scheduler.ObserveWrite(latency)
+			if now.Sub(0)%timing.TickInterval == 0 {
+				scheduler.RunTick(now, logSize, isSync)
+			}
+			for ; !isSync && s.entryPacer.GetStartAt() <= now; sentSize += maxChunkSize {
+				s.chargeRequest(now, &request{sizeLimit: maxChunkSize, pulls: []pull{{}}})
+			}
+		}
+	}
+	runWrites(syncLatency, true)
+	runWrites(3*syncLatency, false)
+	require.Less(t, scheduler.GetOptionalShare(), 0.1)
+	require.Greater(t, sentSize/secondCount, logBytesPerSecond)
+	require.Less(t, sentSize/secondCount, 5*logBytesPerSecond)
+
+	s.entryPacer.Rates.Loaded = 1
+	for range debtRiseDuration / time.Second / secondCount {
+		runWrites(3*syncLatency, false)
+	}
+	sentSize = 0
+	runWrites(3*syncLatency, false)
+	require.Greater(t, sentSize/secondCount, 2*logBytesPerSecond, "an old backlog shrinks whatever part of the log it has")
+
+	runWrites(syncLatency*3/2, false)
+	sentSize = 0
+	runWrites(syncLatency*3/2, false)
+	require.InEpsilon(t, float64(maxRequiredRate), sentSize/secondCount, 0.05, "writes that are only a little late do not slow it")
 }

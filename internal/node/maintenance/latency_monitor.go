@@ -19,9 +19,11 @@ const (
 	maxWindowCount      = 60
 	maxTrackedLatency   = time.Minute
 
-	// A write is late above maxLatencyRatio times the baseline, and at least minLatencyRise above it.
-	maxLatencyRatio = 1.2
-	minLatencyRise  = time.Millisecond
+	// For optional rates, a write is late above maxPunctualRatio times the baseline, and at least minLatencyRise above it.
+	// maxTolerableRatio leaves a margin to the promise that a catch-up does not double the latency.
+	maxPunctualRatio  = 1.2
+	maxTolerableRatio = 1.6
+	minLatencyRise    = time.Millisecond
 
 	// Each tick multiplies the share by exp(shareGain * (targetLateFraction - late fraction)), and by at least
 	// minShareFactor. The share is therefore steady where the p99 equals the limit, and doubles in 14 punctual ticks.
@@ -38,15 +40,38 @@ type latencyMonitor struct {
 	windowStart env.Instant
 	// percentiles has the p99 of each window of the baseline, oldest first.
 	percentiles []time.Duration
+	// writeCount covers the current tick.
+	writeCount          int
+	punctual, tolerable shareController
+}
+
+// shareController steers a share so that the p99 of writes stays below limit.
+type shareController struct {
 	// limit is the latency above which a write is late, or zero without a baseline.
 	limit time.Duration
-	// writeCount and lateCount cover the current tick.
-	writeCount, lateCount int
+	// lateCount covers the current tick.
+	lateCount int
 	// reduction is one less the share.
 	reduction float64
 }
 
-func (m *latencyMonitor) getShare() float64 { return 1 - m.reduction }
+func (c *shareController) getShare() float64 { return 1 - c.reduction }
+
+func (c *shareController) setLimit(baseline time.Duration, ratio float64) {
+	c.limit = max(time.Duration(float64(baseline)*ratio), baseline+minLatencyRise)
+}
+
+func (c *shareController) addSample(latency time.Duration) {
+	if c.limit > 0 && latency > c.limit {
+		c.lateCount++
+	}
+}
+
+func (c *shareController) finishTick(writeCount int) {
+	lateFraction := float64(c.lateCount) / float64(max(writeCount, 1))
+	factor := max(math.Exp(shareGain*(targetLateFraction-lateFraction)), minShareFactor)
+	c.reduction, c.lateCount = 1-min(max(c.getShare()*factor, minShare), 1), 0
+}
 
 func (m *latencyMonitor) addSample(latency time.Duration) {
 	if m.window == nil {
@@ -54,16 +79,14 @@ func (m *latencyMonitor) addSample(latency time.Duration) {
 	}
 	_ = m.window.RecordValue(min(latency, maxTrackedLatency).Microseconds()) // It fails only above the maximum.
 	m.writeCount++
-	if m.limit > 0 && latency > m.limit {
-		m.lateCount++
-	}
+	m.punctual.addSample(latency)
+	m.tolerable.addSample(latency)
 }
 
 func (m *latencyMonitor) finishTick(now env.Instant, isSync bool) {
-	lateFraction := float64(m.lateCount) / float64(max(m.writeCount, 1))
-	factor := max(math.Exp(shareGain*(targetLateFraction-lateFraction)), minShareFactor)
-	m.reduction = 1 - min(max(m.getShare()*factor, minShare), 1)
-	m.writeCount, m.lateCount = 0, 0
+	m.punctual.finishTick(m.writeCount)
+	m.tolerable.finishTick(m.writeCount)
+	m.writeCount = 0
 	if m.window != nil && m.window.TotalCount() >= minWindowWriteCount && now.Sub(m.windowStart) >= windowDuration {
 		if isSync || len(m.percentiles) < minWindowCount {
 			m.extendBaseline(time.Duration(m.window.ValueAtQuantile(100*(1-targetLateFraction))) * time.Microsecond)
@@ -77,6 +100,7 @@ func (m *latencyMonitor) extendBaseline(percentile time.Duration) {
 	m.percentiles = append(m.percentiles[max(len(m.percentiles)+1-maxWindowCount, 0):], percentile)
 	if len(m.percentiles) >= minWindowCount {
 		baseline := slices.Sorted(slices.Values(m.percentiles))[len(m.percentiles)/2]
-		m.limit = max(time.Duration(float64(baseline)*maxLatencyRatio), baseline+minLatencyRise)
+		m.punctual.setLimit(baseline, maxPunctualRatio)
+		m.tolerable.setLimit(baseline, maxTolerableRatio)
 	}
 }

@@ -83,6 +83,14 @@ func (p *Pacer) ComputeCost(duration time.Duration) int {
 	return int(float64(max(p.getRequiredRate(), p.getOptionalRate())) * duration.Seconds())
 }
 
+// LimitToTolerableRate returns rate, or less while the writes of a loaded node approach twice their usual latency.
+func (p *Pacer) LimitToTolerableRate(rate Rate) Rate {
+	if !p.scheduler.IsLoaded() {
+		return rate
+	}
+	return rate * Rate(p.scheduler.latency.tolerable.getShare())
+}
+
 func (p *Pacer) getRequiredRate() Rate {
 	if p.Debt == 0 {
 		return p.Rates.Min
@@ -96,7 +104,7 @@ func (p *Pacer) getOptionalRate() Rate {
 	if !p.scheduler.IsLoaded() {
 		return p.Rates.Idle
 	}
-	return p.Rates.Loaded * Rate(p.scheduler.latency.getShare())
+	return p.Rates.Loaded * Rate(p.scheduler.latency.punctual.getShare())
 }
 
 // bucket is a token bucket whose rate may change between a charge and its payment.

@@ -56,7 +56,7 @@ func (s *Scheduler) RunTick(now env.Instant, logSize int, isSync bool) {
 func (s *Scheduler) IsLoaded() bool { return s.logRate >= loadedLogRate }
 
 // GetOptionalShare returns the fraction of its optional rate that work gets on a loaded node. It is 1 while writes are punctual.
-func (s *Scheduler) GetOptionalShare() float64 { return s.latency.getShare() }
+func (s *Scheduler) GetOptionalShare() float64 { return s.latency.punctual.getShare() }
 
 // NewPacer returns the pacer of work that has optional rates of its own.
 func (s *Scheduler) NewPacer(rates Rates) *Pacer {

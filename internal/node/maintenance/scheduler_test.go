@@ -78,7 +78,7 @@ func TestOnlySyncModeMovesBaseline(t *testing.T) {
 		n := newLoadedNode()
 		n.writeLatency, n.isAsync = 2*steadyLatency, isAsync
 		n.measureRate(time.Minute)
-		require.InDelta(t, expectedShare, n.latency.getShare(), 0.001)
+		require.InDelta(t, expectedShare, n.latency.punctual.getShare(), 0.001)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 // maxMeanPause is the mean pause before each step of work that has no debt, on a processor that is never free.
 const maxMeanPause = 4 * time.Millisecond
 
-// Yielder makes one worker give its processor to other threads between two steps. The mean pause falls with the square
-// of the remaining debt, to zero at engine.MaxDebt, so work that falls behind regains its share. Only that worker may use it.
+// Yielder makes one worker give its processor to other threads between two steps. The mean pause falls in proportion
+// as the debt rises, to zero at engine.MaxDebt, so work that falls behind regains its share. Only that worker may use it.
 type Yielder struct {
 	// overrun is the time by which the earlier pauses have exceeded their timeouts. Later steps make it up.
 	overrun time.Duration
@@ -23,8 +23,7 @@ func (y *Yielder) YieldProcessor(environment env.Environment, debt engine.Debt) 
 	if !isSharer || debt >= engine.MaxDebt {
 		return
 	}
-	remainder := float64(1 - debt/engine.MaxDebt)
-	timeout := time.Duration(remainder*remainder*float64(maxMeanPause)) - y.overrun
+	timeout := time.Duration(float64(1-debt/engine.MaxDebt)*float64(maxMeanPause)) - y.overrun
 	if timeout <= 0 {
 		y.overrun = -timeout
 		return

@@ -26,7 +26,7 @@ func TestMeanPauseFallsWithDebtWhateverTheTimeSlice(t *testing.T) {
 	const stepCount = 100_000
 	for _, sliceDuration := range []time.Duration{time.Microsecond, 3 * time.Millisecond, 100 * time.Millisecond} {
 		for debt, expectedPause := range map[engine.Debt]time.Duration{
-			0: maxMeanPause, engine.MaxDebt / 2: maxMeanPause / 4, engine.MaxDebt * 0.9: maxMeanPause / 100, engine.MaxDebt: 0,
+			0: maxMeanPause, engine.MaxDebt / 2: maxMeanPause / 2, engine.MaxDebt * 0.9: maxMeanPause / 10, engine.MaxDebt: 0,
 		} {
 			var yielder Yielder
 			processor := &contendedProcessor{sliceDuration: sliceDuration}
