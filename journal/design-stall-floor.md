@@ -42,3 +42,6 @@ reference run's figure grows with the load: 180,000 writes cross the link twice,
 Sending each write across the link once is the next step.
 
 The silent node had the timeout of 600 ms, probably because the drops had left a record of late heartbeats. The script now measures it first.
+
+`DROP_COUNT=100 LOSS_PERCENT=1`, once, with 8 nodes, TLS, 1,000 shards and 500 writes/s, on a machine with a load average near 90: no drop changed the mode, and no write failed. The stalls were
+3,070 to 3,963 ms, with a median of 3,266. The silent node, measured first, stalled writes for 312 ms, and the cut for 3,289 ms.
