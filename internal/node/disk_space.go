@@ -7,10 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
-const (
-	alarmDiskLow  alarm.Kind = "disk-low"
-	alarmDiskFull alarm.Kind = "disk-full"
-)
+const alarmDiskLow alarm.Kind = "disk-low"
 
 // checkDiskSpace runs at every tick.
 func (n *Node) checkDiskSpace() {
@@ -37,9 +34,9 @@ func (n *Node) announceSpaceLevel(usage space.Usage) {
 	n.logger.Warn("changed the disk space level", "level", usage.Level,
 		"free_bytes", usage.FreeSize, "reserve_bytes", usage.ReserveSize)
 	n.alarms.Clear(alarmDiskLow)
-	n.alarms.Clear(alarmDiskFull)
+	n.alarms.Clear(alarm.KindDiskFull)
 	if usage.Level >= space.LevelFull {
-		n.alarms.Raise(alarmDiskFull, "the disk is full, so the node has withdrawn or its shards refuse puts; add space, or delete keys")
+		n.alarms.Raise(alarm.KindDiskFull, "the disk is full, so the node has withdrawn or its shards refuse puts; add space, or delete keys")
 	} else if usage.Level == space.LevelLow {
 		n.alarms.Raise(alarmDiskLow,
 			fmt.Sprintf("the disk has room for at most about %d MiB of puts", usage.ReserveSize>>20))

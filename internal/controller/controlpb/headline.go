@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/controller/nextstep"
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 )
@@ -142,6 +143,8 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 		return SeverityCritical, "New writes may be acknowledged in one site only", advice
 	case status.BlockedShardCount > 0:
 		return SeverityCritical, "Writes are stalled on " + FormatCount(status.BlockedShardCount, "shard"), advice
+	case slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.Health == HealthUp && hasFullDisk(node) }):
+		return SeverityCritical, "Puts are refused: a disk is full", advice
 	case status.Degraded:
 		return SeverityWarning, HeadlineSafe, advice
 	default:
@@ -155,6 +158,10 @@ func describeUnconfirmedShards(status *twinkvv1.Status) string {
 		return fmt.Sprintf("%s; up to %s never reached %s", headline, FormatCount(count, "acknowledged write"), status.SecondarySite)
 	}
 	return headline
+}
+
+func hasFullDisk(node *twinkvv1.NodeStatus) bool {
+	return slices.ContainsFunc(node.Alarms, func(raised *twinkvv1.Alarm) bool { return alarm.Kind(raised.Kind) == alarm.KindDiskFull })
 }
 
 const restartAdvice = "Restart or reconnect the nodes that are not up."
@@ -221,6 +228,8 @@ func chooseAdvice(status *twinkvv1.Status) string {
 			"or make sure that nobody promotes %[1]s and run `twinkv dr force-async`.", status.SecondarySite)
 	case !status.Link.GetUp():
 		return fmt.Sprintf("Check the link and the nodes of %s.", status.SecondarySite)
+	case slices.ContainsFunc(status.Nodes, hasFullDisk):
+		return "Free or enlarge the full disks: see docs/operating/runbook-disk.md."
 	case len(ListUnhealthyNodes(status)) > 0:
 		return restartAdvice
 	case status.Maintenance:

@@ -17,6 +17,9 @@ type Kind string
 // KindCatchUpBlocked says that a storage node lacks the disk space to catch up. The floor does not wait for such a node.
 const KindCatchUpBlocked Kind = "catch-up-blocked"
 
+// KindDiskFull is raised by a storage node that has withdrawn, or whose shards refuse puts.
+const KindDiskFull Kind = "disk-full"
+
 // Alarm is one condition.
 type Alarm struct {
 	Kind Kind

@@ -69,6 +69,7 @@ func TestFullDiskCountsAsFailedNode(t *testing.T) {
 				full.DiskUsage.Level, full.HasLackedSpace = space.LevelExhausted, true
 				requirePuts(t, c, 45*time.Second)
 				require.Equal(t, controlpb.HealthDiskFull, getHealth(full))
+				require.Contains(t, simtest.FetchStatusThrough(full).Advice, "runbook-disk.md")
 				require.NotContains(t, c.GetLayout(0), full, "its replicas are rebuilt elsewhere")
 				require.EqualValues(t, 1, c.GetSummary().StateId)
 				full.DiskUsage.Level = space.LevelNormal
@@ -102,6 +103,7 @@ func TestDisksThatFillTogetherServeGetsAndDeletes(t *testing.T) {
 			c.RunOperations(time.Second, c.NewGet(0, 0))
 			c.RunFor(time.Second)
 		}
+		require.Equal(t, "Puts are refused: a disk is full", simtest.FetchStatusThrough(c.GetNodes()[0]).Headline)
 		require.Equal(t, term, c.FindLeader(0).GetGroup(0).GetTerm(), "no node withdraws again")
 		simtest.WriteAllKeys(c, 0)
 	})
