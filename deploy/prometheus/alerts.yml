@@ -181,3 +181,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
+
+      # twinkv-backup.timer runs every 30 minutes.
+      - alert: TwinkvBackupOverdue
+        expr: time() - max by (job) (twinkv_cluster_last_backup_timestamp_seconds) > 2 * 3600
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: No backup has finished for over two hours, or since the last promotion.

@@ -111,3 +111,14 @@ tests:
         exp_samples:
           - { labels: '{alertname="TwinkvArbiterUnavailable"}', value: 1 }
           - { labels: '{alertname="TwinkvAsyncBlocked"}', value: 1 }
+
+  - name: a backup is overdue after two and a half hours, until the next one
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_cluster_last_backup_timestamp_seconds{job="twinkv"}', values: 600x179 10800x5 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 160m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 162m
+        exp_samples: [{ labels: '{alertname="TwinkvBackupOverdue"}', value: 1 }]
+      - { expr: ALERTS, eval_time: 181m, exp_samples: [] }

@@ -160,6 +160,9 @@ func addMeasuredRows(t *cmdutil.Table, current *twinkvv1.Status) {
 	if current.SyncProvable {
 		t.AddRow("Proof of sync", "site "+current.SecondarySite+" needs no evidence from an operator")
 	}
+	if current.LastBackupAt != nil {
+		t.AddRow("Last backup", cmdutil.FormatTimestamp(current.LastBackupAt))
+	}
 	t.AddRow("Cluster version", current.ClusterVersion)
 	if text := describeCatchUp(current.CatchUp); text != "" {
 		t.AddRow("Catch-up", text)

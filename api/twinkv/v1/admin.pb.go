@@ -34,6 +34,8 @@ const (
 	AuditAction_AUDIT_ACTION_RECOVERY     AuditAction = 3
 	AuditAction_AUDIT_ACTION_BACKUP_START AuditAction = 4
 	AuditAction_AUDIT_ACTION_BACKUP_END   AuditAction = 5
+	// The end of a backup that is complete.
+	AuditAction_AUDIT_ACTION_BACKUP_SUCCESS AuditAction = 30
 	// A rewind is a restore or a revert.
 	AuditAction_AUDIT_ACTION_REWIND_START AuditAction = 6
 	AuditAction_AUDIT_ACTION_REWIND_END   AuditAction = 7
@@ -46,28 +48,30 @@ const (
 // Enum value maps for AuditAction.
 var (
 	AuditAction_name = map[int32]string{
-		0: "AUDIT_ACTION_UNSPECIFIED",
-		1: "AUDIT_ACTION_OTHER",
-		2: "AUDIT_ACTION_NEW_STORE",
-		3: "AUDIT_ACTION_RECOVERY",
-		4: "AUDIT_ACTION_BACKUP_START",
-		5: "AUDIT_ACTION_BACKUP_END",
-		6: "AUDIT_ACTION_REWIND_START",
-		7: "AUDIT_ACTION_REWIND_END",
-		8: "AUDIT_ACTION_APPLY",
-		9: "AUDIT_ACTION_SHARD_ACCESS",
+		0:  "AUDIT_ACTION_UNSPECIFIED",
+		1:  "AUDIT_ACTION_OTHER",
+		2:  "AUDIT_ACTION_NEW_STORE",
+		3:  "AUDIT_ACTION_RECOVERY",
+		4:  "AUDIT_ACTION_BACKUP_START",
+		5:  "AUDIT_ACTION_BACKUP_END",
+		30: "AUDIT_ACTION_BACKUP_SUCCESS",
+		6:  "AUDIT_ACTION_REWIND_START",
+		7:  "AUDIT_ACTION_REWIND_END",
+		8:  "AUDIT_ACTION_APPLY",
+		9:  "AUDIT_ACTION_SHARD_ACCESS",
 	}
 	AuditAction_value = map[string]int32{
-		"AUDIT_ACTION_UNSPECIFIED":  0,
-		"AUDIT_ACTION_OTHER":        1,
-		"AUDIT_ACTION_NEW_STORE":    2,
-		"AUDIT_ACTION_RECOVERY":     3,
-		"AUDIT_ACTION_BACKUP_START": 4,
-		"AUDIT_ACTION_BACKUP_END":   5,
-		"AUDIT_ACTION_REWIND_START": 6,
-		"AUDIT_ACTION_REWIND_END":   7,
-		"AUDIT_ACTION_APPLY":        8,
-		"AUDIT_ACTION_SHARD_ACCESS": 9,
+		"AUDIT_ACTION_UNSPECIFIED":    0,
+		"AUDIT_ACTION_OTHER":          1,
+		"AUDIT_ACTION_NEW_STORE":      2,
+		"AUDIT_ACTION_RECOVERY":       3,
+		"AUDIT_ACTION_BACKUP_START":   4,
+		"AUDIT_ACTION_BACKUP_END":     5,
+		"AUDIT_ACTION_BACKUP_SUCCESS": 30,
+		"AUDIT_ACTION_REWIND_START":   6,
+		"AUDIT_ACTION_REWIND_END":     7,
+		"AUDIT_ACTION_APPLY":          8,
+		"AUDIT_ACTION_SHARD_ACCESS":   9,
 	}
 )
 
@@ -291,6 +295,8 @@ type Status struct {
 	SecondarySnapshot string `protobuf:"bytes,110,opt,name=secondary_snapshot,json=secondarySnapshot,proto3" json:"secondary_snapshot,omitempty"`
 	// Its age, from the clock of the node that took it to that of source. Absent if none is known.
 	SecondarySnapshotAgeMs *int64 `protobuf:"varint,111,opt,name=secondary_snapshot_age_ms,json=secondarySnapshotAgeMs,proto3,oneof" json:"secondary_snapshot_age_ms,omitempty"`
+	// The end of the last complete backup in the audit log of this generation. Absent without one.
+	LastBackupAt *timestamppb.Timestamp `protobuf:"bytes,130,opt,name=last_backup_at,json=lastBackupAt,proto3" json:"last_backup_at,omitempty"`
 	// The promotion that started this generation. Unset in generation 1.
 	Promotion *PromotionStatus `protobuf:"bytes,50,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	// One element for each recovery that may have dropped acknowledged writes, the oldest first. Unknown if stale.
@@ -686,6 +692,13 @@ func (x *Status) GetSecondarySnapshotAgeMs() int64 {
 		return *x.SecondarySnapshotAgeMs
 	}
 	return 0
+}
+
+func (x *Status) GetLastBackupAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastBackupAt
+	}
+	return nil
 }
 
 func (x *Status) GetPromotion() *PromotionStatus {
@@ -4703,7 +4716,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x98\x13\n" +
+	"\x10GetStatusRequest\"\xdb\x13\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -4762,7 +4775,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x0fpromotion_ready\x18G \x01(\bR\x0epromotionReady\x12(\n" +
 	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMs\x12-\n" +
 	"\x12secondary_snapshot\x18n \x01(\tR\x11secondarySnapshot\x12>\n" +
-	"\x19secondary_snapshot_age_ms\x18o \x01(\x03H\x02R\x16secondarySnapshotAgeMs\x88\x01\x01\x128\n" +
+	"\x19secondary_snapshot_age_ms\x18o \x01(\x03H\x02R\x16secondarySnapshotAgeMs\x88\x01\x01\x12A\n" +
+	"\x0elast_backup_at\x18\x82\x01 \x01(\v2\x1a.google.protobuf.TimestampR\flastBackupAt\x128\n" +
 	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotion\x12?\n" +
 	"\x0emissing_writes\x183 \x03(\v2\x18.twinkv.v1.MissingWritesR\rmissingWrites\x12.\n" +
 	"\x13open_conflict_count\x184 \x01(\rR\x11openConflictCount\x12#\n" +
@@ -5128,14 +5142,15 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"stateBytes\x122\n" +
 	"\x15compaction_debt_bytes\x18\x05 \x01(\x03R\x13compactionDebtBytes\x122\n" +
 	"\x15level0_sublevel_count\x18\x06 \x01(\rR\x13level0SublevelCountB\r\n" +
-	"\v_used_bytes*\xa9\x02\n" +
+	"\v_used_bytes*\xca\x02\n" +
 	"\vAuditAction\x12\x1c\n" +
 	"\x18AUDIT_ACTION_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12AUDIT_ACTION_OTHER\x10\x01\x12\x1a\n" +
 	"\x16AUDIT_ACTION_NEW_STORE\x10\x02\x12\x19\n" +
 	"\x15AUDIT_ACTION_RECOVERY\x10\x03\x12\x1d\n" +
 	"\x19AUDIT_ACTION_BACKUP_START\x10\x04\x12\x1b\n" +
-	"\x17AUDIT_ACTION_BACKUP_END\x10\x05\x12\x1d\n" +
+	"\x17AUDIT_ACTION_BACKUP_END\x10\x05\x12\x1f\n" +
+	"\x1bAUDIT_ACTION_BACKUP_SUCCESS\x10\x1e\x12\x1d\n" +
 	"\x19AUDIT_ACTION_REWIND_START\x10\x06\x12\x1b\n" +
 	"\x17AUDIT_ACTION_REWIND_END\x10\a\x12\x16\n" +
 	"\x12AUDIT_ACTION_APPLY\x10\b\x12\x1d\n" +
@@ -5263,94 +5278,95 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	10, // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
 	14, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	4,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
-	5,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
-	6,  // 9: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
-	54, // 10: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	54, // 11: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
-	8,  // 12: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
-	7,  // 13: twinkv.v1.MissingWrites.writes:type_name -> twinkv.v1.WriteCounts
-	54, // 14: twinkv.v1.MissingWrites.first_dropped_at:type_name -> google.protobuf.Timestamp
-	54, // 15: twinkv.v1.MissingWrites.last_dropped_at:type_name -> google.protobuf.Timestamp
-	54, // 16: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
-	54, // 17: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
-	4,  // 18: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	54, // 19: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
-	17, // 20: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	54, // 21: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	0,  // 22: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
-	21, // 23: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
-	1,  // 24: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
-	20, // 25: twinkv.v1.ListShardsResponse.local_replicas:type_name -> twinkv.v1.ReplicaMembers
-	23, // 26: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
-	14, // 27: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	54, // 28: twinkv.v1.RecordExportRequest.first_dropped_at:type_name -> google.protobuf.Timestamp
-	54, // 29: twinkv.v1.RecordExportRequest.last_dropped_at:type_name -> google.protobuf.Timestamp
-	37, // 30: twinkv.v1.RecordApplyRequest.dropped:type_name -> twinkv.v1.AppliedExport
-	37, // 31: twinkv.v1.RecordApplyRequest.removed:type_name -> twinkv.v1.AppliedExport
-	38, // 32: twinkv.v1.RecordApplyRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
-	38, // 33: twinkv.v1.RecordConflictsRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
-	0,  // 34: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
-	49, // 35: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
-	50, // 36: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
-	51, // 37: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
-	52, // 38: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
-	48, // 39: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
-	48, // 40: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
-	48, // 41: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
-	53, // 42: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
-	2,  // 43: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	15, // 44: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	18, // 45: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	46, // 46: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
-	24, // 47: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	25, // 48: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	26, // 49: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	27, // 50: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	28, // 51: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	29, // 52: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	31, // 53: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
-	30, // 54: twinkv.v1.Admin.RecoverControllers:input_type -> twinkv.v1.RecoverControllersRequest
-	32, // 55: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	33, // 56: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	34, // 57: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	42, // 58: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	45, // 59: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	35, // 60: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
-	36, // 61: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
-	39, // 62: twinkv.v1.Admin.RecordConflicts:input_type -> twinkv.v1.RecordConflictsRequest
-	40, // 63: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
-	41, // 64: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
-	43, // 65: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	44, // 66: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
-	3,  // 67: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	16, // 68: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	19, // 69: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	47, // 70: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
-	22, // 71: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	22, // 72: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	22, // 73: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	22, // 74: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	22, // 75: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	22, // 76: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	22, // 77: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	22, // 78: twinkv.v1.Admin.RecoverControllers:output_type -> twinkv.v1.OperationResponse
-	22, // 79: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	22, // 80: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	22, // 81: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	22, // 82: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	22, // 83: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	22, // 84: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
-	22, // 85: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
-	22, // 86: twinkv.v1.Admin.RecordConflicts:output_type -> twinkv.v1.OperationResponse
-	22, // 87: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
-	22, // 88: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
-	22, // 89: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	22, // 90: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
-	67, // [67:91] is the sub-list for method output_type
-	43, // [43:67] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	54, // 8: twinkv.v1.Status.last_backup_at:type_name -> google.protobuf.Timestamp
+	5,  // 9: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
+	6,  // 10: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
+	54, // 11: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	54, // 12: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
+	8,  // 13: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
+	7,  // 14: twinkv.v1.MissingWrites.writes:type_name -> twinkv.v1.WriteCounts
+	54, // 15: twinkv.v1.MissingWrites.first_dropped_at:type_name -> google.protobuf.Timestamp
+	54, // 16: twinkv.v1.MissingWrites.last_dropped_at:type_name -> google.protobuf.Timestamp
+	54, // 17: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
+	54, // 18: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	4,  // 19: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
+	54, // 20: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	17, // 21: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
+	54, // 22: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	0,  // 23: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
+	21, // 24: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
+	1,  // 25: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
+	20, // 26: twinkv.v1.ListShardsResponse.local_replicas:type_name -> twinkv.v1.ReplicaMembers
+	23, // 27: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
+	14, // 28: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
+	54, // 29: twinkv.v1.RecordExportRequest.first_dropped_at:type_name -> google.protobuf.Timestamp
+	54, // 30: twinkv.v1.RecordExportRequest.last_dropped_at:type_name -> google.protobuf.Timestamp
+	37, // 31: twinkv.v1.RecordApplyRequest.dropped:type_name -> twinkv.v1.AppliedExport
+	37, // 32: twinkv.v1.RecordApplyRequest.removed:type_name -> twinkv.v1.AppliedExport
+	38, // 33: twinkv.v1.RecordApplyRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
+	38, // 34: twinkv.v1.RecordConflictsRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
+	0,  // 35: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
+	49, // 36: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	50, // 37: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	51, // 38: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	52, // 39: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	48, // 40: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	48, // 41: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	48, // 42: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	53, // 43: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	2,  // 44: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	15, // 45: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	18, // 46: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	46, // 47: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	24, // 48: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	25, // 49: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	26, // 50: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	27, // 51: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	28, // 52: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	29, // 53: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	31, // 54: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	30, // 55: twinkv.v1.Admin.RecoverControllers:input_type -> twinkv.v1.RecoverControllersRequest
+	32, // 56: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	33, // 57: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	34, // 58: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	42, // 59: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	45, // 60: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	35, // 61: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
+	36, // 62: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
+	39, // 63: twinkv.v1.Admin.RecordConflicts:input_type -> twinkv.v1.RecordConflictsRequest
+	40, // 64: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
+	41, // 65: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
+	43, // 66: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	44, // 67: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
+	3,  // 68: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	16, // 69: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	19, // 70: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	47, // 71: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	22, // 72: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	22, // 73: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	22, // 74: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	22, // 75: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	22, // 76: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	22, // 77: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	22, // 78: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	22, // 79: twinkv.v1.Admin.RecoverControllers:output_type -> twinkv.v1.OperationResponse
+	22, // 80: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	22, // 81: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	22, // 82: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	22, // 83: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	22, // 84: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	22, // 85: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
+	22, // 86: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
+	22, // 87: twinkv.v1.Admin.RecordConflicts:output_type -> twinkv.v1.OperationResponse
+	22, // 88: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
+	22, // 89: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
+	22, // 90: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	22, // 91: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
+	68, // [68:92] is the sub-list for method output_type
+	44, // [44:68] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -17,8 +16,9 @@ import (
 
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/ops/backup"
-	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 )
 
 // NewCommands returns the top-level commands of this package.
@@ -99,22 +99,45 @@ func addSummaryRows(t *cmdutil.Table, summary *backup.Summary) {
 }
 
 func formatBackupTime(summary *backup.Summary) string {
-	return cmp.Or(summary.SnapshotTime, summary.StartedAt).Format(time.RFC3339Nano)
+	return summary.GetTime().Format(time.RFC3339Nano)
 }
 
 // openBackup reads the manifest at path. The caller closes the result.
-func openBackup(path string) (*backup.Backup, error) {
-	if _, err := os.Stat(path); err != nil {
+func openBackup(ctx context.Context, path string, identities agefile.Identities) (*backup.Backup, error) {
+	opened, err := backup.OpenPath(ctx, path, identities)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
 	}
-	return backup.OpenPath(path)
+	return opened, err
+}
+
+// expandPaths replaces each DIRECTORY/* that no shell has expanded, as in object storage.
+func expandPaths(ctx context.Context, paths []string) (expanded []string, _ error) {
+	for _, path := range paths {
+		parent, isPattern := strings.CutSuffix(path, "/*")
+		if !isPattern {
+			expanded = append(expanded, path)
+			continue
+		}
+		children, _, err := backup.ListChildren(ctx, parent)
+		if errors.Is(err, filestore.ErrUnavailable) {
+			return nil, err
+		} else if err != nil || len(children) == 0 {
+			return nil, cmdutil.NewUsageError("%s: %w", path, cmp.Or(err, errors.New("no directory matches")))
+		}
+		expanded = append(expanded, children...)
+	}
+	return expanded, nil
 }
 
 // openBackups skips the paths in which no backup has finished, so that a running or killed backup does not break
 // DIRECTORY/*. The caller closes the results, even after an error.
-func openBackups(command *cobra.Command, paths []string) (backups []*backup.Backup, err error) {
+func openBackups(command *cobra.Command, paths []string, identities agefile.Identities) (backups []*backup.Backup, err error) {
+	if paths, err = expandPaths(command.Context(), paths); err != nil {
+		return nil, err
+	}
 	for index, path := range paths {
-		opened, err := openBackup(path)
+		opened, err := openBackup(command.Context(), path, identities)
 		if hasOthers := len(backups) > 0 || index < len(paths)-1; errors.Is(err, backup.ErrUnfinished) && hasOthers {
 			fmt.Fprintf(command.ErrOrStderr(), "Skipped %q: %v.\n", path, backup.ErrUnfinished)
 			continue
@@ -132,24 +155,32 @@ var backupVerbs = strings.Fields(`cancel check clean create delete describe get 
 
 func checkBackupArguments(command *cobra.Command, arguments []string) error {
 	if len(arguments) > 0 && slices.Contains(backupVerbs, strings.ToLower(arguments[0])) {
-		return fmt.Errorf("unknown command %q for %q, which has list and verify; for a directory of that name, write ./%s",
+		return fmt.Errorf("unknown command %q for %q, which has list, prune, run and verify; for a directory of that name, write ./%s",
 			arguments[0], command.CommandPath(), arguments[0])
 	}
 	return cobra.ExactArgs(1)(command, arguments)
+}
+
+func addCreateFlags(command *cobra.Command) *backup.CreateOptions {
+	create := &backup.CreateOptions{}
+	command.Flags().BoolVar(&create.Unthrottled, "unthrottled", false, "read at full speed even while clients write, which delays them")
+	cmdutil.AddEncryptFlag(command, &create.Recipients)
+	return create
 }
 
 func newBackupCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Copy one snapshot of all keys and request IDs into a new or empty directory",
-		Args:  checkBackupArguments,
+		Long: "Copy one snapshot of all keys and request IDs into a new or empty directory.\n" +
+			"Wherever a backup's DIRECTORY is expected, s3://BUCKET/PATH names one in the object storage of AWS_ENDPOINT_URL.",
+		Args: checkBackupArguments,
 	}
-	var create backup.CreateOptions
+	create := addCreateFlags(command)
 	flags := command.Flags()
 	basePath := flags.String("incremental-from", "", "copy only the changes since the backup in this `directory`")
 	token := flags.String("snapshot", "", "copy the snapshot with this `TOKEN` instead of a new one; needs no primary site")
-	flags.BoolVar(&create.Unthrottled, "unthrottled", false, "read at full speed even while clients write, which delays them")
-	command.RunE = addBackupFlags(command).makeRunner(func(_ context.Context, paths []string, options backup.Options) (err error) {
+	command.RunE = addBackupFlags(command).makeRunner(func(ctx context.Context, paths []string, options backup.Options) (err error) {
 		create.Options = options
 		if flags.Changed("snapshot") {
 			if create.Snapshot, err = base.ParseSnapshot(*token); err != nil {
@@ -158,22 +189,18 @@ func newBackupCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		var previous *backup.Backup
 		if flags.Changed("incremental-from") {
-			if previous, err = openBackup(*basePath); err != nil {
+			if previous, err = openBackup(ctx, *basePath, nil); err != nil {
 				return err
 			}
 			defer previous.Close()
 		}
-		summary, err := createBackup(globals, command, paths[0], previous, create)
+		summary, err := createBackup(globals, command, paths[0], previous, *create)
 		if err != nil {
 			return err
 		}
-		if summary.ScannedShardCount > 0 {
-			fmt.Fprintf(command.ErrOrStderr(), "%d shards had no history back to the previous backup, and were read in full. "+
-				"The times between the two backups cannot be restored.\n", summary.ScannedShardCount)
-		}
 		return globals.PrintResult(command, summary, func(t *cmdutil.Table) { addSummaryRows(t, summary) })
 	})
-	command.AddCommand(newBackupVerifyCommand(globals), newBackupListCommand(globals))
+	command.AddCommand(newBackupVerifyCommand(globals), newBackupListCommand(globals), newBackupRunCommand(globals), newBackupPruneCommand(globals))
 	return command
 }
 
@@ -181,23 +208,18 @@ func newBackupCommand(globals *cmdutil.Globals) *cobra.Command {
 func createBackup(
 	globals *cmdutil.Globals, command *cobra.Command, path string, previous *backup.Backup, options backup.CreateOptions,
 ) (*backup.Summary, error) {
-	_, statError := os.Stat(path)
-	directory, err := disk.OpenDirectory(path)
+	directory, err := filestore.OpenForWriting(command.Context(), path)
 	if err != nil {
 		return nil, cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
 	}
 	defer directory.Close()
-	if errors.Is(statError, fs.ErrNotExist) {
-		defer func() { _ = os.Remove(path) }() // It fails unless the directory is empty.
-	}
-	entries, err := os.ReadDir(path)
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range entries {
+	for entry, err := range filestore.IterateEntries(command.Context(), path) {
+		if err != nil {
+			return nil, err
+		}
 		// Create sees only files. A list does not search below a backup, and the root of a new volume has lost+found.
-		if entry.IsDir() && entry.Name() != "lost+found" {
-			return nil, fmt.Errorf("%s: the directory is not empty: it holds %q", path, entry.Name())
+		if entry.IsDirectory && entry.Name != "lost+found" {
+			return nil, fmt.Errorf("%s: the directory is not empty: it holds %q", path, entry.Name)
 		}
 	}
 	source, err := connectBackupCluster(globals, command)
@@ -211,6 +233,10 @@ func createBackup(
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if summary.ScannedShardCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "%d shards had no history back to the previous backup, and were read in full. "+
+			"The times between the two backups cannot be restored.\n", summary.ScannedShardCount)
 	}
 	return summary, nil
 }

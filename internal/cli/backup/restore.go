@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/ops/backup"
 )
 
@@ -31,6 +32,8 @@ func newRestoreCommand(globals *cmdutil.Globals) *cobra.Command {
 		"do not record the restore in the backup; another restore of it may then repeat versions")
 	flags.BoolVar(&restore.AllowAsync, "allow-async", false,
 		"raise the versions of a cluster that holds keys although it is not in sync; a promotion before sync lowers them again")
+	var identities agefile.Identities
+	cmdutil.AddDecryptFlag(command, &identities)
 	prefix := flags.String("prefix", "", "restore only the keys with this prefix")
 	asOf := addAsOfFlag(command, "restore the last snapshot at or before this time")
 	command.RunE = addBackupFlags(command).makeRunner(func(ctx context.Context, paths []string, options backup.Options) error {
@@ -41,7 +44,7 @@ func newRestoreCommand(globals *cmdutil.Globals) *cobra.Command {
 		if flags.Changed("as-of") {
 			restore.AsOf = asOf
 		}
-		backups, err := openBackups(command, paths)
+		backups, err := openBackups(command, paths, identities)
 		defer backup.CloseAll(backups)
 		if err != nil {
 			return err

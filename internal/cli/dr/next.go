@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/ops/adminclient"
+	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
@@ -111,20 +112,30 @@ func formatAction(command *cobra.Command, action nextstep.Action, arguments ...s
 
 // formatStep uses a shell variable for each operand that only the operator knows.
 func formatStep(command *cobra.Command, step nextstep.Step, clusterName, exportPath string) nextStep {
+	encryption := listChangedFlags(command, func(name string) bool { return name == cmdutil.EncryptFlag })
 	switch step.Action {
 	case nextstep.Export:
 		return nextStep{step.Description + "; first set the Bash array OLD_DATA_DIRECTORIES to their data directories",
-			fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > dropped-%d.jsonl`, formatAction(command, step.Action), step.Missing.Generation-1)}
+			fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > dropped-%d.jsonl`, formatAction(command, step.Action, encryption...), step.Missing.Generation-1)}
 	case nextstep.ExportRemoved:
-		return nextStep{step.Description, formatAction(command, step.Action, "--generation", fmt.Sprint(step.Missing.Generation))}
+		return nextStep{step.Description, formatAction(command, step.Action, append(encryption, "--generation", fmt.Sprint(step.Missing.Generation))...)}
 	case nextstep.Apply:
-		return formatApplyStep(command, step, exportPath)
+		return addDecryption(command, formatApplyStep(command, step, exportPath), strings.HasSuffix(step.Missing.UnappliedRemovalPath, agefile.Suffix))
 	case nextstep.AcceptLoss:
 		return nextStep{step.Description + "; first set REASON to the text for the audit log",
 			formatAction(command, step.Action, "--recovery", step.Missing.Id, "--confirm-data-loss", clusterName) + ` --reason "${REASON:?}"`}
 	default:
 		return nextStep{step.Description, formatAction(command, step.Action)}
 	}
+}
+
+// addDecryption adds --decrypt-with to step if isEncrypted is set, or if command has used encryption.
+func addDecryption(command *cobra.Command, step nextStep, isEncrypted bool) nextStep {
+	if isEncrypted || command.Flags().Changed(cmdutil.EncryptFlag) || command.Flags().Changed(cmdutil.DecryptFlag) {
+		step.description += "; set IDENTITY_FILE to the file with the secret key"
+		step.commandLine += " --" + cmdutil.DecryptFlag + ` "${IDENTITY_FILE:?}"`
+	}
+	return step
 }
 
 func formatApplyStep(command *cobra.Command, step nextstep.Step, exportPath string) nextStep {

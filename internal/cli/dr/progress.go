@@ -3,8 +3,6 @@ package dr
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -25,16 +23,16 @@ func recordExport(globals *cmdutil.Globals, command *cobra.Command, request *twi
 	warnIfUnrecorded(command, err)
 }
 
-// recordApply must follow a run that has processed every transaction of the files at paths. current is the status before that.
+// recordApply must follow a run that has processed every transaction of files. current is the status before that.
 func recordApply(
-	flags *coordinatorFlags, command *cobra.Command, paths []string, summary *reconcile.ApplySummary, plan *failoverpb.Plan, current *twinkvv1.Status,
+	flags *coordinatorFlags, command *cobra.Command, files []exportFile, summary *reconcile.ApplySummary, plan *failoverpb.Plan, current *twinkvv1.Status,
 ) error {
 	request := summary.DescribeRun(plan.Report, losses.FindPromotion(current, plan.Report.Generation-1))
 	if request == nil {
 		return nil
 	}
-	for _, path := range paths {
-		checksum, err := computeExportChecksum(path)
+	for _, file := range files {
+		checksum, err := file.computeChecksum()
 		if err != nil {
 			return err
 		}
@@ -51,17 +49,6 @@ func recordApply(
 		return admin.RecordApply(ctx, request)
 	})
 	return err
-}
-
-func computeExportChecksum(path string) (uint64, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	var checksum losses.Checksum
-	_, err = io.Copy(&checksum, file)
-	return checksum.GetSum(), err
 }
 
 func warnIfUnrecorded(command *cobra.Command, err error) {

@@ -98,7 +98,9 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 	var options promotion.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
 	isConsistent := command.Flags().Bool("consistent", false, "return to the newest consistent point and export the later writes, or else promote nothing")
-	exportDirectory := command.Flags().String("export-directory", "",
+	var exports exportfile.Directory
+	cmdutil.AddEncryptFlag(command, &exports.Recipients)
+	command.Flags().StringVar(&exports.Path, "export-directory", "",
 		"directory for the export of --consistent; the default is that of an earlier run, or else the working directory")
 	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
@@ -111,9 +113,9 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 			return err
 		}
 		if *isConsistent {
-			options.CreateExport = exportfile.Directory(*exportDirectory).CreateRemovalExport
+			options.CreateExport = exports.CreateRemovalExport
 		}
-		options.Exports = exportfile.Directory(*exportDirectory)
+		options.Exports = exports
 		options.WaitForRetry = retry.MakeWaitFunc(command.Context(), removalRetryInterval, removalTimeout)
 		report, err := promotion.PromoteSecondary(coordinator, options)
 		if errors.Is(err, proof.ErrInconsistent) {

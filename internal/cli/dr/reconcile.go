@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/failover/reapplier"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -30,6 +31,8 @@ func newReconcileCommand(globals *cmdutil.Globals) *cobra.Command {
 	}
 	command.AddCommand(newReconcileApplyCommand(globals), newReconcileRemovedCommand(globals))
 	flags := addCoordinatorFlags(command, globals)
+	var recipients agefile.Recipients
+	cmdutil.AddEncryptFlag(command, &recipients)
 	command.RunE = func(command *cobra.Command, directories []string) error {
 		sources, err := globals.Environment.FindSources(directories)
 		if err != nil {
@@ -43,15 +46,19 @@ func newReconcileCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err != nil {
 			return explainRecoveryError(err)
 		}
+		file, err := recipients.NewWriter(command.OutOrStdout())
+		if err != nil {
+			return err
+		}
 		var checksum losses.Checksum
-		output := exportfile.NewWriter(io.MultiWriter(command.OutOrStdout(), &checksum), exportfile.MakeOrigin(plan))
+		output := exportfile.NewWriter(io.MultiWriter(file, &checksum), exportfile.MakeOrigin(plan))
 		summary, err := reconcile.ExportWrites(plan, sources, promoted, func(write *reconcile.Write) error {
 			return errors.Join(command.Context().Err(), output.WriteDropped(write))
 		})
 		if err != nil {
 			return errors.Join(err, output.Abort())
 		}
-		if err := cmp.Or(output.Flush(), syncExport(command, summary)); err != nil {
+		if err := cmp.Or(output.Flush(), file.Close(), syncExport(command, summary)); err != nil {
 			return fmt.Errorf("store the export; no disk counts as exported: %w", err)
 		}
 		exportError := reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1)

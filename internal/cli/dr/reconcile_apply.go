@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/ops/retry"
@@ -69,21 +69,18 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the conflicts and change no key")
 	command.Flags().BoolVar(&options.IgnoreMissingConditions, "ignore-missing-conditions", false,
 		"check only the written keys of transactions that cluster version 3 recorded without their conditions")
+	var identities agefile.Identities
+	cmdutil.AddDecryptFlag(command, &identities)
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		coordinator, plan, err := flags.readPlanOrOutline(command)
 		if err != nil {
 			return err
 		}
 		index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
-		for _, path := range paths {
-			file, err := os.Open(path)
-			if err == nil {
-				defer file.Close()
-				err = index.AddFile(path, file)
-			}
-			if err != nil {
-				return cmdutil.AttachExitCode(cmdutil.ExitUsage, fmt.Errorf("%w; nothing is applied", err))
-			}
+		files, err := addExportFiles(index, paths, identities)
+		defer closeExportFiles(files)
+		if err != nil {
+			return cmdutil.AttachExitCode(cmdutil.ExitUsage, fmt.Errorf("%w; nothing is applied", err))
 		}
 		recordEvent := func(detail string) error {
 			if options.DryRun {
@@ -135,7 +132,7 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err == nil && options.DryRun {
 			defer printNextSteps(command, makeStepAfterDryRun(command))
 		} else if err == nil {
-			warnIfUnrecorded(command, recordApply(flags, command, paths, summary, plan, current))
+			warnIfUnrecorded(command, recordApply(flags, command, files, summary, plan, current))
 			defer makeCurrentStepsPrinter(globals)(command, paths)
 		}
 		if err == nil && len(summary.Conflicts) > 0 {

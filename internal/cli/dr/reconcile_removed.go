@@ -22,7 +22,9 @@ func newReconcileRemovedCommand(globals *cmdutil.Globals) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	flags := addCoordinatorFlags(command, globals)
-	directory := command.Flags().String("export-directory", ".", "directory for the export")
+	var exports exportfile.Directory
+	cmdutil.AddEncryptFlag(command, &exports.Recipients)
+	command.Flags().StringVar(&exports.Path, "export-directory", ".", "directory for the export")
 	generation := command.Flags().Uint32("generation", 0, "generation that the promotion started; the default is the current one")
 	shardTimeout := command.Flags().Duration("shard-timeout", 30*time.Second, "how long to wait for a shard that makes no progress")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -37,7 +39,7 @@ func newReconcileRemovedCommand(globals *cmdutil.Globals) *cobra.Command {
 			return err
 		}
 		summary, err := promotion.ExportRemovedWrites(coordinator, promotion.RemovedWritesOptions{
-			Generation: base.Generation(*generation), CreateExport: exportfile.Directory(*directory).CreateRemovalCopy,
+			Generation: base.Generation(*generation), CreateExport: exports.CreateRemovalCopy,
 			WaitForRetry: retry.MakeWaitFunc(command.Context(), removalRetryInterval, *shardTimeout),
 		})
 

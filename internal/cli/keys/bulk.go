@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/internal/ops/bulk"
 	"github.com/puvela/twinkv/internal/ops/retry"
@@ -48,11 +49,13 @@ func newKeyExportCommand(globals *cmdutil.Globals) *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("live", "snapshot", "as-of")
 	var allowsPartialTransactions bool
 	cmdutil.AddPartialTransactionsFlag(command, &allowsPartialTransactions)
+	var recipients agefile.Recipients
+	cmdutil.AddEncryptFlag(command, &recipients)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		options.Prefix = []byte(append(arguments, "")[0])
 		return runWithView(func(ctx context.Context, view *client.Client) error {
 			if *isLive {
-				return exportKeys(ctx, command, view, *options)
+				return exportKeys(ctx, command, view, *options, recipients)
 			}
 			if view.GetSnapshot() == (client.Snapshot{}) {
 				snapshot, err := retry.CreateSnapshot(ctx, view, cmdutil.BulkRetryTimeout)
@@ -76,14 +79,18 @@ func newKeyExportCommand(globals *cmdutil.Globals) *cobra.Command {
 					return cmdutil.ExplainPartialTransactions(err)
 				}
 			}
-			return exportKeys(ctx, command, view, *options)
+			return exportKeys(ctx, command, view, *options, recipients)
 		})
 	}
 	return command
 }
 
-// exportKeys continues from its cursor after a transient failure.
-func exportKeys(ctx context.Context, command *cobra.Command, view *client.Client, options client.ScanOptions) error {
+// exportKeys continues from its cursor after a transient failure. An encrypted export that fails lacks its end, so no reader accepts it.
+func exportKeys(ctx context.Context, command *cobra.Command, view *client.Client, options client.ScanOptions, recipients agefile.Recipients) error {
+	output, err := recipients.NewWriter(command.OutOrStdout())
+	if err != nil {
+		return err
+	}
 	keyCount, size, isFinished := 0, 0, false
 	printProgress := makeKeyProgressPrinter(command, "exporting:")
 	exportPages := func() (isRetryable bool, err error) {
@@ -93,7 +100,7 @@ func exportKeys(ctx context.Context, command *cobra.Command, view *client.Client
 				break // The retry timeout starts again.
 			}
 			if err == nil {
-				err = writeItemLines(command.OutOrStdout(), page.Items)
+				err = writeItemLines(output, page.Items)
 			}
 			if err != nil {
 				return retry.IsTransient(err), err
@@ -112,7 +119,7 @@ func exportKeys(ctx context.Context, command *cobra.Command, view *client.Client
 		}
 	}
 	makeKeyProgressPrinter(command, "exported")(keyCount, size)
-	return nil
+	return output.Close()
 }
 
 func writeItemLines(output io.Writer, items []client.Item) error {
@@ -150,6 +157,8 @@ func newKeyImportCommand(globals *cmdutil.Globals) *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace the values of existing keys")
+	var identities agefile.Identities
+	cmdutil.AddDecryptFlag(command, &identities)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		input := command.InOrStdin()
 		if path := append(arguments, "-")[0]; path != "-" {
@@ -161,7 +170,7 @@ func newKeyImportCommand(globals *cmdutil.Globals) *cobra.Command {
 			input = file
 		}
 		return session.runWithClient(func(ctx context.Context, connected *client.Client) error {
-			if err := checkRegularFile(command, input); err != nil {
+			if err := checkRegularFile(command, input, identities); err != nil {
 				return cmdutil.NewUsageError("%w; nothing was imported", err)
 			}
 			if _, _, err := globals.FetchStatus(ctx); errors.As(err, new(*version.FeatureError)) { // An import needs no controller.
@@ -170,7 +179,7 @@ func newKeyImportCommand(globals *cmdutil.Globals) *cobra.Command {
 			var summary bulk.Summary
 			err := globals.WatchRecoveries(command, cmdutil.BulkRetryTimeout, func(watcher *backup.LossWatcher) (err error) {
 				options.PrepareShards = watcher.AddShards
-				summary, err = bulk.Import(ctx, selectView(connected), input, options)
+				summary, err = bulk.Import(ctx, selectView(connected), identities.NewReader(input), options)
 				return err
 			})
 			if errors.Is(err, backup.ErrRecovered) {
@@ -183,7 +192,7 @@ func newKeyImportCommand(globals *cmdutil.Globals) *cobra.Command {
 }
 
 // checkRegularFile parses the rest of input if that is a regular file, and leaves its offset unchanged.
-func checkRegularFile(command *cobra.Command, input io.Reader) error {
+func checkRegularFile(command *cobra.Command, input io.Reader, identities agefile.Identities) error {
 	file, isFile := input.(*os.File)
 	if !isFile {
 		return nil
@@ -196,8 +205,12 @@ func checkRegularFile(command *cobra.Command, input io.Reader) error {
 	if err != nil {
 		return err
 	}
+	content, err := identities.OpenSection(file, offset)
+	if err != nil {
+		return err
+	}
 	keyCount, size, printProgress := 0, 0, makeKeyProgressPrinter(command, "checking:")
-	return bulk.VisitLines(io.NewSectionReader(file, offset, info.Size()-offset), func(line bulk.Line) error {
+	return bulk.VisitLines(content, func(line bulk.Line) error {
 		keyCount, size = keyCount+1, size+len(line.Key)+len(line.Value)
 		printProgress(keyCount, size)
 		return command.Context().Err()

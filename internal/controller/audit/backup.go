@@ -32,7 +32,8 @@ func PlanBackupEvent(request *twinkvv1.RecordBackupEventRequest) (*controlpb.Cha
 		return nil, "", status.Errorf(codes.InvalidArgument, "detail size=%d, expected from 1 to %d",
 			len(detail), maxBackupDetailSize)
 	}
-	isBackupAction := request.Action >= twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_START && request.Action <= twinkvv1.AuditAction_AUDIT_ACTION_SHARD_ACCESS
+	isBackupAction := request.Action >= twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_START && request.Action <= twinkvv1.AuditAction_AUDIT_ACTION_SHARD_ACCESS ||
+		request.Action == twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_SUCCESS
 	if request.Action != twinkvv1.AuditAction_AUDIT_ACTION_UNSPECIFIED && !isBackupAction || len(request.Method) > maxBackupDetailSize {
 		return nil, "", status.Errorf(codes.InvalidArgument, "action=%s with method size=%d, expected that of a backup, a rewind, an apply or a shard access with at most %d",
 			request.Action, len(request.Method), maxBackupDetailSize)
@@ -55,7 +56,8 @@ func IsAccessCovered(events []*twinkvv1.AuditEvent, access *twinkvv1.AuditEvent)
 			return true
 		case event.Action == twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_START, event.Action == twinkvv1.AuditAction_AUDIT_ACTION_REWIND_START:
 			runningCount++
-		case event.Action == twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_END, event.Action == twinkvv1.AuditAction_AUDIT_ACTION_REWIND_END:
+		case event.Action == twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_END, event.Action == twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_SUCCESS,
+			event.Action == twinkvv1.AuditAction_AUDIT_ACTION_REWIND_END:
 			if age < maxAccessReportDelay {
 				return true
 			}

@@ -76,7 +76,7 @@ func (in *Input) describeState() *twinkvv1.Status {
 	current, roles, visibleID := state.Topology, state.Stored.Roles, state.Mode.GetVisibleID()
 	return &twinkvv1.Status{
 		ClusterName: in.ClusterName, Source: in.Self.Name, ObservedAt: timestamppb.New(in.WallTime),
-		Mode: visibleID.GetMode().String(), StateId: uint64(visibleID), History: in.listModeChanges(visibleID),
+		Mode: visibleID.GetMode().String(), StateId: uint64(visibleID), History: in.listModeChanges(visibleID), LastBackupAt: in.findLastBackup(),
 		Generation: uint32(current.Generation), ClusterVersion: uint32(current.ClusterVersion),
 		PrimarySite:   current.SiteNames[current.PrimarySite],
 		SecondarySite: current.SiteNames[current.PrimarySite.GetOther()],
@@ -127,6 +127,19 @@ func (in *Input) listFaults(result *twinkvv1.Status, merged *conditionMap) (reas
 		reasons = append(reasons, "not up: "+strings.Join(names, ", "))
 	}
 	return reasons
+}
+
+// findLastBackup ignores the backups before a promotion, which no incremental backup can continue.
+func (in *Input) findLastBackup() *timestamppb.Timestamp {
+	for _, event := range slices.Backward(in.State.Stored.Audit) {
+		switch {
+		case event.Action == twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_SUCCESS:
+			return event.Time
+		case event.Kind == controlpb.EventPromotion:
+			return nil
+		}
+	}
+	return nil
 }
 
 func (in *Input) listModeChanges(visibleID base.StateID) (changes []*twinkvv1.ModeChange) {

@@ -12,12 +12,16 @@ import (
 // ErrUnauditedStart ends an operation before its first write.
 var ErrUnauditedStart = errors.New("record the start in the audit log")
 
-// auditActions are those of the two events of an operation.
-type auditActions struct{ start, end twinkvv1.AuditAction }
+// auditActions are those of the events of an operation: its start, and then one of the others.
+type auditActions struct{ start, failure, success twinkvv1.AuditAction }
 
 var (
-	backupActions = auditActions{twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_START, twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_END}
-	rewindActions = auditActions{twinkvv1.AuditAction_AUDIT_ACTION_REWIND_START, twinkvv1.AuditAction_AUDIT_ACTION_REWIND_END}
+	backupActions = auditActions{
+		twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_START, twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_END, twinkvv1.AuditAction_AUDIT_ACTION_BACKUP_SUCCESS,
+	}
+	rewindActions = auditActions{
+		twinkvv1.AuditAction_AUDIT_ACTION_REWIND_START, twinkvv1.AuditAction_AUDIT_ACTION_REWIND_END, twinkvv1.AuditAction_AUDIT_ACTION_REWIND_END,
+	}
 )
 
 // runAudited calls run only after the audit log has recorded the start of operation, and then records its end.
@@ -37,11 +41,11 @@ func (f *nodeCaller) runAudited(ctx context.Context, actions auditActions, opera
 		return fmt.Errorf("%w: %w", ErrUnauditedStart, err)
 	}
 	totals, err := run()
-	detail := controlpb.BackupSuccessPrefix + fmt.Sprintf("%s: %d keys, %d request IDs", operation, totals.KeyCount, totals.RequestCount)
+	action, detail := actions.success, controlpb.BackupSuccessPrefix+fmt.Sprintf("%s: %d keys, %d request IDs", operation, totals.KeyCount, totals.RequestCount)
 	if err != nil {
-		detail = controlpb.BackupFailurePrefix + operation
+		action, detail = actions.failure, controlpb.BackupFailurePrefix+operation
 	}
-	if auditError := recordEvent(actions.end, detail); auditError != nil && f.options.ReportWarning != nil {
+	if auditError := recordEvent(action, detail); auditError != nil && f.options.ReportWarning != nil {
 		f.options.ReportWarning(fmt.Errorf("%s, but the audit log lacks that event: %w", detail, auditError))
 	}
 	return err

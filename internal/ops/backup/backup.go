@@ -7,26 +7,33 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/puvela/twinkv/internal/ops/agefile"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 	"github.com/puvela/twinkv/internal/server/adminpb"
-	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 // Backup is a directory with a valid manifest.
 type Backup struct {
 	// path names directory in errors.
 	path      string
-	directory disk.FS
+	directory filestore.Directory
+	// identities decrypt the shard files.
+	identities agefile.Identities
 	*manifest
 }
 
 // Open reads the manifest of directory. It takes ownership of directory, and the caller closes the result.
-func Open(path string, directory disk.FS) (*Backup, error) {
+func Open(directory filestore.Directory, identities agefile.Identities) (*Backup, error) {
+	path := directory.GetPath()
 	m, err := readManifest(directory)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), directory.Close())
 	}
-	return &Backup{path: path, directory: directory, manifest: m}, nil
+	return &Backup{path: path, directory: directory, identities: identities, manifest: m}, nil
 }
+
+// GetPath returns that of the directory.
+func (b *Backup) GetPath() string { return b.path }
 
 // Close closes the directory.
 func (b *Backup) Close() error { return b.directory.Close() }
@@ -41,7 +48,7 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 	if _, err := computeFloorTerm(whole.getNewest().manifest, 0); err != nil {
 		return nil, err
 	}
-	if _, err := readSourceVersion(whole.backups[0].path, whole.getNewest().ClusterID); err != nil {
+	if _, err := readSourceVersion(whole.backups[0].directory, whole.getNewest().ClusterID); err != nil {
 		return nil, err
 	}
 	partialErrors := make([]error, whole.getNewest().ShardCount)
@@ -66,27 +73,55 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 
 // iterateItems yields the items of a shard, and then an error if its file differs from the manifest.
 func (b *Backup) iterateItems(shard int) iter.Seq2[*adminpb.Item, error] {
-	return b.iterateFile(shard, readShardFile)
+	return b.iterateFile(shard, shardFile.readItems)
 }
 
 // iterateRequests is iterateItems for the request IDs. It does not compare the checksum of the file.
 func (b *Backup) iterateRequests(shard int) iter.Seq2[*adminpb.Item, error] {
-	return b.iterateFile(shard, readShardRequests)
+	return b.iterateFile(shard, shardFile.readRequests)
 }
 
-func (b *Backup) iterateFile(
-	shard int, readFile func(disk.FS, string, shardEntry, func(*adminpb.Item) bool) error,
-) iter.Seq2[*adminpb.Item, error] {
+func (b *Backup) iterateFile(shard int, readFile func(shardFile, func(*adminpb.Item) bool) error) iter.Seq2[*adminpb.Item, error] {
 	return func(yield func(*adminpb.Item, error) bool) {
-		expected, name := b.Shards[shard], makeShardFileName(shard)
-		if expected.KeyCount == 0 && expected.RequestCount == 0 {
-			return
-		}
-		err := readFile(b.directory, name, expected, func(item *adminpb.Item) bool { return yield(item, nil) })
-		if err != nil {
-			yield(nil, fmt.Errorf("%s: %w: %s: %w", b.path, ErrDamaged, name, err))
+		visit := func(item *adminpb.Item) bool { return yield(item, nil) }
+		if err := b.useFile(shard, func(file shardFile) error { return readFile(file, visit) }); err != nil {
+			yield(nil, err)
 		}
 	}
+}
+
+// useFile calls use if shard has a file. Any error that the key or the storage does not explain means ErrDamaged.
+func (b *Backup) useFile(shard int, use func(shardFile) error) error {
+	file := shardFile{b.directory, makeShardFileName(shard, b.IsEncrypted), b.Shards[shard], b.IsEncrypted, b.identities}
+	if file.expected.KeyCount == 0 && file.expected.RequestCount == 0 {
+		return nil
+	}
+	switch err := use(file); {
+	case err == nil || errors.Is(err, filestore.ErrUnavailable):
+		return err
+	case errors.Is(err, agefile.ErrWrongKey):
+		return fmt.Errorf("%s: %s: %w", b.path, file.name, err)
+	default:
+		return fmt.Errorf("%s: %w: %s: %w", b.path, ErrDamaged, file.name, err)
+	}
+}
+
+// VerifyChecksums is the part of Verify that needs no identity: backups form a chain, and each file has its checksum.
+func VerifyChecksums(ctx context.Context, backups []*Backup, options Options) (*Summary, error) {
+	whole, err := makeChain(backups)
+	if err != nil {
+		return nil, err
+	}
+	newest := whole.getNewest()
+	_, err = options.runShards(ctx, "verified", newest.ShardCount, func(_ context.Context, shard int) (Totals, error) {
+		for _, backup := range backups {
+			if err := backup.useFile(shard, shardFile.checkStoredBytes); err != nil {
+				return Totals{}, err
+			}
+		}
+		return newest.Shards[shard].Totals, nil
+	})
+	return &newest.Summary, err
 }
 
 // checkSuccessor fails unless an incremental backup of next's cluster and generation can continue b.

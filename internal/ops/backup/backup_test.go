@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -36,6 +37,8 @@ func makeReceiver(responses ...*adminpb.CopyShardResponse) receiveFunc {
 	}
 }
 
+func wrapMemory(files disk.FS) filestore.Directory { return filestore.WrapLocal("backup", files) }
+
 // buildBackup writes an empty shard, and one with three items in separate responses.
 func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*adminpb.Item) {
 	var items []*adminpb.Item
@@ -48,17 +51,17 @@ func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*adminpb.Item) 
 	for shard, responses := range [][]*adminpb.CopyShardResponse{
 		{{Summary: summary}}, {{Page: encodePage(t, items[:1])}, {Page: encodePage(t, items[1:]), Summary: summary}},
 	} {
-		entry, err := writeShardFile(directory, shard, makeReceiver(responses...))
+		entry, err := writeShardFile(wrapMemory(directory), nil, shard, makeReceiver(responses...))
 		require.NoError(t, err)
 		m.Shards = append(m.Shards, entry)
 	}
 	m.Totals = m.computeTotals()
-	require.NoError(t, writeManifest(directory, m))
+	require.NoError(t, writeManifest(wrapMemory(directory), m))
 	return directory, m, items
 }
 
 func verifyDirectory(t *testing.T, directory disk.FS) (*Summary, error) {
-	backup, err := Open("backup", directory)
+	backup, err := Open(wrapMemory(directory), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +74,7 @@ func TestBackupSurvivesPowerLoss(t *testing.T) {
 	summary, err := verifyDirectory(t, directory)
 	require.NoError(t, err)
 	require.Equal(t, []int64{3, 303}, []int64{summary.KeyCount, summary.DataSize})
-	for item, err := range (&Backup{directory: directory, manifest: m}).iterateItems(1) {
+	for item, err := range (&Backup{directory: wrapMemory(directory), manifest: m}).iterateItems(1) {
 		require.NoError(t, err)
 		require.True(t, proto.Equal(expected[0], item))
 		expected = expected[1:]
@@ -81,7 +84,7 @@ func TestBackupSurvivesPowerLoss(t *testing.T) {
 
 func TestVerifyDetectsDamage(t *testing.T) {
 	original, m, _ := buildBackup(t)
-	name := makeShardFileName(1)
+	name := makeShardFileName(1, false)
 	data, err := disk.ReadFile(original, name)
 	require.NoError(t, err)
 	damages := []func(*disk.Memory) error{
@@ -89,10 +92,10 @@ func TestVerifyDetectsDamage(t *testing.T) {
 		func(d *disk.Memory) error { return d.RemoveFile(manifestName) },
 		func(d *disk.Memory) error { return disk.ReplaceFile(d, manifestName, []byte("{")) },
 		func(d *disk.Memory) error {
-			return writeManifest(d, &manifest{Summary: m.Summary, Shards: m.Shards[:1]})
+			return writeManifest(wrapMemory(d), &manifest{Summary: m.Summary, Shards: m.Shards[:1]})
 		},
 		func(d *disk.Memory) error {
-			return writeManifest(d, &manifest{Summary: m.Summary, Shards: make([]shardEntry, 2)})
+			return writeManifest(wrapMemory(d), &manifest{Summary: m.Summary, Shards: make([]shardEntry, 2)})
 		},
 		func(d *disk.Memory) error { return disk.ReplaceFile(d, name, append(bytes.Clone(data), 0)) },
 	}
@@ -119,18 +122,18 @@ func TestVerifyDetectsDamage(t *testing.T) {
 
 func TestVerifyRefusesNewerFormat(t *testing.T) {
 	directory, m, _ := buildBackup(t)
-	m.FormatVersion = rewindFormatVersion + 1
-	require.NoError(t, writeManifest(directory, m))
+	m.FormatVersion = encryptedFormatVersion + 1
+	require.NoError(t, writeManifest(wrapMemory(directory), m))
 	_, err := verifyDirectory(t, directory)
-	require.ErrorContains(t, err, "format_version=6")
+	require.ErrorContains(t, err, "format_version=7")
 }
 
 func TestOnlyPartialEpochsRaiseFormatVersion(t *testing.T) {
 	for epoch, expected := range map[base.Epoch]int{0: 3, 7: 4} {
 		directory, m, _ := buildBackup(t)
 		m.Shards[1].FirstPartialEpoch, m.Shards[1].LastPartialEpoch = epoch, epoch
-		require.NoError(t, writeManifest(directory, m))
-		stored, err := readManifest(directory)
+		require.NoError(t, writeManifest(wrapMemory(directory), m))
+		stored, err := readManifest(wrapMemory(directory))
 		require.NoError(t, err)
 		require.Equal(t, expected, stored.FormatVersion)
 	}

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -33,7 +34,7 @@ func makeSnapshot(epoch int) base.Snapshot {
 func writeLayer(t require.TestingT, baseEpoch, epoch int, summary *adminpb.CopySummary, items ...*adminpb.Item) *Backup {
 	directory := disk.NewMemory(rand.New(rand.NewPCG(1, 1)))
 	keys := slices.DeleteFunc(slices.Clone(items), func(item *adminpb.Item) bool { return item.Request != nil })
-	entry, err := writeShardFile(directory, 0, makeReceiver(
+	entry, err := writeShardFile(wrapMemory(directory), nil, 0, makeReceiver(
 		&adminpb.CopyShardResponse{Page: encodePage(t, keys)},
 		&adminpb.CopyShardResponse{Page: encodePage(t, items[len(keys):])},
 		&adminpb.CopyShardResponse{Summary: summary}))
@@ -49,8 +50,8 @@ func writeLayer(t require.TestingT, baseEpoch, epoch int, summary *adminpb.CopyS
 	} else if baseEpoch > 0 {
 		m.ScannedShardCount = 1
 	}
-	require.NoError(t, writeManifest(directory, m))
-	backup, err := Open(fmt.Sprint("backup-", epoch), directory)
+	require.NoError(t, writeManifest(wrapMemory(directory), m))
+	backup, err := Open(filestore.WrapLocal(fmt.Sprint("backup-", epoch), directory), nil)
 	require.NoError(t, err)
 	return backup
 }
@@ -196,7 +197,7 @@ func TestPartialSnapshotDoesNotHideDamage(t *testing.T) {
 	_, err := Verify(t.Context(), []*Backup{backup}, testOptions)
 	require.ErrorIs(t, err, ErrPartialTransactions)
 
-	require.NoError(t, backup.directory.RemoveFile(makeShardFileName(0)))
+	require.NoError(t, backup.directory.RemoveFiles(makeShardFileName(0, false)))
 	_, err = Verify(t.Context(), []*Backup{backup}, testOptions)
 	require.ErrorIs(t, err, ErrDamaged)
 }

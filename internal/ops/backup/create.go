@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,8 +14,9 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/ops/agefile"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 	"github.com/puvela/twinkv/internal/server/adminpb"
-	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 // CreateOptions configures Create.
@@ -24,11 +27,14 @@ type CreateOptions struct {
 	// Snapshot, unless it is zero, is copied instead of a new one. That needs neither a leader nor a controller, so the
 	// backup proceeds even if the audit log is unreachable.
 	Snapshot base.Snapshot
+	// Recipients encrypt the shard files.
+	Recipients agefile.Recipients
 }
 
 // creator is one run of Create.
 type creator struct {
-	directory disk.FS
+	directory  filestore.Directory
+	recipients agefile.Recipients
 	// previous is nil in a full backup.
 	previous      *Backup
 	manifest      *manifest
@@ -46,13 +52,16 @@ type creator struct {
 
 // Create copies a new snapshot of the cluster into directory, which must be empty. If previous is not nil, it copies
 // only the changes since that backup. If the copy fails, it leaves directory empty.
-func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Backup, options CreateOptions) (*Summary, error) {
+func Create(ctx context.Context, source Cluster, directory filestore.Directory, previous *Backup, options CreateOptions) (*Summary, error) {
 	if names, err := directory.ListFiles(); err != nil {
 		return nil, err
 	} else if len(names) > 0 {
 		return nil, fmt.Errorf("the directory is not empty: it holds %q", names[0])
 	}
-	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, StartedAt: time.Now().UTC()}}
+	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, StartedAt: time.Now().UTC(), IsEncrypted: len(options.Recipients) > 0}}
+	if previous != nil && previous.IsEncrypted && !m.IsEncrypted {
+		return nil, fmt.Errorf("%s is encrypted, so a backup that continues it needs --encrypt-to", previous.path)
+	}
 	nodes, err := newNodeCaller(ctx, source, options.Options)
 	if err != nil {
 		return nil, err
@@ -71,25 +80,36 @@ func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Ba
 	}
 	nodes.isAuditOptional = !options.Snapshot.IsZero()
 	c := &creator{
-		directory: directory, previous: previous, manifest: m, nodes: nodes,
+		directory: directory, recipients: options.Recipients, previous: previous, manifest: m, nodes: nodes,
 		limiter: options.makeLimiter(), isUnthrottled: options.Unthrottled, snapshot: options.Snapshot,
 	}
 	return &m.Summary, nodes.runAudited(ctx, backupActions, m.formatName(), func() (Totals, error) {
-		if err := c.writeFiles(ctx); err != nil {
-			return Totals{}, errors.Join(err, c.removeFiles())
+		if err := claimDirectory(directory); err != nil {
+			return Totals{}, err
 		}
-		return m.Totals, directory.RemoveFile(unfinishedName)
+		if err := c.writeFiles(ctx); err != nil {
+			return Totals{}, errors.Join(err, removeFiles(directory))
+		}
+		return m.Totals, directory.RemoveFiles(unfinishedName)
 	})
 }
 
+// claimDirectory also fails if another backup has finished since the directory was empty. Object storage has no lock.
+func claimDirectory(directory filestore.Directory) error {
+	if err := directory.ClaimDirectory(unfinishedName); err != nil {
+		return err
+	}
+	switch _, err := filestore.ReadFile(directory, manifestName); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil:
+		return errors.Join(fmt.Errorf("the directory is not empty: it holds %q", manifestName), directory.RemoveFiles(unfinishedName))
+	default:
+		return err
+	}
+}
+
 func (c *creator) writeFiles(ctx context.Context) error {
-	marker, err := c.directory.CreateFile(unfinishedName)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(marker.Close(), c.directory.SyncDirectory()); err != nil {
-		return err
-	}
 	if err := c.copySnapshot(ctx); err != nil {
 		return err
 	}
@@ -97,15 +117,23 @@ func (c *creator) writeFiles(ctx context.Context) error {
 	return writeManifest(c.directory, c.manifest)
 }
 
-// removeFiles deletes what writeFiles has created. The order of the names makes unfinishedName the last.
-func (c *creator) removeFiles() error {
-	names, err := c.directory.ListFiles()
-	for _, name := range names {
-		if err == nil && isBackupFileName(name) {
-			err = c.directory.RemoveFile(name)
-		}
+// removeFiles deletes a backup that has the file unfinishedName. The manifest goes first and that file last, so an interrupted
+// call leaves an unfinished backup.
+func removeFiles(directory filestore.Directory) error {
+	if err := directory.RemoveFiles(manifestName); err != nil {
+		return err
 	}
-	return err
+	names, err := directory.ListFiles()
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == unfinishedName || !isBackupFileName(name) && name != restoreRecordName
+	})
+	if err := directory.RemoveFiles(names...); err != nil {
+		return err
+	}
+	return directory.RemoveFiles(unfinishedName)
 }
 
 func (c *creator) copySnapshot(ctx context.Context) (err error) {
@@ -162,7 +190,7 @@ func (c *creator) copyShard(attempt *nodeAttempt) error {
 		return err
 	}
 	receive := attempt.makeReceiver(stream, c.limiter)
-	entry, err := writeShardFile(c.directory, shard, func() (*adminpb.CopyShardResponse, error) {
+	entry, err := writeShardFile(c.directory, c.recipients, shard, func() (*adminpb.CopyShardResponse, error) {
 		response, err := receive()
 		if summary := response.GetSummary(); summary != nil {
 			c.rewinds.addShard(shard, summary.InstalledRewinds)

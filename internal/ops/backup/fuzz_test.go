@@ -13,7 +13,7 @@ import (
 func FuzzVerify(f *testing.F) {
 	original, _, _ := buildBackup(f)
 	contents := map[bool][]byte{}
-	names := map[bool]string{true: manifestName, false: makeShardFileName(1)}
+	names := map[bool]string{true: manifestName, false: makeShardFileName(1, false)}
 	for _, isManifest := range []bool{true, false} {
 		var err error
 		contents[isManifest], err = disk.ReadFile(original, names[isManifest])

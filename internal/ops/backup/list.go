@@ -2,25 +2,26 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/puvela/twinkv/internal/ops/agefile"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
-// OpenPath is Open for a directory of the file system.
-func OpenPath(path string) (*Backup, error) {
-	directory, err := disk.OpenDirectoryReadOnly(path)
+// OpenPath is Open for a local directory or a path in object storage. The reads of the result end with ctx.
+func OpenPath(ctx context.Context, path string, identities agefile.Identities) (*Backup, error) {
+	directory, err := filestore.OpenForReading(ctx, path)
 	if errors.Is(err, disk.ErrLocked) { // Create is running.
 		return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 	} else if err != nil {
 		return nil, err
 	}
-	return Open(path, directory)
+	return Open(directory, identities)
 }
 
 // CloseAll closes backups, which are only read.
@@ -56,10 +57,10 @@ type Listing struct {
 }
 
 // List describes the backups at the roots and up to maxDepth directories below them, oldest first.
-func List(roots []string, maxDepth int) ([]Listing, error) {
+func List(ctx context.Context, roots []string, maxDepth int) ([]Listing, error) {
 	listings := []Listing{}
 	for _, root := range roots {
-		if err := collectListings(&listings, root, maxDepth); err != nil {
+		if err := collectListings(ctx, &listings, root, maxDepth); err != nil {
 			return nil, err
 		}
 	}
@@ -89,30 +90,37 @@ func isBackupFileName(name string) bool {
 	return strings.HasPrefix(name, manifestName) || strings.HasPrefix(name, shardFilePrefix) || name == unfinishedName
 }
 
-func collectListings(listings *[]Listing, path string, maxDepth int) error {
-	entries, err := os.ReadDir(path)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return !entry.IsDir() && isBackupFileName(entry.Name()) }) {
-		*listings = append(*listings, describeBackup(path))
-		return nil
-	}
-	for index := 0; index < len(entries) && maxDepth > 0; index++ {
-		child := filepath.Join(path, entries[index].Name())
-		if info, err := os.Stat(child); err != nil || !info.IsDir() { // Stat follows symbolic links.
-			continue
-		}
-		if err := collectListings(listings, child, maxDepth-1); err != nil {
-			*listings = append(*listings, Listing{Path: child, State: StateUnreadable, Error: err.Error()})
+// ListChildren returns the subdirectories of path, or isBackup and none.
+func ListChildren(ctx context.Context, path string) (children []string, isBackup bool, _ error) {
+	for entry, err := range filestore.IterateEntries(ctx, path) {
+		switch {
+		case err != nil:
+			return nil, false, err
+		case entry.IsDirectory:
+			children = append(children, filestore.JoinPath(path, entry.Name))
+		case isBackupFileName(entry.Name):
+			return nil, true, nil
 		}
 	}
-	return nil
+	return children, false, nil
+}
+
+func collectListings(ctx context.Context, listings *[]Listing, path string, maxDepth int) error {
+	children, isBackup, err := ListChildren(ctx, path)
+	if isBackup {
+		*listings = append(*listings, describeBackup(ctx, path))
+	}
+	for index := 0; index < len(children) && maxDepth > 0; index++ {
+		if err := collectListings(ctx, listings, children[index], maxDepth-1); err != nil {
+			*listings = append(*listings, Listing{Path: children[index], State: StateUnreadable, Error: err.Error()})
+		}
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // describeBackup returns StateMissingBase for every valid manifest.
-func describeBackup(path string) Listing {
-	backup, err := OpenPath(path)
+func describeBackup(ctx context.Context, path string) Listing {
+	backup, err := OpenPath(ctx, path, nil)
 	if errors.Is(err, ErrUnfinished) {
 		return Listing{Path: path, State: StateUnfinished}
 	} else if err != nil {
@@ -123,11 +131,11 @@ func describeBackup(path string) Listing {
 }
 
 // FindBasePaths returns the earlier backups that an incremental backup needs, from the directories beside it.
-func (b *Backup) FindBasePaths() (paths []string, err error) {
+func (b *Backup) FindBasePaths(ctx context.Context) (paths []string, err error) {
 	if b.BaseSnapshot == "" {
 		return nil, nil
 	}
-	listings, err := List([]string{filepath.Join(b.path, "..")}, 1)
+	listings, err := List(ctx, []string{filestore.JoinPath(b.path, "..")}, 1)
 	for snapshot := b.BaseSnapshot; snapshot != "" && err == nil && len(paths) <= len(listings); {
 		index := slices.IndexFunc(listings, func(listing Listing) bool { return listing.State == StateComplete && listing.Snapshot == snapshot })
 		if index < 0 {

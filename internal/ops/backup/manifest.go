@@ -6,6 +6,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -15,8 +16,8 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 	"github.com/puvela/twinkv/internal/server/adminpb"
-	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 const (
@@ -28,7 +29,9 @@ const (
 	partialFormatVersion = 4
 	// rewindFormatVersion likewise applies only to a manifest with PartialRewinds.
 	rewindFormatVersion = 5
-	manifestName        = "manifest.json"
+	// encryptedFormatVersion is that of a manifest with IsEncrypted.
+	encryptedFormatVersion = 6
+	manifestName           = "manifest.json"
 	// unfinishedName is an empty file that exists until the manifest does. It tells a backup that was killed from one
 	// that has lost its manifest.
 	unfinishedName = "unfinished"
@@ -57,7 +60,17 @@ type Summary struct {
 	ScannedShardCount int `json:"scanned_shard_count"`
 	// PrimaryShardCount counts the shards that were read in the primary site.
 	PrimaryShardCount int `json:"primary_shard_count"`
+	// IsEncrypted concerns the shard files. The manifest is never encrypted.
+	IsEncrypted bool `json:"encrypted,omitempty"`
 	Totals
+}
+
+// GetTime returns that of the snapshot, or in format version 1 of the start.
+func (s *Summary) GetTime() time.Time { return cmp.Or(s.SnapshotTime, s.StartedAt) }
+
+func (s *Summary) getEpoch() base.Epoch {
+	snapshot, _ := base.ParseSnapshot(s.Snapshot) // Format version 1 has none.
+	return snapshot.Epoch
 }
 
 // formatName identifies the backup in the audit log.
@@ -97,7 +110,7 @@ type shardEntry struct {
 	// The snapshots from FirstPartialEpoch to LastPartialEpoch may have only some parts of a reapplied transaction.
 	FirstPartialEpoch base.Epoch `json:"first_partial_epoch,omitempty"`
 	LastPartialEpoch  base.Epoch `json:"last_partial_epoch,omitempty"`
-	// RequestOffset is the end of the last frame with a key.
+	// RequestOffset is the end of the last frame with a key, before any encryption.
 	RequestOffset int64 `json:"request_offset,omitempty"`
 	// KeyVersion is unused, but part of the checksum in format version 2.
 	KeyVersion uint64 `json:"key_version,omitempty"`
@@ -143,12 +156,15 @@ func (m *manifest) computeTotals() (totals Totals) {
 	return totals
 }
 
-func writeManifest(directory disk.FS, m *manifest) (err error) {
+func writeManifest(directory filestore.Directory, m *manifest) (err error) {
 	if slices.ContainsFunc(m.Shards, func(entry shardEntry) bool { return entry.FirstPartialEpoch != 0 }) {
 		m.FormatVersion = partialFormatVersion
 	}
 	if len(m.PartialRewinds) > 0 {
 		m.FormatVersion = rewindFormatVersion
+	}
+	if m.IsEncrypted {
+		m.FormatVersion = encryptedFormatVersion
 	}
 	m.Checksum, err = m.computeChecksum()
 	if err != nil {
@@ -158,17 +174,15 @@ func writeManifest(directory disk.FS, m *manifest) (err error) {
 	if err != nil {
 		return err
 	}
-	// The shard files must be durable before a manifest that lists them.
-	if err := directory.SyncDirectory(); err != nil {
-		return err
-	}
-	return disk.ReplaceFile(directory, manifestName, append(data, '\n'))
+	return directory.CommitFile(manifestName, append(data, '\n'))
 }
 
-func readManifest(directory disk.FS) (*manifest, error) {
-	data, err := disk.ReadFile(directory, manifestName)
+func readManifest(directory filestore.Directory) (*manifest, error) {
+	data, err := filestore.ReadFile(directory, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
-		if names, err := directory.ListFiles(); err == nil && (len(names) == 0 || slices.Contains(names, unfinishedName)) {
+		if names, err := directory.ListFiles(); errors.Is(err, filestore.ErrUnavailable) {
+			return nil, err
+		} else if err == nil && (len(names) == 0 || slices.Contains(names, unfinishedName)) {
 			return nil, ErrUnfinished
 		}
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, manifestName)
@@ -179,8 +193,8 @@ func readManifest(directory disk.FS) (*manifest, error) {
 	if err := json.Unmarshal(data, m); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
 	}
-	if m.FormatVersion < 1 || m.FormatVersion > rewindFormatVersion {
-		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, rewindFormatVersion)
+	if m.FormatVersion < 1 || m.FormatVersion > encryptedFormatVersion {
+		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, encryptedFormatVersion)
 	}
 	if m.ShardCount < 1 || len(m.Shards) != m.ShardCount || m.computeTotals() != m.Totals {
 		return nil, fmt.Errorf("%w: the shards of %s do not add up to its totals", ErrDamaged, manifestName)

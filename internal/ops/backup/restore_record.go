@@ -3,16 +3,13 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 	"github.com/puvela/twinkv/internal/server/adminpb"
-	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 const (
@@ -33,46 +30,38 @@ const (
 var ErrUnrecordedRestore = errors.New("cannot record the restore in the backup's directory")
 
 // reserveTerm returns a term of at least minTerm whose versions no earlier restore from directory uses. It records the
-// term durably. The lock on the record serializes concurrent restores.
-func reserveTerm(directory string, minTerm uint32, target base.ClusterID) (uint32, error) {
-	file, err := os.OpenFile(filepath.Join(directory, restoreRecordName), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
-		return 0, fmt.Errorf("lock %s: %w", file.Name(), err)
-	}
-	usedTerms, _, err := readUsedTerms(file)
-	if err != nil {
-		return 0, fmt.Errorf("read %s: %w", file.Name(), err)
-	}
-	term := int64(minTerm)
-	for term <= adminpb.MaxRestoreTerm && isTermReserved(term, usedTerms) {
-		term += reservedTermCount
-	}
-	if term > adminpb.MaxRestoreTerm {
-		return 0, fmt.Errorf("the restores in %s leave no range of unused versions", file.Name())
-	}
-	// The leading newline ends a number that an interrupted write has truncated.
-	if _, err := fmt.Fprintf(file, "\n%d:%s", term, formatClusterID(target)); err != nil {
-		return 0, err
-	}
-	return uint32(term), errors.Join(file.Sync(), disk.SyncPath(directory))
+// term durably.
+func reserveTerm(directory filestore.Directory, minTerm uint32, target base.ClusterID) (uint32, error) {
+	var term int64
+	path := filestore.JoinPath(directory.GetPath(), restoreRecordName)
+	err := directory.AppendToFile(restoreRecordName, func(record []byte) ([]byte, error) {
+		usedTerms, _, err := readUsedTerms(record)
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+		for term = int64(minTerm); term <= adminpb.MaxRestoreTerm && isTermReserved(term, usedTerms); {
+			term += reservedTermCount
+		}
+		if term > adminpb.MaxRestoreTerm {
+			return nil, fmt.Errorf("the restores in %s leave no range of unused versions", path)
+		}
+		// The leading newline ends a number that an interrupted write has truncated.
+		return fmt.Appendf(nil, "\n%d:%s", term, formatClusterID(target)), nil
+	})
+	return uint32(term), err
 }
 
 // readSourceVersion returns the first version after the recorded restores whose target may be the cluster sourceID, or zero.
-func readSourceVersion(directory, sourceID string) (version base.Version, err error) {
-	file, err := os.Open(filepath.Join(directory, restoreRecordName))
-	if errors.Is(err, os.ErrNotExist) {
+func readSourceVersion(directory filestore.Directory, sourceID string) (version base.Version, err error) {
+	record, err := filestore.ReadFile(directory, restoreRecordName)
+	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	defer file.Close()
-	terms, targetIDs, err := readUsedTerms(file)
+	terms, targetIDs, err := readUsedTerms(record)
 	if err != nil {
-		return 0, fmt.Errorf("%s: %w: %w", file.Name(), ErrDamaged, err)
+		return 0, fmt.Errorf("%s: %w: %w", filestore.JoinPath(directory.GetPath(), restoreRecordName), ErrDamaged, err)
 	}
 	for index, targetID := range targetIDs {
 		if targetID == "" || targetID == sourceID {
@@ -83,12 +72,8 @@ func readSourceVersion(directory, sourceID string) (version base.Version, err er
 }
 
 // readUsedTerms also returns the target of each term, which is empty if the record omits it.
-func readUsedTerms(record io.Reader) (terms []int64, targetIDs []string, err error) {
-	data, err := io.ReadAll(record)
-	if err != nil {
-		return nil, nil, err
-	}
-	for field := range strings.FieldsSeq(string(data)) {
+func readUsedTerms(record []byte) (terms []int64, targetIDs []string, err error) {
+	for field := range strings.FieldsSeq(string(record)) {
 		number, targetID, _ := strings.Cut(field, ":")
 		term, err := strconv.ParseUint(number, 10, 32)
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 )
 
 func TestRecordedRestoresShareNoVersion(t *testing.T) {
@@ -24,7 +25,7 @@ func TestRecordedRestoresShareNoVersion(t *testing.T) {
 		var ranges [][2]base.Version
 		for range 3 {
 			clockTerm := rapid.Int64Range(1, 20_000).Draw(t, "seconds") + rapid.Int64Range(0, 3).Draw(t, "shift")*termsPerRecoveryNumber
-			minTerm, err := reserveTerm(directory, uint32(clockTerm), 1)
+			minTerm, err := reserveTerm(filestore.WrapLocal(directory, nil), uint32(clockTerm), 1)
 			require.NoError(t, err)
 			term := base.MakeRecoveryTerm(rapid.Uint32Range(0, 4).Draw(t, "recoveryEpoch")) + base.Term(minTerm)
 			first, last := base.ComputeVersion(term, 1), base.ComputeVersion(term+electionCount, lastIndex)
@@ -42,7 +43,7 @@ func TestConcurrentRestoresReserveDistinctTerms(t *testing.T) {
 	for index := range terms {
 		restores.Go(func() {
 			var err error
-			terms[index], err = reserveTerm(directory, 1, 1)
+			terms[index], err = reserveTerm(filestore.WrapLocal(directory, nil), 1, 1)
 			assert.NoError(t, err)
 		})
 	}
@@ -56,7 +57,7 @@ func TestConcurrentRestoresReserveDistinctTerms(t *testing.T) {
 func TestMalformedRestoreRecordIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, restoreRecordName), []byte("12\nx"), 0o600))
-	_, err := reserveTerm(directory, 1, 1)
+	_, err := reserveTerm(filestore.WrapLocal(directory, nil), 1, 1)
 	require.ErrorContains(t, err, `term="x" is not a 32-bit number`)
 }
 
@@ -64,6 +65,9 @@ func TestMalformedRestoreRecordIsRefused(t *testing.T) {
 func planRestoreTerm(t *testing.T, content string, target base.ClusterID) base.Term {
 	full := &Backup{path: t.TempDir(), manifest: &manifest{Summary: Summary{ClusterID: formatClusterID(1), Generation: 1}}}
 	require.NoError(t, os.WriteFile(filepath.Join(full.path, restoreRecordName), []byte(content), 0o600))
+	var err error
+	full.directory, err = filestore.OpenForReading(t.Context(), full.path)
+	require.NoError(t, err)
 	r := restorer{replaced: base.Snapshot{Cluster: target}}
 	require.NoError(t, r.planVersions(t.Context(), &chain{backups: []*Backup{full}}))
 	return base.Term(r.minTerm)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -13,15 +14,24 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/agefile"
+	"github.com/puvela/twinkv/internal/ops/filestore"
 	"github.com/puvela/twinkv/internal/server/adminpb"
-	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
-// A shard file is the concatenation of the frames of its adminpb.FilePages.
-
+// A shard file is the concatenation of the frames of its adminpb.FilePages, or the encryption of that.
 const shardFilePrefix = "shard-"
 
-func makeShardFileName(shard int) string { return fmt.Sprintf("%s%06d.zst", shardFilePrefix, shard) }
+// maxSkippedSize is the offset up to which decrypting the start of a file is faster than the further requests of a seek.
+const maxSkippedSize = 1 << 20
+
+func makeShardFileName(shard int, isEncrypted bool) string {
+	name := fmt.Sprintf("%s%06d.zst", shardFilePrefix, shard)
+	if isEncrypted {
+		return name + agefile.Suffix
+	}
+	return name
+}
 
 // A decoder allocates more than a small shard holds, so it is reused. With a concurrency of 1 it starts no goroutine.
 // Its constructor fails only for invalid options.
@@ -54,83 +64,168 @@ func makeShardEntry(summary *adminpb.CopySummary) shardEntry {
 	}
 }
 
-// writeShardFile durably stores the responses of receive.
-func writeShardFile(directory disk.FS, shard int, receive receiveFunc) (entry shardEntry, err error) {
-	response, err := receive()
-	if err != nil {
-		return entry, err
-	}
-	if response.Page == nil && response.Summary != nil {
-		return makeShardEntry(response.Summary), nil
-	}
-	file, err := directory.CreateFile(makeShardFileName(shard))
-	if err != nil {
-		return entry, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	digest := &fileDigest{hash: sha256.New()}
-	output := io.MultiWriter(io.NewOffsetWriter(file, 0), digest)
-	var requestOffset int64
-	for {
-		page := response.Page
-		if _, err := output.Write(page.GetFrame()); err != nil {
-			return entry, err
-		}
-		digest.add(Totals{KeyCount: page.GetKeyCount(), RequestCount: page.GetRequestCount(), DataSize: page.GetDataBytes()})
-		if page.GetKeyCount() > 0 {
-			requestOffset = digest.FileSize
-		}
-		if response.Summary != nil {
-			break
-		}
-		if response, err = receive(); err != nil {
-			return entry, err
-		}
-	}
-	entry = makeShardEntry(response.Summary)
-	entry.SHA256, entry.Totals = digest.formatChecksum(), digest.Totals
-	entry.RequestOffset = requestOffset
-	return entry, file.Sync()
+// pageReader returns the frames of an export.
+type pageReader struct {
+	receive receiveFunc
+	// response has the page of which frame is unread.
+	response *adminpb.CopyShardResponse
+	frame    []byte
+	// totals has the size of the frames as its FileSize.
+	totals        Totals
+	requestOffset int64
+	// err is that of receive.
+	err error
 }
 
-// readShardFile visits the items of a file until visit returns false, and then compares the file with expected.
-func readShardFile(directory disk.FS, name string, expected shardEntry, visit func(*adminpb.Item) bool) error {
+func (r *pageReader) receivePage() {
+	if r.response, r.err = r.receive(); errors.Is(r.err, io.EOF) {
+		r.err = errors.New("the export has ended without its summary")
+	}
+	page := r.response.GetPage()
+	r.frame = page.GetFrame()
+	r.totals.add(Totals{KeyCount: page.GetKeyCount(), RequestCount: page.GetRequestCount(), DataSize: page.GetDataBytes(), FileSize: int64(len(r.frame))})
+	if page.GetKeyCount() > 0 {
+		r.requestOffset = r.totals.FileSize
+	}
+}
+
+func (r *pageReader) Read(buffer []byte) (int, error) {
+	for len(r.frame) == 0 && r.err == nil {
+		if r.response.Summary != nil {
+			return 0, io.EOF
+		}
+		r.receivePage()
+	}
+	size := copy(buffer, r.frame)
+	r.frame = r.frame[size:]
+	return size, r.err
+}
+
+// writeShardFile durably stores the responses of receive. The checksum and the size are those of the stored bytes, so they
+// tell nothing about an encrypted content.
+func writeShardFile(directory filestore.Directory, recipients agefile.Recipients, shard int, receive receiveFunc) (shardEntry, error) {
+	pages := &pageReader{receive: receive}
+	if pages.receivePage(); pages.err != nil {
+		return shardEntry{}, pages.err
+	}
+	if pages.response.Page == nil && pages.response.Summary != nil {
+		return makeShardEntry(pages.response.Summary), nil
+	}
+	content, err := recipients.EncryptReader(pages)
+	if err != nil {
+		return shardEntry{}, err
+	}
 	digest := &fileDigest{hash: sha256.New()}
-	if isComplete, err := decodeItems(directory, name, 0, digest, visit); !isComplete {
+	err = directory.WriteFile(makeShardFileName(shard, len(recipients) > 0), io.TeeReader(content, digest))
+	if err := cmp.Or(pages.err, err); err != nil {
+		return shardEntry{}, err
+	}
+	entry := makeShardEntry(pages.response.Summary)
+	entry.SHA256, entry.Totals, entry.RequestOffset = digest.formatChecksum(), pages.totals, pages.requestOffset
+	entry.FileSize = digest.FileSize
+	return entry, nil
+}
+
+// shardFile reads the file of one shard.
+type shardFile struct {
+	directory   filestore.Directory
+	name        string
+	expected    shardEntry
+	isEncrypted bool
+	identities  agefile.Identities
+}
+
+// openContent returns the frames of stored, which is the whole file.
+func (f shardFile) openContent(stored io.Reader) (io.Reader, error) {
+	if f.isEncrypted {
+		return f.identities.Decrypt(stored)
+	}
+	return stored, nil
+}
+
+// checkStoredBytes compares the file with its checksum, which needs no identity.
+func (f shardFile) checkStoredBytes() error {
+	stored, err := f.directory.OpenFile(f.name, 0)
+	if err != nil {
 		return err
 	}
-	if digest.formatChecksum() != expected.SHA256 || digest.Totals != expected.Totals {
+	defer stored.Close()
+	digest := &fileDigest{hash: sha256.New()}
+	if _, err := io.Copy(digest, stored); err != nil {
+		return err
+	}
+	if digest.formatChecksum() != f.expected.SHA256 {
+		return fmt.Errorf("found sha256=%s, expected %.64s", digest.formatChecksum(), f.expected.SHA256)
+	}
+	return nil
+}
+
+// readItems visits the items until visit returns false, and then compares the file with f.expected.
+func (f shardFile) readItems(visit func(*adminpb.Item) bool) error {
+	stored, err := f.directory.OpenFile(f.name, 0)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	digest := &fileDigest{hash: sha256.New()}
+	content, err := f.openContent(io.TeeReader(stored, digest))
+	if errors.Is(err, agefile.ErrWrongKey) && len(f.identities) > 0 { // A damaged header has the same effect.
+		return cmp.Or(f.checkStoredBytes(), err)
+	} else if err != nil {
+		return err
+	}
+	if isComplete, err := decodeItems(content, &digest.Totals, visit); !isComplete {
+		return err
+	}
+	if digest.formatChecksum() != f.expected.SHA256 || digest.Totals != f.expected.Totals {
 		return fmt.Errorf("found sha256=%s and %d keys, expected sha256=%.64s and %d keys",
-			digest.formatChecksum(), digest.KeyCount, expected.SHA256, expected.KeyCount)
+			digest.formatChecksum(), digest.KeyCount, f.expected.SHA256, f.expected.KeyCount)
 	}
 	return nil
 }
 
-// readShardRequests visits the request IDs of a file without reading its keys. Only the checksums of their frames and
-// their number protect them, so readShardFile must check the file before they are imported.
-func readShardRequests(directory disk.FS, name string, expected shardEntry, visit func(*adminpb.Item) bool) error {
-	digest := &fileDigest{hash: sha256.New()}
-	if isComplete, err := decodeItems(directory, name, expected.RequestOffset, digest, visit); !isComplete {
+// readRequests visits the request IDs without decoding the keys. Only the checksums of their frames and their number protect
+// them, so readItems must check the file before they are imported.
+func (f shardFile) readRequests(visit func(*adminpb.Item) bool) error {
+	stored := &filestore.FileReader{Directory: f.directory, Name: f.name}
+	defer stored.Close()
+	content, err := f.seekContent(stored, f.expected.RequestOffset)
+	if errors.Is(err, agefile.ErrWrongKey) && len(f.identities) > 0 {
+		return cmp.Or(f.checkStoredBytes(), err)
+	} else if err != nil {
 		return err
 	}
-	if digest.RequestCount != expected.RequestCount {
-		return fmt.Errorf("found %d request IDs, expected %d", digest.RequestCount, expected.RequestCount)
+	var totals Totals
+	if isComplete, err := decodeItems(content, &totals, visit); !isComplete {
+		return err
+	}
+	if totals.RequestCount != f.expected.RequestCount {
+		return fmt.Errorf("found %d request IDs, expected %d", totals.RequestCount, f.expected.RequestCount)
 	}
 	return nil
 }
 
-// decodeItems adds the file from offset on to digest. It reports whether visit has accepted every item.
-func decodeItems(
-	directory disk.FS, name string, offset int64, digest *fileDigest, visit func(*adminpb.Item) bool,
-) (isComplete bool, err error) {
-	file, err := directory.OpenFile(name)
-	if err != nil {
-		return false, err
+// seekContent returns the frames from offset on.
+func (f shardFile) seekContent(stored io.ReaderAt, offset int64) (io.Reader, error) {
+	if !f.isEncrypted {
+		return io.NewSectionReader(stored, offset, math.MaxInt64), nil
 	}
-	defer file.Close()
+	if offset > maxSkippedSize {
+		content, err := f.identities.DecryptAt(stored, f.expected.FileSize)
+		return io.NewSectionReader(content, offset, math.MaxInt64), err
+	}
+	content, err := f.identities.Decrypt(io.NewSectionReader(stored, 0, math.MaxInt64))
+	if err == nil {
+		_, err = io.CopyN(io.Discard, content, offset)
+	}
+	return content, err
+}
+
+// decodeItems adds the items of content to totals. It reports whether visit has accepted every item.
+func decodeItems(content io.Reader, totals *Totals, visit func(*adminpb.Item) bool) (isComplete bool, err error) {
 	decoder := decoderPool.Get().(*zstd.Decoder)
 	defer decoderPool.Put(decoder)
-	if err := decoder.Reset(io.TeeReader(io.NewSectionReader(file, offset, math.MaxInt64), digest)); err != nil {
+	if err := decoder.Reset(content); err != nil {
 		return false, err
 	}
 	for reader := (&itemReader{source: decoder}); ; {
@@ -140,7 +235,7 @@ func decodeItems(
 		} else if err != nil {
 			return false, err
 		}
-		digest.addItem(item)
+		totals.addItem(item)
 		if !visit(item) {
 			return false, nil
 		}

@@ -38,7 +38,7 @@ func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 	var recordedVersion base.Version
 	var err error
 	if !r.IsUnrecorded {
-		if recordedVersion, err = readSourceVersion(whole.backups[0].path, newest.ClusterID); err != nil {
+		if recordedVersion, err = readSourceVersion(whole.backups[0].directory, newest.ClusterID); err != nil {
 			return fmt.Errorf("%w: %w", ErrUnrecordedRestore, err)
 		}
 	}
@@ -55,7 +55,7 @@ func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 	if r.minTerm = computeMinTerm(r.floorTerm, r.replaced.Cluster, time.Now()); r.IsUnrecorded {
 		return nil
 	}
-	if r.minTerm, err = reserveTerm(whole.backups[0].path, r.minTerm, r.replaced.Cluster); err != nil {
+	if r.minTerm, err = reserveTerm(whole.backups[0].directory, r.minTerm, r.replaced.Cluster); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnrecordedRestore, err)
 	}
 	return nil

@@ -1,17 +1,19 @@
 package exportfile
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
 )
 
@@ -51,17 +53,28 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 }
 
 // Directory is where a command stores an export of removed writes. It implements promotion.ExportLocation.
-type Directory string
+type Directory struct {
+	Path string
+	// Recipients encrypt the file, whose name then ends with agefile.Suffix.
+	Recipients agefile.Recipients
+}
+
+func (d Directory) makeFileName(stem string) string {
+	if len(d.Recipients) > 0 {
+		return removalPrefix + stem + removalSuffix + agefile.Suffix
+	}
+	return removalPrefix + stem + removalSuffix
+}
 
 // CreateRemovalExport is a promotion.PromoteOptions.CreateExport.
 func (d Directory) CreateRemovalExport(name string, cluster *topology.Topology) (promotion.RemovalExport, error) {
-	return d.createRemovalFile(removalPrefix+name+removalSuffix, Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation})
+	return d.createRemovalFile(d.makeFileName(name), Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation})
 }
 
 // CreateRemovalCopy is a promotion.RemovedWritesOptions.CreateExport.
 func (d Directory) CreateRemovalCopy(cluster base.ClusterID, generation base.Generation) (promotion.RemovalExport, error) {
 	origin := Origin{formatClusterID(uint64(cluster)), generation - 1}
-	return d.createRemovalFile(fmt.Sprint(removalPrefix, origin.ClusterID, "-", origin.Generation, removalSuffix), origin)
+	return d.createRemovalFile(d.makeFileName(fmt.Sprint(origin.ClusterID, "-", origin.Generation)), origin)
 }
 
 // HasExport looks only at the path in the report.
@@ -70,18 +83,21 @@ func (Directory) HasExport(plan *failoverpb.Plan) bool {
 	return err == nil
 }
 
-// RecreateExport uses the file name in the report. The empty Directory is that of the report if this machine has it, and
+// RecreateExport uses the file name in the report. An empty Path is that of the report if this machine has it, and
 // otherwise the working directory.
 func (d Directory) RecreateExport(plan *failoverpb.Plan) (promotion.RemovalExport, error) {
 	directory, name := filepath.Split(plan.Report.Removal.GetExportPath())
-	if _, err := os.Stat(directory); err == nil && d == "" {
-		d = Directory(directory)
+	if _, err := os.Stat(directory); err == nil && d.Path == "" {
+		d.Path = directory
+	}
+	if strings.HasSuffix(name, agefile.Suffix) && len(d.Recipients) == 0 {
+		return nil, fmt.Errorf("the export %s was encrypted, so this run needs --encrypt-to too", name)
 	}
 	return d.createRemovalFile(name, MakeOrigin(plan))
 }
 
 func (d Directory) createRemovalFile(name string, origin Origin) (promotion.RemovalExport, error) {
-	path, err := filepath.Abs(filepath.Join(string(d), name))
+	path, err := filepath.Abs(filepath.Join(d.Path, name))
 	if err != nil {
 		return nil, err
 	}
@@ -89,41 +105,57 @@ func (d Directory) createRemovalFile(name string, origin Origin) (promotion.Remo
 	if err != nil {
 		return nil, err
 	}
-	return &removalFile{writer: NewWriter(file, origin), file: file, path: path, offsets: map[base.ShardID]int64{}}, nil
+	f := &removalFile{file: file, path: path}
+	if f.output, err = d.Recipients.NewWriter(file); err == nil {
+		f.spool, err = newSpool(filepath.Dir(path))
+	}
+	if err != nil {
+		file.Discard()
+		return nil, err
+	}
+	f.writer = NewWriter(f.spool, origin)
+	return f, nil
 }
 
 // removalFile implements promotion.RemovalExport.
 type removalFile struct {
-	writer *Writer
-	file   *atomicfile.File
-	path   string
-	// offsets has the position of the first line of each shard.
-	offsets map[base.ShardID]int64
+	// writer passes the lines of spooledShard to spool, and those reach output with the first line of another shard.
+	writer       *Writer
+	spool        *spool
+	spooledShard base.ShardID
+	output       io.WriteCloser
+	file         *atomicfile.File
+	path         string
 }
 
-func (f *removalFile) WriteRemoval(shard base.ShardID, removed *command.Reapplication) (err error) {
-	if _, isStarted := f.offsets[shard]; !isStarted {
-		if err = f.writer.Flush(); err == nil {
-			f.offsets[shard], err = f.file.Seek(0, io.SeekCurrent)
+func (f *removalFile) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
+	if shard != f.spooledShard {
+		if err := f.moveSpool(f.output); err != nil {
+			return err
 		}
+		f.spooledShard = shard
 	}
-	return cmp.Or(err, f.writer.WriteRemoval(shard, removed))
+	return f.writer.WriteRemoval(shard, removed)
+}
+
+func (f *removalFile) moveSpool(destination io.Writer) error {
+	if err := f.writer.Flush(); err != nil {
+		return err
+	}
+	return f.spool.moveTo(destination)
 }
 
 func (f *removalFile) DiscardShard(shard base.ShardID) error {
-	offset, isStarted := f.offsets[shard]
-	if err := f.writer.Flush(); err != nil || !isStarted {
-		return err
+	if shard != f.spooledShard {
+		return nil
 	}
-	delete(f.offsets, shard)
-	_, err := f.file.Seek(offset, io.SeekStart)
-	return cmp.Or(err, f.file.Truncate(offset))
+	return f.moveSpool(io.Discard)
 }
 
 func (f *removalFile) GetPath() string { return f.path }
 
 func (f *removalFile) Commit(isComplete bool) (string, error) {
-	if err := f.writer.Flush(); err != nil {
+	if err := errors.Join(f.moveSpool(f.output), f.output.Close()); err != nil {
 		return "", err
 	}
 	if isComplete {
@@ -132,4 +164,7 @@ func (f *removalFile) Commit(isComplete bool) (string, error) {
 	return f.path + incompleteSuffix, f.file.CommitAs(f.path+incompleteSuffix, exportMode)
 }
 
-func (f *removalFile) Close() { f.file.Discard() }
+func (f *removalFile) Close() {
+	_ = f.spool.file.Close() // Its content is no longer needed.
+	f.file.Discard()
+}

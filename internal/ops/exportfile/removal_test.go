@@ -31,7 +31,7 @@ func TestOnlyCompleteExportHasPathOfReport(t *testing.T) {
 	}
 	require.NoError(t, writer.Flush())
 	for _, isComplete := range []bool{false, true} {
-		export, err := Directory("").RecreateExport(plan)
+		export, err := Directory{}.RecreateExport(plan)
 		require.NoError(t, err)
 		for _, shard := range []base.ShardID{0, 3} {
 			require.NoError(t, export.WriteRemoval(shard, unit))
@@ -40,7 +40,7 @@ func TestOnlyCompleteExportHasPathOfReport(t *testing.T) {
 		require.NoError(t, export.WriteRemoval(1, unit))
 		path, err := export.Commit(isComplete)
 		require.NoError(t, err)
-		require.Equal(t, isComplete, Directory("").HasExport(plan))
+		require.Equal(t, isComplete, Directory{}.HasExport(plan))
 		actual, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, expected.String(), string(actual))
@@ -50,8 +50,8 @@ func TestOnlyCompleteExportHasPathOfReport(t *testing.T) {
 func TestRecreatedExportOnAnotherMachine(t *testing.T) {
 	workingDirectory, chosenDirectory := t.TempDir(), t.TempDir()
 	t.Chdir(workingDirectory)
-	for directory, expected := range map[Directory]string{"": workingDirectory, Directory(chosenDirectory): chosenDirectory} {
-		export, err := directory.RecreateExport(makeRemovalPlan(filepath.Join(t.TempDir(), "absent", "export")))
+	for directory, expected := range map[string]string{"": workingDirectory, chosenDirectory: chosenDirectory} {
+		export, err := Directory{Path: directory}.RecreateExport(makeRemovalPlan(filepath.Join(t.TempDir(), "absent", "export")))
 		require.NoError(t, err)
 		require.Equal(t, filepath.Join(expected, "export"), export.GetPath())
 		export.Close()

@@ -19,6 +19,7 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 		output <- prometheus.MustNewConstMetric(modes, prometheus.GaugeValue, convertFlag(mode.String() == status.Mode), mode.String())
 	}
 	output.emitGauge("cluster_state_id", "The reported state ID.", float64(status.StateId))
+	output.emitGauge("cluster_last_backup_timestamp_seconds", "The end of the last complete backup, or 0.", float64(status.LastBackupAt.GetSeconds()))
 	output.emitFlag("cluster_degraded", "Whether the status lists a reason for degradation.", status.Degraded)
 	output.emitFlag("cluster_maintenance", "Whether an operator holds the cluster in async mode.", status.Maintenance)
 	output.emitFlag("cluster_promotion_ready", "Whether the secondary site could take over every shard alone.", status.PromotionReady)

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -64,6 +65,7 @@ func TestUnitsRestartCrashedProcess(t *testing.T) {
 	controller := f.FindServer("east-controller-1")
 	unitPaths, err := filepath.Glob("../../../deploy/systemd/*.service")
 	require.NoError(t, err)
+	unitPaths = slices.DeleteFunc(unitPaths, func(path string) bool { return slices.Contains(listUnitValues(t, path, "Type"), "oneshot") })
 	require.Len(t, unitPaths, 4)
 	for _, unitPath := range unitPaths {
 		server := exec.CommandContext(f.Context, f.Cluster.GetBinaryPath(),

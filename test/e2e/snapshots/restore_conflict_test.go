@@ -40,7 +40,7 @@ func makePhaseOptions(phase string, afterPhase func()) backup.Options {
 }
 
 func (f *fixture) restoreWithOptions(path string, options backup.RestoreOptions) error {
-	opened, err := backup.OpenPath(path)
+	opened, err := backup.OpenPath(f.Context, path, nil)
 	require.NoError(f.T, err)
 	_, err = backup.Restore(f.Context, []*backup.Backup{opened}, f.connectBackupCluster(), options)
 	return errors.Join(err, opened.Close())
