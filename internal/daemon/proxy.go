@@ -7,11 +7,11 @@ import (
 	"github.com/puvela/twinkv/internal/server/metrics"
 )
 
-// RunProxy runs a proxy until ctx ends. It sets options.Gatherer and options.HandleFailure.
+// RunProxy runs a proxy until ctx ends. It sets options.Gatherer, options.Observer and options.HandleFailure.
 func RunProxy(ctx context.Context, options server.ProxyOptions) error {
 	startCollectorTuning(0)
 	limitProcessorCount()
-	options.Gatherer = metrics.NewProxyRegistry(options.Client)
+	options.Gatherer, options.Observer = metrics.NewProxyRegistry(options.Client)
 	serveContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	options.HandleFailure = stop

@@ -45,6 +45,7 @@ type frontend struct {
 	credentials *security.Credentials
 	logger      *slog.Logger
 	accessLog   *access.Log
+	observer    RequestObserver
 	// handleFailure takes the error of a listener that accepts no further connection.
 	handleFailure func(error)
 

@@ -20,7 +20,8 @@ func (f *frontend) registerKVService(grpcServer *grpc.Server, service twinkvv1.K
 	description := twinkvv1.KV_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {
-		description.Methods[index].Handler = f.wrapKVHandler(method.Handler, method.MethodName == "Commit" || method.MethodName == "Batch")
+		handler := f.wrapKVHandler(method.Handler, method.MethodName == "Commit" || method.MethodName == "Batch")
+		description.Methods[index].Handler = f.observer.wrapGRPCHandler(method.MethodName, handler)
 	}
 	grpcServer.RegisterService(&description, service)
 }

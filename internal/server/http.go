@@ -89,13 +89,16 @@ func (f *frontend) newHTTPHandler(gatherer prometheus.Gatherer, dashboard http.H
 		mux.Handle("/{$}", dashboard)
 		mux.Handle("/dashboard/", dashboard)
 	}
+	forward := func(method string, handle func(*exchange) error) handlerFunc {
+		return f.observer.wrapHTTPHandler(method, f.forwardTo(handle))
+	}
 	mux.Handle("/v1/status", route{http.MethodGet: f.serveStatus})
-	mux.Handle(scanPath, route{http.MethodGet: f.forwardTo(serveScan)})
-	mux.Handle(snapshotPath, route{http.MethodPost: f.forwardTo(serveCreateSnapshot)})
-	mux.Handle("/v1/txn", route{http.MethodPost: f.forwardTo(serveTransaction)})
-	mux.Handle("/v1/batch", route{http.MethodPost: f.forwardTo(serveBatch)})
+	mux.Handle(scanPath, route{http.MethodGet: forward("Scan", serveScan)})
+	mux.Handle(snapshotPath, route{http.MethodPost: forward("CreateSnapshot", serveCreateSnapshot)})
+	mux.Handle("/v1/txn", route{http.MethodPost: forward("Commit", serveTransaction)})
+	mux.Handle("/v1/batch", route{http.MethodPost: forward("Batch", serveBatch)})
 	keyRoute := route{
-		http.MethodGet: f.forwardTo(serveGet), http.MethodPut: f.forwardTo(servePut), http.MethodDelete: f.forwardTo(serveDelete),
+		http.MethodGet: forward("Get", serveGet), http.MethodPut: forward("Put", servePut), http.MethodDelete: forward("Delete", serveDelete),
 	}
 	return addKeyRoute(mux, keyRoute)
 }

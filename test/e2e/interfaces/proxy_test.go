@@ -50,6 +50,10 @@ func TestProxyOperationsAndEvidence(t *testing.T) {
 		requireResponse(t, http.StatusOK, proxy, "", path)
 	}
 
+	metrics := requireResponse(t, http.StatusOK, proxy, "", "/metrics")
+	require.Contains(t, metrics, `twinkv_proxy_request_duration_seconds_count{method="Scan"}`)
+	require.Contains(t, metrics, `twinkv_proxy_request_errors_total{code="condition_failed",method="Commit"}`)
+
 	// Only the proxy can tell the secondary site of the async state.
 	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
 	f.WaitForMode("async")
