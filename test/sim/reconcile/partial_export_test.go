@@ -9,7 +9,9 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -140,8 +142,12 @@ func TestExportNamesShardWhoseLastEntryIsUnreadable(t *testing.T) {
 		c.RunFor(time.Second)
 		leader.Start()
 		follower.Start()
+		c.Network.Filter = func(frame *sim.Frame) bool { // The next leader's appends would tell the follower of the commit.
+			return frame.Header.Kind != wire.KindShardMessages || frame.From.GetGroup(0).GetRole() != raft.RoleLeader
+		}
 		c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
 		require.True(t, c.RunUntil(time.Minute, func() bool { return follower.InspectDisk().Log.Replicas[0].HardState.Term > term }))
+		c.Network.Filter = nil
 		follower.HoldDown()
 		c.Promote(c.DestroySite(simtest.East))
 		leader.RestoreDisk(earlyDisk)
