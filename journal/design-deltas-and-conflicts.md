@@ -50,6 +50,8 @@ The 17 reasons remain as a detail, because programs read them. Operators act on 
 - The earlier export waited because the later promotion may have dropped a rejection. The later export now lists those, so the earlier one waits only until that is applied.
 - A removal used to reset the position, after which a delta would be added twice. The position now stays: the removed writes return with the removal's export, and the records of conflicts have no epoch.
   A first version lost the origin of a removed sum, and so made the rest of the earlier export conflict.
+- The later export also lists each discard. Without that, the tester's discarded debit was executed once its account had been funded. A merged transaction still omits discards, so the conflict
+  opens again: `MayLackRejections` stops a conditional transaction, and the changed key an unconditional one.
 - The report has a checksum of the removed versions, so `apply` can tell that a file is whole after its report is gone.
 
 ## A reapplied revert

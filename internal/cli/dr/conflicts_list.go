@@ -155,8 +155,11 @@ func listConflicts(list *reconcile.WorkList, ids []reconcile.ConflictID, include
 
 func describeWorkItem(item *reconcile.WorkItem) listedConflict {
 	conflict := listedConflict{
-		ID: item.GetID().String(), State: stateNames[item.State], Kind: item.GetReason().GetKind(), Reason: item.GetReason(),
+		ID: item.GetID().String(), State: stateNames[item.State], Reason: item.GetReason(),
 		Shard: item.Shard, Transaction: item.Version, WriteCount: item.WriteCount, Writes: []listedWrite{},
+	}
+	if conflict.Reason != "" { // A promotion may have dropped the conflict, and exported only its discard.
+		conflict.Kind = conflict.Reason.GetKind()
 	}
 	if resolution := item.Resolution; resolution.Reason != "" {
 		conflict.Resolution = &listedResolution{time.UnixMilli(resolution.UnixMilli).UTC(), resolution.Actor, resolution.Reason}

@@ -140,7 +140,7 @@ type Reapplication struct {
 	WithheldStatus Status
 	// Reverted belongs to a transaction with the end of one revert.
 	Reverted RevertedVersions
-	// Resolution belongs to ReapplyForce and ReapplyDiscard.
+	// Resolution belongs to ReapplyForce and ReapplyDiscard, and to a transaction with IsDroppedDiscard.
 	Resolution Resolution
 	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
 	FirstWriteIndex int
@@ -161,7 +161,7 @@ type ReapplicationRules struct {
 	OriginalVersion    base.Version
 	// IsCommand is set if the transaction is exactly one command of a client.
 	IsCommand bool
-	// IsRejection is set if the transaction has no write, and Generation may have rejected its request.
+	// IsRejection is set if the transaction has no write, and Generation may have rejected its request. See also IsDroppedDiscard.
 	IsRejection bool
 	// IsUnconditional is set if the client's command had no condition and no addition. Its writes then depend on no
 	// other write, and no retry of it can have been rejected.
@@ -188,7 +188,12 @@ func (r *Reapplication) GetID() TransactionID {
 	return TransactionID{cmp.Or(r.OriginalGeneration, r.Generation), cmp.Or(r.OriginalVersion, r.Version), r.IsMerged}
 }
 
-// IsResolution reports whether r has a Resolution.
+// IsDroppedDiscard reports whether the transaction stands for a ReapplyDiscard of the original one.
+func (r *ReapplicationRules) IsDroppedDiscard() bool {
+	return r.IsRejection && r.OriginalGeneration != 0
+}
+
+// IsResolution reports whether r is an operator's command on the work list.
 func (r *Reapplication) IsResolution() bool {
 	return r.Action == ReapplyForce || r.Action == ReapplyDiscard
 }
@@ -222,7 +227,7 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 		}
 	}
 	buffer = codec.AppendUvarint(append(buffer, reapplicationFormat, byte(r.Action), flags, byte(r.WithheldStatus)), r.Generation)
-	if buffer = codec.AppendUvarint(buffer, r.OriginalGeneration); r.IsResolution() {
+	if buffer = codec.AppendUvarint(buffer, r.OriginalGeneration); r.IsResolution() || r.IsDroppedDiscard() {
 		buffer = r.Resolution.AppendTo(buffer)
 	}
 	for _, version := range r.listVersions() {
@@ -249,7 +254,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		*flag = flags&(1<<bit) != 0
 	}
 	r.WithheldStatus, r.Generation = Status(reader.ReadUint8()), base.Generation(reader.ReadBounded(math.MaxUint32))
-	if r.OriginalGeneration = base.Generation(reader.ReadBounded(math.MaxUint32)); r.IsResolution() {
+	if r.OriginalGeneration = base.Generation(reader.ReadBounded(math.MaxUint32)); r.IsResolution() || r.IsDroppedDiscard() {
 		r.Resolution = ReadResolution(reader)
 	}
 	if r.WithheldStatus == StatusApplied || r.WithheldStatus == StatusApplicable {

@@ -195,6 +195,11 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	switch reapplied := decoded.Reapplication; {
 	case effect.Installed != nil:
 		return t.exportInstalledPart(effect.Installed, template)
+	case reapplied != nil && (reapplied.Action == command.ReapplyDiscard || reapplied.IsDecision() && reapplied.IsDroppedDiscard()):
+		id := reapplied.GetID()
+		template.Rules.OriginalGeneration, template.Rules.OriginalVersion, template.Rules.IsMerged = id.Generation, id.Version, id.IsMerged
+		template.Version, template.Rules.IsRejection, template.Discard = template.Transaction, true, reapplied.Resolution
+		writes = []Write{template}
 	case reapplied != nil && (reapplied.IsRejection || !reapplied.IsDecision() && reapplied.Action != command.ReapplyForce):
 	case reapplied != nil:
 		part := pendingTransaction{version: reapplied.Version, start: t.cursor, id: entry.GetID(), writes: listReappliedWrites(reapplied, effect.Sums, template)}

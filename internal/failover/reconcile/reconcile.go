@@ -51,6 +51,8 @@ type Write struct {
 	// Fingerprint is that of the command with RequestID, and Counters are those of its result.
 	Fingerprint uint64
 	Counters    command.Counters
+	// Discard belongs to Rules.IsDroppedDiscard.
+	Discard command.Resolution
 	// Time is the old leader's clock, in whole seconds. It is zero with IsMerged.
 	Time time.Time
 	// Committed is set if a store knew that the write had committed. Otherwise it may or may not have.

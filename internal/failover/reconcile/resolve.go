@@ -85,7 +85,7 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 	}
 	t.Action, t.Resolution = r.action, r.resolution
 	return r.window.queueTransaction(r.window.selectGroup(r.outline), t, func(result command.Result) error {
-		outcome, err := convertToOutcome(item, result)
+		outcome, err := r.convertToOutcome(item, result)
 		if err != nil {
 			return err
 		}
@@ -110,18 +110,17 @@ func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}
 
-func convertToOutcome(item *WorkItem, result command.Result) (Outcome, error) {
+func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outcome, error) {
 	switch result.Status {
 	case command.StatusApplied:
 		if result.Replayed {
 			return OutcomeAlreadyApplied, nil
+		} else if r.action == command.ReapplyDiscard {
+			return OutcomeDiscarded, nil
 		}
 		return OutcomeApplied, nil
 	case command.StatusDiscarded:
-		if result.Replayed {
-			return OutcomeAlreadyDiscarded, nil
-		}
-		return OutcomeDiscarded, nil
+		return OutcomeAlreadyDiscarded, nil
 	case command.StatusOutOfBounds, command.StatusOverflow:
 		return OutcomeOutOfBounds, nil
 	case command.StatusNotInteger:

@@ -127,6 +127,10 @@ func (r *reader) checkLine(l *line) error {
 		return errors.New("min, max and commutative need add, which excludes delete")
 	case l.Rejected && (l.Key.Text != nil || l.Key.Binary != nil):
 		return errors.New("rejected=true, expected no key")
+	case (l.Discard != nil) != (l.Rejected && l.OriginalGeneration != 0):
+		return errors.New("discard needs rejected and original_generation, and those need discard")
+	case l.Discard != nil && max(len(l.Discard.Actor), len(l.Discard.Reason)) > command.MaxResolutionTextSize:
+		return fmt.Errorf("discard has an actor or a reason of over %d bytes", command.MaxResolutionTextSize)
 	case l.LineCount < 1:
 		return fmt.Errorf("line_count=%d, expected at least 1", l.LineCount)
 	default:
@@ -145,6 +149,9 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged, Epoch: l.Epoch, IsCommand: l.Command, IsRejection: l.Rejected,
 			OriginalGeneration: l.OriginalGeneration, OriginalVersion: l.OriginalTransaction,
 		},
+	}
+	if l.Discard != nil {
+		header.Resolution = command.Resolution{Actor: l.Discard.Actor, Reason: l.Discard.Reason, UnixMilli: max(l.Discard.Time.UnixMilli(), 0)}
 	}
 	return &reconcile.Transaction{
 		Shard: l.Shard, Reapplication: header, IsUnproven: l.Unproven || lacksDeletes, FollowsRestore: l.FollowsRestore, ResumedAt: l.ResumedAt,

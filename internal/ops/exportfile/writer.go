@@ -59,6 +59,8 @@ type line struct {
 	SumOfAbsentKey bool         `json:"sum_of_absent_key,omitzero"`
 	// Update is command.ExportedWrite.IsUpdate.
 	Update bool `json:"update,omitzero"`
+	// Discard is reconcile.Write.Discard.
+	Discard *discard `json:"discard,omitempty"`
 	// A piece is LineCount consecutive lines with the same Shard and Transaction. A transaction is consecutive pieces,
 	// of which all but the last have Continued.
 	Transaction base.Version `json:"transaction"`
@@ -68,6 +70,12 @@ type line struct {
 	Previous base.Version `json:"previous,omitzero"`
 	transactionRules
 	Origin
+}
+
+type discard struct {
+	Time   time.Time `json:"time"`
+	Actor  string    `json:"actor"`
+	Reason string    `json:"reason"`
 }
 
 // transactionRules are the same on all lines of a transaction. They are fields of reconcile.Write.
@@ -162,6 +170,9 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 		OriginalGeneration: write.Rules.OriginalGeneration, OriginalTransaction: write.Rules.OriginalVersion,
 	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
+	if write.Rules.IsDroppedDiscard() {
+		next.Discard = &discard{time.UnixMilli(write.Discard.UnixMilli).UTC(), write.Discard.Actor, write.Discard.Reason}
+	}
 	if delta := write.Delta; delta != nil {
 		next.Add, next.Commutative = new(delta.Amount), write.IsCommutative
 		next.Min, next.Max = delta.GetBounds()

@@ -33,7 +33,9 @@ func (b *Batch) evaluateAdditions(handle *shardHandle, version base.Version) (co
 		if !write.Expiry.IsSet() {
 			b.expiries[index] = counter.Expiry
 		}
-		if handle.reapplyState != nil { // Only a dropped addition needs it.
+		hasKey := func(condition command.Condition) bool { return bytes.Equal(condition.Key, write.Key) }
+		// Only a dropped addition needs the origin. It must not precede an addition whose client has relied on the counter.
+		if handle.reapplyState != nil && !slices.ContainsFunc(b.command.Conditions, hasKey) {
 			b.sumOrigins[index] = counter.ComputeSumOrigin(version)
 		}
 		write.SetCounter(sum)

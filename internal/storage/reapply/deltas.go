@@ -133,7 +133,8 @@ func (t *Transaction) previewCounters(part *command.Reapplication) (command.Coun
 		if err != nil {
 			return "", err
 		}
-		if exported, _ := command.ParseCounter(write.Value); !c.isRebased && !c.isAbsent {
+		// If an earlier transaction of the dry run has the absent key, it either gives it a value or has a conflict.
+		if exported, _ := command.ParseCounter(write.Value); !c.isRebased && (!c.isAbsent || write.PreviewedVersion == 0) {
 			c.value = exported - write.Delta.Amount
 		}
 		values = append(values, c.value)

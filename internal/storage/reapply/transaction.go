@@ -308,8 +308,8 @@ func (t *Transaction) installValidatedPart(part *command.Reapplication, isLast b
 	}
 	if t.needsWorkItem() {
 		t.storeWorkPart(part, isLast)
-	} else if isLast && t.item.State == ItemOpen && (t.Verdict.isPresent || !t.Verdict.isRepeated()) {
-		t.closeWorkItem(ItemApplied)
+	} else if isLast {
+		t.updateWorkItem()
 	}
 	finish()
 	return nil

@@ -117,7 +117,7 @@ func (t *Transaction) recordInstallation(part *command.Reapplication) {
 
 // recordRejection tells the earlier export about a rejection that the promotion of t has dropped.
 func (t *Transaction) recordRejection(part *command.Reapplication) {
-	if earlier := t.state.FindProgress(t.header.Generation - 1); earlier != nil {
+	if earlier := t.state.FindProgress(t.header.Generation - 1); earlier != nil && !t.header.IsDroppedDiscard() {
 		earlier.HasDroppedRejection = true
 		for _, request := range part.Requests {
 			t.selectRecords(earlier.Generation).storeMark(request.RequestID, markLaterRejection, t.header.Version)

@@ -174,6 +174,29 @@ func (t *Transaction) closeWorkItem(state ItemState) {
 	t.shard.StoreWorkRecord(MakeItemKey(closed.ID), closed.encodeValue())
 }
 
+// repeatDiscard takes a transaction with IsDroppedDiscard. If the promotion has dropped the item too, that lacks its Status.
+func (t *Transaction) repeatDiscard() {
+	if id := t.header.GetID(); t.item.State == 0 {
+		t.state.hasWorkItems, t.item = true, WorkItem{ID: id, State: ItemOpen, Generation: id.Generation, Version: id.Version}
+	}
+	if t.item.State == ItemOpen {
+		t.closeWorkItem(ItemDiscarded)
+	}
+}
+
+// updateWorkItem follows the decision on a transaction that needs no open item.
+func (t *Transaction) updateWorkItem() {
+	switch {
+	case t.header.IsDroppedDiscard():
+		t.repeatDiscard()
+	case t.item.State == ItemOpen && (t.Verdict.isPresent || !t.Verdict.isRepeated()):
+		t.closeWorkItem(ItemApplied)
+	case t.item.State == ItemDiscarded && t.item.PartCount == 0: // repeatDiscard has created it.
+		t.item.Contents = t.Verdict.contents
+		t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.encodeValue())
+	}
+}
+
 // validateResolution is ValidatePart for command.ReapplyForce and command.ReapplyDiscard. Replayed means that the item had
 // been closed, and the status says how.
 func (t *Transaction) validateResolution(part *command.Reapplication) (result command.Result, isFinal bool, err error) {
@@ -200,9 +223,6 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 }
 
 func (t *Transaction) getResolutionResult() command.Result {
-	if t.header.Action == command.ReapplyDiscard {
-		return command.Result{Status: command.StatusDiscarded}
-	}
 	return command.Result{Status: command.StatusApplied, Version: t.context.Version, Replayed: t.Verdict.isPresent, Counters: command.EncodeRebasedSums(t.sums)}
 }
 

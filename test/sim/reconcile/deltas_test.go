@@ -107,6 +107,18 @@ func TestAdditionWithConditionOnItsCounterIsNotRebased(t *testing.T) {
 	})
 }
 
+// The client that closes the account has relied on the balance, although it only adds to it.
+func TestAdditionConflictsWithLaterConditionalAddition(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		condition := command.Condition{Key: s.MakeKey("balance0"), Version: commitPayment(s, "opening0", 100).Response.Result.Version}
+		file := dropCommands(s, func() { commitPayment(s, "dropped0", 5) })
+		s.RunOperations(time.Minute, s.NewWrite(0, command.Command{Conditions: []command.Condition{condition}, Writes: []command.Write{s.MakeAddition("balance0", -100)}}))
+		commitPayment(s, "new0", 1)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.ApplyExport(file))
+		require.Equal(t, "1", readValue(s, "balance0"))
+	})
+}
+
 func TestConflictStopsOnlyDependentTransactions(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 		commitPayment(s, "opening0", 100)

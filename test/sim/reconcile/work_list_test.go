@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -134,4 +135,35 @@ func TestLargeConflictIsStoredAndAppliedWhole(t *testing.T) {
 		require.Empty(t, readValue(s, "deleted0"))
 		require.Empty(t, s.ApplyExport(file))
 	})
+}
+
+// The second promotion drops a discard, and optionally the apply that listed its conflict. The debit would fit afterwards.
+func TestDroppedDiscardReturns(t *testing.T) {
+	for _, dropsApply := range []bool{false, true} {
+		t.Run(fmt.Sprint("dropsApply=", dropsApply), func(t *testing.T) {
+			simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+				commitPayment(s, "opening0", 100)
+				file := dropCommands(s, func() { commitPayment(s, "debit0", -80) })
+				commitPayment(s, "new0", -50)
+				if !dropsApply {
+					s.ApplyExport(file)
+				}
+				heal := rejoinAndCutLink(s)
+				require.Equal(t, []reconcile.Reason{reconcile.ReasonOutOfBounds}, s.ApplyExport(file))
+				resolveItems(s, command.ReapplyDiscard, listOpenItems(s)...)
+				commitPayment(s, "funding0", 1000)
+				s.PromoteAfterLoss(simtest.West, promotion.PromoteOptions{})
+				heal()
+				secondFile, _ := s.ExportDisks(s.GetSiteNodes(simtest.West)...)
+				require.Empty(t, s.ApplyExport(secondFile))
+				s.IsLastPromotionSettled = true
+				require.Empty(t, s.ApplyExport(file))
+				require.Equal(t, []string{"1050", ""}, []string{readValue(s, "balance0"), readValue(s, "debit0")})
+				items, err := openWorkList(s).ListItems(func(*reconcile.WorkItem) bool { return true })
+				require.NoError(t, err)
+				require.Len(t, items, 1)
+				require.Equal(t, []any{reapply.ItemDiscarded, 2, "checked"}, []any{items[0].State, items[0].WriteCount, items[0].Resolution.Reason})
+			})
+		})
+	}
 }

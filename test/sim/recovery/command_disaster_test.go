@@ -107,10 +107,11 @@ func (s *scenario) interruptApply() {
 	for id := range conflicts {
 		first.blockKeys(units[id])
 	}
-	ids := slices.DeleteFunc(listUnitIDs(units), func(id unitID) bool {
+	undecidedIDs := slices.DeleteFunc(listUnitIDs(units), func(id unitID) bool {
 		_, isProcessed := first.hasConflict[id]
-		return isProcessed || conflicts[id] != "" || first.findRetry(units[id]) != nil
+		return isProcessed || first.findRetry(units[id]) != nil
 	})
+	ids := slices.DeleteFunc(slices.Clone(undecidedIDs), func(id unitID) bool { return conflicts[id] != "" })
 	for _, id := range ids {
 		for _, a := range s.accounts {
 			next := revision{state: a.getState().cloneState(), startedAt: startedAt, endedAt: s.GetTime()}
@@ -135,6 +136,9 @@ func (s *scenario) interruptApply() {
 	isSettled := losses.IsSettled(losses.FindPromotion(s.GetSummary(), s.GetSummary().GetGeneration()))
 	hasMergedUnit := slices.ContainsFunc(slices.Collect(maps.Values(s.readExports(s.promotion.listExports()))), func(u *unit) bool { return u.isMerged })
 	startedAt, reasons, expected := s.GetTime(), s.runApply(paths), map[*account]state{}
+	ids = slices.DeleteFunc(undecidedIDs, func(id unitID) bool { // A dropped conflict is decided again, after later additions.
+		return conflicts[id] != "" && (reasons[id] != "" || conflicts[id] != "out_of_bounds" && conflicts[id] != "earlier_conflict")
+	})
 	isAnsweredAgain := func(e *lostExecution) bool { return e.transaction.answeredAt > s.promotion.promotedAt } // As a delayed call.
 	for _, id := range ids {
 		for _, e := range units[id].executions {

@@ -103,6 +103,7 @@ func (s *scenario) runDisasterInAsync() {
 
 func (s *scenario) promoteAfterOutage(o *outage) {
 	undecidedShards, logs := s.findUndecidedShards(o.primarySite), s.listLogRanges(o.primarySite)
+	secondaryNodeCount := s.countNodesWithReplicas(o.primarySite.GetOther())
 	s.DestroySite(o.primarySite)
 	stoppedAt := s.GetTime()
 	o.lastStateID = s.GetStateID()
@@ -136,6 +137,11 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		s.startMissingNode(p)
 		result = s.runWithSignals(fence...)
 	}
+	if p.missingNode != nil && secondaryNodeCount == 2 && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
+		s.counts["refusal: fence without one of two nodes after a rebuild"]++
+		s.startMissingNode(p)
+		result = s.runWithSignals(fence...)
+	}
 	if o.isDuringSwitchover && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
 		s.checkFinishedSwitchover(o, result, stoppedAt)
 		return
@@ -155,6 +161,21 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
 	s.unacceptedPromotions = append(s.unacceptedPromotions, p)
 	s.deliverDelayedCalls()
+}
+
+func (s *scenario) countNodesWithReplicas(site base.SiteID) int {
+	if s.GetTopology() == nil { // All nodes have just restarted.
+		return 0
+	}
+	hasReplica := map[*sim.Process]bool{}
+	for shard := range base.ShardID(s.Options.ShardCount) {
+		for _, p := range s.GetLayout(shard) {
+			if p != nil && p.Spec.Site == site {
+				hasReplica[p] = true
+			}
+		}
+	}
+	return len(hasReplica)
 }
 
 // findUndecidedShards returns the shards in which the secondary site has an uncommitted command, and primarySite has a later term.

@@ -115,7 +115,8 @@ func (r *reconciliation) recordChanges(previous state, next revision) {
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(previous.versions)), maps.Keys(next.versions)) {
 		if previous.versions[key] != next.versions[key] {
 			r.changedKeys[key], r.addressedKeys[key] = true, true
-			r.replacedKeys[key] = r.replacedKeys[key] || next.execution == nil || next.execution.transaction.findAddition(key) == nil
+			r.replacedKeys[key] = r.replacedKeys[key] || next.execution == nil || next.execution.transaction.findAddition(key) == nil ||
+				slices.ContainsFunc(next.execution.transaction.Conditions, func(condition command.Condition) bool { return string(condition.Key) == key })
 		}
 	}
 	if next.execution != nil {

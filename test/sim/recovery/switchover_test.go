@@ -21,11 +21,11 @@ func (s *scenario) interruptSwitchover() {
 		s.RunFor(500 * time.Millisecond)
 	}
 	result := s.runCommand("dr", "switchover", "--no-wait", "--to", sim.SiteNames[target])
-	if containsAny(result.stderr, "replicas are moving") { // A rebalancing can start at any time.
+	if containsAny(result.stderr, "replicas are moving", "shards are serving") { // A rebalancing can start at any time, and move a leader.
 		o.stopTraffic()
 		o.healLink()
 		s.waitForCalls()
-		s.checkRefusal("switchover during a move", result, "replicas are moving")
+		s.checkRefusal("switchover during a move", result, "replicas are moving", "shards are serving")
 		return
 	}
 	s.requireSuccess(result, nil)
