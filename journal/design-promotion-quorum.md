@@ -44,6 +44,10 @@ Such a shard used to take the cluster to async, just after two primary nodes had
 checked only that the other logs list both voters. `spec/detachment.pml` refuted it: the partner can catch up to an entry that suspends the chosen replica, and a
 promotion from there would not miss that replica. The rule now covers every configuration from the commit index on.
 
+One run each with 8 storage processes and 20,000 empty shards, on a shared machine: `dr recover` forced 3,333 shards in 0.7 s with `no-data-loss`, and the cluster stayed in state 1.
+Its wait for the primary site had not ended after 400 s, because the repair spread those shards evenly among 20,000 replicas. With their first replica repaired before all others, it took 77 s.
+The pace of 32 copies for each target still limits it to about 55 shards a second.
+
 ## Large plans
 
 A plan repeats each shard's last 32 recoveries. A sample of 4,000 such shards packs to 2.05 MB, which is 41 MB for 80,000 shards. The limit of a node's log batch and

@@ -255,7 +255,7 @@ func addShardRows(t *cmdutil.Table, shards []*twinkvv1.AffectedShard) {
 		} else if shard.Damaged {
 			versions += " (damaged)"
 		}
-		if len(shard.PossiblyMissingStateIds) == 0 {
+		if len(shard.PossiblyMissingStateIds) == 0 && !shard.Complete {
 			ids = "any"
 		}
 		t.AddRow(shard.Shard, versions, ids, cmdutil.FormatList(shard.MissingMembers))

@@ -79,13 +79,14 @@ func newRecoverCommand(globals *cmdutil.Globals) *cobra.Command {
 			return err
 		}
 		report, err := shardrecovery.RecoverShards(coordinator, options)
-		if err == nil && !options.DryRun && !*isWaitSkipped && len(report.Shards) > 0 {
-			err = waitForPrimaryMajority(command, coordinator, report)
-		}
 		if report == nil {
 			return explainRecoveryError(err)
 		}
-		return errors.Join(printRecoveryReport(globals, command, report), explainRecoveryError(err))
+		err = errors.Join(printRecoveryReport(globals, command, report), explainRecoveryError(err))
+		if err != nil || options.DryRun || *isWaitSkipped || len(report.Shards) == 0 {
+			return err
+		}
+		return explainRecoveryError(waitForPrimaryMajority(command, coordinator, report))
 	}
 	return command
 }
@@ -95,7 +96,7 @@ func waitForPrimaryMajority(command *cobra.Command, coordinator *failover.Coordi
 	waitForRetry := retry.MakeWaitFunc(command.Context(), copyPollInterval, copyTimeout)
 	return shardrecovery.WaitForPrimaryMajority(coordinator, report, func(shardCount, failureCount int) bool {
 		if failureCount == 1 {
-			command.PrintErrf("The shards are forced. %d need the link until the primary site has copied them.\n", shardCount)
+			command.PrintErrf("waiting for the primary site to copy %d shards, which need the link until then\n", shardCount)
 		}
 		return waitForRetry(failureCount)
 	})

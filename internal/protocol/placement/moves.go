@@ -105,6 +105,7 @@ func PlanMoves(layouts []topology.Layout, nodes []Node, primarySite base.SiteID,
 			p.plan.IncomingCount += min(max(node.replicaCount-node.CurrentCount, 0), MaxIncomingCount)
 		}
 	}
+	p.visitSlots(p.repairLostSite)
 	p.visitSlots(p.repairSlot)
 	if balance && p.plan.RepairCount == 0 {
 		p.visitSlots(p.makeBalancer())
@@ -206,11 +207,23 @@ func (p *planner) canChange(shard base.ShardID) bool {
 	return upCount >= max(1, min(2, memberCount)) && (!isDown(layout[0]) || !isDown(layout[1]))
 }
 
-func (p *planner) repairSlot(shard base.ShardID, slot int, holder, mate *plannedNode) {
-	if !holder.IsLeaving {
-		return
+// repairLostSite precedes repairSlot. A shard that has lost both replicas of a site gets the first capacity there, because it needs
+// the link until one is back.
+func (p *planner) repairLostSite(shard base.ShardID, slot int, holder, mate *plannedNode) {
+	if holder.IsLeaving && !holder.IsUp && mate.IsLeaving && !mate.IsUp {
+		p.moveReplica(shard, slot, holder, mate)
 	}
-	p.plan.RepairCount++
+}
+
+func (p *planner) repairSlot(shard base.ShardID, slot int, holder, mate *plannedNode) {
+	if holder.IsLeaving {
+		p.plan.RepairCount++
+		p.moveReplica(shard, slot, holder, mate)
+	}
+}
+
+// moveReplica replaces holder if the shard can change, and a target has capacity.
+func (p *planner) moveReplica(shard base.ShardID, slot int, holder, mate *plannedNode) {
 	if p.moved[shard] || !p.canChange(shard) || holder.IsImporting && !p.isServed(shard) {
 		return
 	}

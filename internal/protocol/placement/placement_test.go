@@ -190,4 +190,22 @@ func TestUnfinishedMovesUseCapacity(t *testing.T) {
 	require.Equal(t, Plan{IncomingCount: 3 * MaxIncomingCount, RepairCount: 100 - MaxIncomingCount}, PlanMoves(layouts, nodes, 0, true, isNeverServed))
 }
 
+func TestShardsWithoutReplicaInSiteAreRepairedFirst(t *testing.T) {
+	members := makeNodes([base.SiteCount]int{4, 4}, 4)
+	layouts, nodes := PlanBootstrap(members, 0, 1200, 3), makePlannerNodes(members)
+	isLost := func(id base.NodeID) bool { return id == layouts[0][0] || id == layouts[0][1] }
+	for index := range nodes {
+		nodes[index].CurrentCount = 600
+		if isLost(nodes[index].ID) {
+			nodes[index].IsUp, nodes[index].IsLeaving, nodes[index].IsRetired = false, true, true
+		}
+	}
+	plan := PlanMoves(layouts, nodes, 0, false, isNeverServed)
+	require.NotEmpty(t, plan.Moves)
+	require.Equal(t, 1200, plan.RepairCount)
+	for _, move := range plan.Moves {
+		require.True(t, isLost(layouts[move.Shard][0]) && isLost(layouts[move.Shard][1]), "shard=%d", move.Shard)
+	}
+}
+
 func isNeverServed(base.ShardID) bool { return false }
