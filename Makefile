@@ -25,7 +25,7 @@ dist: $(ARCHITECTURES:%=dist-%)
 dist-%:
 	rm -rf dist/twinkv-linux-$*
 	GOOS=linux GOARCH=$* $(GO_BUILD) -trimpath -buildvcs=auto -o dist/twinkv-linux-$*/twinkv ./cmd/twinkv
-	cp -R --parents LICENSE $(wildcard README.md CHANGELOG.md api/twinkv/v1/*.proto) docs deploy dist/twinkv-linux-$*
+	cp -R --parents LICENSE $(wildcard README.md CHANGELOG.md api/twinkv/v1/*.proto) clients docs deploy dist/twinkv-linux-$*
 	tar --owner=0 --group=0 -C dist -czf dist/twinkv-linux-$*.tar.gz twinkv-linux-$*
 	if command -v dpkg-deb >/dev/null; then deploy/build-debian-package dist/twinkv-linux-$* $*; fi
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the Java and Python examples through a proxy, while a node hangs and then the primary site is lost.
+# Runs the Java and Python examples through the loss of their first proxy, a link cut, a node hang and a promotion.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -32,38 +32,55 @@ wait_for_examples() {
   done
 }
 
+is_in_sync() { "$twinkv" status --output json | jq --exit-status '.mode == "sync"' >/dev/null; }
+
+count_retries() { cat "$directory"/{java,python}.log | grep --count retrying; }
+
 trap stop_processes EXIT
 go build -o "$twinkv" ./cmd/twinkv
 "$twinkv" dev up --dir "$cluster" --nodes 4 --shards 64 --detach >/dev/null
-"$twinkv" proxy --grpc-address 127.0.0.1:0 --http-address 127.0.0.1:0 2>"$directory/proxy.log" &
-wait_until test -s "$directory/proxy.log"
-grpc_address=$(jq --raw-output .grpc_address "$directory/proxy.log")
-http_address=$(jq --raw-output .http_address "$directory/proxy.log")
+proxy_pids=() urls=()
+for log_path in "$directory"/proxy-{1,2}.log; do
+  "$twinkv" proxy --grpc-address 127.0.0.1:0 --http-address 127.0.0.1:0 2>"$log_path" &
+  proxy_pids+=($!)
+  wait_until test -s "$log_path"
+  urls+=("http://$(jq --raw-output .http_address "$log_path")")
+done
 
 # The examples write until this script closes their stdin.
 mkfifo "$directory/stdin"
 exec {stdin_descriptor}<>"$directory/stdin"
 example_pids=()
 for language in "${languages[@]}"; do
-  timeout $((2 * TIMEOUT_SECONDS)) "examples/$language/run.sh" "$grpc_address" \
+  timeout $((2 * TIMEOUT_SECONDS)) "examples/$language/run.sh" "${urls[@]}" \
     <"$directory/stdin" &>"$directory/$language.log" {stdin_descriptor}>&- &
   example_pids+=($!)
 done
 wait_for_examples "mode=sync"
 
+kill -KILL "${proxy_pids[0]}"
+wait "${proxy_pids[0]}" || true
+wait_for_examples "retrying after code=connection_failed"
+
+"$twinkv" dev link cut --dir "$cluster"
+wait_for_examples "mode=async"
+"$twinkv" dev link heal --dir "$cluster"
+wait_until is_in_sync
+
+retry_count=$(count_retries)
 "$twinkv" dev pause east-1 --dir "$cluster"
 sleep 11 # Longer than max_write_stall, so a call that waited for the node would fail.
-if grep retrying "$directory"/{java,python}.log; then
+if (($(count_retries) != retry_count)); then
   echo "a call failed while one node hung; expected the proxy to retry it at the new leader" >&2
   exit 1
 fi
 
 "$twinkv" dev kill east --dir "$cluster"
-wait_for_examples "retrying"
-state_id=$(curl --silent --fail "http://$http_address/metrics" | awk '$1 == "twinkv_proxy_highest_state_id" { print $2 }')
+wait_for_examples "retrying after code=\(unavailable\|timeout\|no_majority\)"
+state_id=$(curl --silent --fail "${urls[1]}/metrics" | awk '$1 == "twinkv_proxy_highest_state_id" { print $2 }')
 "$twinkv" dr fence --confirm-primary-fenced dev --highest-acked-state-id "$state_id"
 "$twinkv" dr promote --output json | jq --exit-status '.verdict == "no-data-loss"'
-wait_for_examples "mode=async"
+wait_for_examples "recovery_token=2"
 
 exec {stdin_descriptor}>&-
 for pid in "${example_pids[@]}"; do

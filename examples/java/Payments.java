@@ -1,145 +1,83 @@
-import com.github.puvela.twinkv.v1.GetRequest;
-import com.github.puvela.twinkv.v1.GetResponse;
-import com.github.puvela.twinkv.v1.KVGrpc;
-import com.github.puvela.twinkv.v1.PutRequest;
-import com.github.puvela.twinkv.v1.WriteResponse;
-import com.google.protobuf.ByteString;
-import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
-import io.grpc.Metadata;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.puvela.twinkv.client.Client;
+import com.github.puvela.twinkv.client.Transaction;
+import com.github.puvela.twinkv.client.TwinkvException;
+import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadLocalRandom;
 
-/** Records payments through a twinkv proxy until stdin ends, and then reads every acknowledged one back. */
+/** Records payments until stdin ends, and then checks that each has applied once. Usage: Payments URL... */
 public final class Payments {
   private static final int WRITER_COUNT = 4;
-  // The proxy answers within max_write_stall, 10 s by default. This timeout only detects a proxy that hangs.
-  private static final long CALL_TIMEOUT_SECONDS = 15;
-  private static final long RETRY_TIMEOUT_SECONDS = 120;
-  private static final long RETRY_DELAY_MILLISECONDS = 100;
-  private static final Set<Status.Code> RETRYABLE_CODES =
-      Set.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED, Status.Code.RESOURCE_EXHAUSTED);
+  private static final long AMOUNT = 25;
+  private static volatile boolean isStopped;
 
-  /** An acknowledged write. */
-  private record Payment(PutRequest request, WriteResponse response) {}
-
-  private final KVGrpc.KVBlockingStub stub;
-  private volatile boolean isStopping;
-
-  private Payments(ManagedChannel channel) {
-    stub = KVGrpc.newBlockingStub(channel);
+  private static String describeItem(Client.Item item) {
+    return new String(item.key(), UTF_8) + " " + HexFormat.of().formatHex(item.value()) + " " + item.version();
   }
 
-  private static Optional<String> findTrailer(StatusRuntimeException error, String name) {
-    Metadata.Key<String> key = Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
-    return Optional.ofNullable(error.getTrailers()).map(trailers -> trailers.get(key));
-  }
-
-  /**
-   * Repeats request. Its request ID makes it apply once, even after an unknown outcome. Its recovery token keeps a
-   * delayed call from being executed after a promotion that has dropped a rejection.
-   */
-  private WriteResponse putWithRetries(PutRequest request) throws InterruptedException {
-    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(RETRY_TIMEOUT_SECONDS);
-    while (true) {
-      try {
-        return stub.withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS).put(request);
-      } catch (StatusRuntimeException error) {
-        if (findTrailer(error, "twinkv-code").equals(Optional.of("recovery_token_changed"))) {
-          // No call was rejected, and this payment depends on no earlier write, so it can take the new token.
-          long recoveryToken = Long.parseLong(findTrailer(error, "twinkv-recovery-token").orElseThrow());
-          request = request.toBuilder().setIfRecoveryToken(recoveryToken).build();
-          continue;
-        }
-        Status.Code code = error.getStatus().getCode();
-        if (!RETRYABLE_CODES.contains(code) || System.nanoTime() - deadline > 0) {
-          throw error;
-        }
-        String outcome = findTrailer(error, "twinkv-outcome").orElse("outcome-unknown");
-        System.err.println("retrying after code=" + code + " outcome=" + outcome);
-        Thread.sleep(RETRY_DELAY_MILLISECONDS);
-      }
-    }
-  }
-
-  /** Creates one record after another until isStopping is set, and prints each new state ID. */
-  private List<Payment> recordPayments() throws InterruptedException {
-    List<Payment> payments = new ArrayList<>();
+  /** Returns the acknowledged records in key order, and prints each new state ID. */
+  private static List<String> recordPayments(Client client, String account) {
+    List<String> records = new ArrayList<>();
     long highestStateId = 0;
-    // Any get returns the first token, even for an absent key.
-    GetRequest firstGet = GetRequest.newBuilder().setKey(ByteString.copyFromUtf8("payment/")).build();
-    long recoveryToken = stub.withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS).get(firstGet).getRecoveryToken();
-    while (!isStopping) {
-      String paymentId = UUID.randomUUID().toString();
-      PutRequest request =
-          PutRequest.newBuilder()
-              .setKey(ByteString.copyFromUtf8("payment/" + paymentId))
-              .setValue(ByteString.copyFromUtf8("{\"id\":\"%s\",\"amount\":%d}".formatted(paymentId, payments.size())))
-              .setIfAbsent(true)
-              .setRequestId(ByteString.copyFromUtf8(paymentId))
-              .setIfRecoveryToken(recoveryToken)
-              .build();
-      WriteResponse response = putWithRetries(request);
-      recoveryToken = response.getRecoveryToken();
-      payments.add(new Payment(request, response));
-      if (response.getStateId() > highestStateId) {
-        highestStateId = response.getStateId();
-        System.err.println("acknowledged in state_id=" + highestStateId + " mode=" + response.getMode());
+    while (!isStopped) {
+      byte[] key = String.format("%s/payment/%09d", account, records.size()).getBytes(UTF_8);
+      byte[] value = new byte[16];
+      ThreadLocalRandom.current().nextBytes(value);
+      Client.WriteResult result = client.commit(new Transaction().requireAbsent(key).put(key, value).add((account + "/total").getBytes(UTF_8), AMOUNT));
+      records.add(describeItem(new Client.Item(key, value, result.version())));
+      if (result.stateId() > highestStateId) {
+        highestStateId = result.stateId();
+        System.err.println("acknowledged in state_id=" + result.stateId() + " mode=" + result.mode() + " recovery_token=" + result.recoveryToken());
       }
     }
-    return payments;
+    return records;
   }
 
-  /** Throws IllegalStateException unless the key of payment has the acknowledged value and version. */
-  private void verifyPayment(Payment payment) {
-    GetRequest request = GetRequest.newBuilder().setKey(payment.request().getKey()).build();
-    GetResponse actual = stub.withDeadlineAfter(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS).get(request);
-    GetResponse expected =
-        GetResponse.newBuilder()
-            .setFound(true)
-            .setValue(payment.request().getValue())
-            .setVersion(payment.response().getVersion())
-            .setRecoveryToken(actual.getRecoveryToken())
-            .build();
-    if (!actual.equals(expected)) {
-      throw new IllegalStateException(
-          "key=%s has [%s], expected [%s]".formatted(request.getKey().toStringUtf8(), actual, expected));
+  private static void verifyAccount(Client client, String account, List<String> records) {
+    byte[] totalKey = (account + "/total").getBytes(UTF_8);
+    List<String> stored = new ArrayList<>();
+    client.scan(account.getBytes(UTF_8), null, totalKey, false, item -> stored.add(describeItem(item)));
+    assert stored.equals(records) : "the stored records differ from the acknowledged ones";
+    long total = Long.parseLong(new String(client.get(totalKey).orElseThrow().value(), UTF_8));
+    assert total == AMOUNT * records.size() : "total=" + total + ", expected " + AMOUNT * records.size();
+    try {
+      client.commit(new Transaction().add(totalKey, -total - 1, 0, Long.MAX_VALUE));
+      throw new AssertionError("an overdraft succeeded");
+    } catch (TwinkvException.Rejected rejection) {
+      assert rejection.getCode().equals("out_of_bounds") : rejection;
     }
   }
 
   public static void main(String[] arguments) throws Exception {
-    if (arguments.length != 1) {
-      System.err.println("Usage: Payments PROXY_GRPC_ADDRESS");
-      System.exit(2);
-    }
-    ManagedChannel channel = ManagedChannelBuilder.forTarget(arguments[0]).usePlaintext().build();
+    Client client = new Client(Arrays.stream(arguments).map(URI::create).toList(), new Client.Options(
+        null, Duration.ofMinutes(2), Client.Options.DEFAULT.callTimeout(), details -> System.err.println("retrying after code=" + details.get("code").getAsString())));
     ExecutorService executor = Executors.newFixedThreadPool(WRITER_COUNT);
-    try {
-      Payments example = new Payments(channel);
-      List<Future<List<Payment>>> writers = new ArrayList<>();
-      for (int index = 0; index < WRITER_COUNT; index++) {
-        writers.add(executor.submit(example::recordPayments));
-      }
-      System.in.readAllBytes();
-      example.isStopping = true;
-      List<Payment> payments = new ArrayList<>();
-      for (Future<List<Payment>> writer : writers) {
-        payments.addAll(writer.get());
-      }
-      payments.forEach(example::verifyPayment);
-      System.out.println("verified payment_count=" + payments.size());
-    } finally {
-      executor.shutdownNow();
-      channel.shutdownNow();
+    List<Future<Integer>> writers = new ArrayList<>();
+    for (int index = 0; index < WRITER_COUNT; index++) {
+      String account = "{" + UUID.randomUUID() + "}";
+      writers.add(executor.submit(() -> {
+        List<String> records = recordPayments(client, account);
+        verifyAccount(client, account, records);
+        return records.size();
+      }));
     }
+    executor.shutdown();
+    System.in.readAllBytes();
+    isStopped = true;
+    int paymentCount = 0;
+    for (Future<Integer> writer : writers) {
+      paymentCount += writer.get();
+    }
+    System.out.println("verified payment_count=" + paymentCount);
   }
 }

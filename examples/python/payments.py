@@ -1,108 +1,60 @@
-"""Records payments through a twinkv proxy until stdin ends, and then reads every acknowledged one back.
+"""Records payments until stdin ends, and then checks that each has applied once.
 
-Usage: payments.py PROXY_GRPC_ADDRESS
+Usage: payments.py URL...
 """
 
 import sys
 import threading
-import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 
-import grpc
-
-from twinkv.v1.kv_pb2 import GetRequest, GetResponse, PutRequest, WriteResponse
-from twinkv.v1.kv_pb2_grpc import KVStub
+from twinkv_client import Client, Item, RejectedError, Transaction
 
 WRITER_COUNT = 4
-# The proxy answers within max_write_stall, 10 s by default. This timeout only detects a proxy that hangs.
-CALL_TIMEOUT_SECONDS = 15.0
-RETRY_TIMEOUT_SECONDS = 120.0
-RETRY_DELAY_SECONDS = 0.1
-RETRYABLE_CODES = {grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.RESOURCE_EXHAUSTED}
+AMOUNT = 25
 
 
-@dataclass(frozen=True)
-class Payment:
-    """An acknowledged write."""
-
-    request: PutRequest
-    response: WriteResponse
-
-
-def put_with_retries(stub: KVStub, request: PutRequest) -> WriteResponse:
-    """Repeats request. Its request_id makes it apply once, even after an unknown outcome.
-
-    Its if_recovery_token keeps a delayed call from being executed after a promotion that has dropped a rejection.
-    """
-    deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
-    while True:
-        try:
-            response: WriteResponse = stub.Put(request, timeout=CALL_TIMEOUT_SECONDS)
-            return response
-        except grpc.RpcError as error:
-            trailers = dict(error.trailing_metadata())
-            if trailers.get("twinkv-code") == "recovery_token_changed":
-                # No call was rejected, and this payment depends on no earlier write, so it can take the new token.
-                request.if_recovery_token = int(trailers["twinkv-recovery-token"])
-                continue
-            if error.code() not in RETRYABLE_CODES or time.monotonic() > deadline:
-                raise
-            outcome = trailers.get("twinkv-outcome", "outcome-unknown")
-            sys.stderr.write(f"retrying after code={error.code().name} outcome={outcome}\n")
-            time.sleep(RETRY_DELAY_SECONDS)
-
-
-def record_payments(stub: KVStub, stop_event: threading.Event) -> list[Payment]:
-    """Creates one record after another until stop_event is set, and prints each new state ID."""
-    payments: list[Payment] = []
+def record_payments(client: Client, account: bytes, stop_event: threading.Event) -> list[Item]:
+    """Returns the acknowledged records in key order, and prints each new state ID."""
+    records: list[Item] = []
     highest_state_id = 0
-    # Any get returns the first token, even for an absent key.
-    recovery_token = stub.Get(GetRequest(key=b"payment/"), timeout=CALL_TIMEOUT_SECONDS).recovery_token
     while not stop_event.is_set():
-        payment_id = str(uuid.uuid4())
-        request = PutRequest(
-            key=f"payment/{payment_id}".encode(),
-            value=f'{{"id":"{payment_id}","amount":{len(payments)}}}'.encode(),
-            if_absent=True,
-            request_id=payment_id.encode(),
-            if_recovery_token=recovery_token,
-        )
-        response = put_with_retries(stub, request)
-        recovery_token = response.recovery_token
-        payments.append(Payment(request, response))
-        if response.state_id > highest_state_id:
-            highest_state_id = response.state_id
-            sys.stderr.write(f"acknowledged in state_id={response.state_id} mode={response.mode}\n")
-    return payments
+        key, value = b"%b/payment/%09d" % (account, len(records)), uuid.uuid4().bytes
+        result = client.commit(Transaction().require_absent(key).put(key, value).add(account + b"/total", AMOUNT))
+        records.append(Item(key, value, result.version))
+        if result.state_id > highest_state_id:
+            highest_state_id = result.state_id
+            sys.stderr.write(f"acknowledged in state_id={result.state_id} mode={result.mode} recovery_token={result.recovery_token}\n")
+    return records
 
 
-def verify_payment(stub: KVStub, payment: Payment) -> None:
-    """Raises RuntimeError unless the key of payment has the acknowledged value and version."""
-    actual: GetResponse = stub.Get(GetRequest(key=payment.request.key), timeout=CALL_TIMEOUT_SECONDS)
-    actual.ClearField("recovery_token")
-    expected = GetResponse(found=True, value=payment.request.value, version=payment.response.version)
-    if actual != expected:
-        raise RuntimeError(f"key={payment.request.key!r} has [{actual}], expected [{expected}]")
+def verify_account(client: Client, account: bytes, records: list[Item]) -> None:
+    assert list(client.scan(account, end=account + b"/total")) == records, "the stored records differ from the acknowledged ones"
+    expected_total, total = AMOUNT * len(records), client.get(account + b"/total")
+    assert total and int(total.value) == expected_total, f"total={total}, expected {expected_total}"
+    try:
+        client.commit(Transaction().add(account + b"/total", -expected_total - 1, minimum=0))
+    except RejectedError as error:
+        assert error.code == "out_of_bounds", error
+    else:
+        raise AssertionError("an overdraft succeeded")
 
 
-def run_example(address: str) -> None:
-    with grpc.insecure_channel(address) as channel, ThreadPoolExecutor(WRITER_COUNT) as executor:
-        stub = KVStub(channel)
-        stop_event = threading.Event()
-        writers = [executor.submit(record_payments, stub, stop_event) for _ in range(WRITER_COUNT)]
+def run_example(endpoints: list[str]) -> None:
+    client = Client(endpoints, retry_timeout=120, report_retry=lambda details: sys.stderr.write(f"retrying after code={details['code']}\n"))
+    accounts, stop_event = [f"{{{uuid.uuid4()}}}".encode() for _ in range(WRITER_COUNT)], threading.Event()
+    with client, ThreadPoolExecutor(WRITER_COUNT) as executor:
+        writers = [executor.submit(record_payments, client, account, stop_event) for account in accounts]
         try:
             sys.stdin.read()
         finally:
             stop_event.set()
-        payments = [payment for writer in writers for payment in writer.result()]
-        for payment in payments:
-            verify_payment(stub, payment)
-    print(f"verified payment_count={len(payments)}")
+        for account, writer in zip(accounts, writers):
+            verify_account(client, account, writer.result())
+    print(f"verified payment_count={sum(len(writer.result()) for writer in writers)}")
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 2:
+    if len(sys.argv) < 2:
         sys.exit(__doc__)
-    run_example(sys.argv[1])
+    run_example(sys.argv[1:])

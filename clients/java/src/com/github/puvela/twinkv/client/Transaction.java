@@ -1,0 +1,95 @@
+package com.github.puvela.twinkv.client;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.UUID;
+
+/** Conditions and writes on the keys of one {tag}. Its request ID makes it apply once, however often it is committed. */
+public final class Transaction {
+  final JsonObject document = new JsonObject();
+  byte[] writtenKey;
+  long recoveryToken;
+  boolean requiresToken;
+  boolean hasUnknownAttempt;
+
+  public Transaction() {
+    this(UUID.randomUUID().toString());
+  }
+
+  public Transaction(String requestId) {
+    if (requestId.isEmpty()) {
+      throw new IllegalArgumentException("requestId is empty");
+    }
+    document.addProperty("request_id", requestId);
+    document.add("conditions", new JsonArray());
+    document.add("writes", new JsonArray());
+  }
+
+  public Transaction requireBothSites() {
+    document.addProperty("require_both_sites", true);
+    return this;
+  }
+
+  /** Rejects the transaction after any recovery since the response that had token. */
+  public Transaction requireRecoveryToken(long token) {
+    recoveryToken = token;
+    requiresToken = token != 0;
+    return this;
+  }
+
+  public Transaction requireVersion(byte[] key, long version) {
+    appendElement("conditions", key).addProperty("version", version);
+    return this;
+  }
+
+  public Transaction requireAbsent(byte[] key) {
+    appendElement("conditions", key).addProperty("absent", true);
+    return this;
+  }
+
+  public Transaction put(byte[] key, byte[] value) {
+    return put(key, value, null);
+  }
+
+  /** Puts a key that expires after ttl, unless that is null. */
+  public Transaction put(byte[] key, byte[] value, Duration ttl) {
+    JsonObject write = appendWrite(key);
+    write.addProperty("value_base64", Base64.getEncoder().encodeToString(value));
+    if (ttl != null) {
+      write.addProperty("ttl", ttl.toMillis() + "ms");
+    }
+    return this;
+  }
+
+  public Transaction delete(byte[] key) {
+    appendWrite(key).addProperty("delete", true);
+    return this;
+  }
+
+  public Transaction add(byte[] key, long delta) {
+    return add(key, delta, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Adds delta to a counter. The transaction is rejected unless the sum is within the inclusive bounds. */
+  public Transaction add(byte[] key, long delta, long minimum, long maximum) {
+    JsonObject write = appendWrite(key);
+    write.addProperty("add", delta);
+    write.addProperty("min", minimum);
+    write.addProperty("max", maximum);
+    return this;
+  }
+
+  private JsonObject appendWrite(byte[] key) {
+    writtenKey = key.clone();
+    return appendElement("writes", key);
+  }
+
+  private JsonObject appendElement(String listName, byte[] key) {
+    JsonObject element = new JsonObject();
+    element.addProperty("key_base64", Base64.getEncoder().encodeToString(key));
+    document.getAsJsonArray(listName).add(element);
+    return element;
+  }
+}

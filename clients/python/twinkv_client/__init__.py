@@ -1,0 +1,298 @@
+"""HTTP client for twinkv. It repeats a write with one request ID and a recovery token, so that the write applies once."""
+
+from __future__ import annotations
+
+import base64
+import http.client
+import json
+import queue
+import random
+import ssl
+import threading
+import time
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode, urlsplit
+
+__all__ = ["Client", "Item", "OutcomeUnknownError", "RejectedError", "Transaction", "TwinkvError", "WriteResult"]
+
+# The cluster deduplicates the calls that are sent within 10 minutes.
+_MAX_RETRY_TIMEOUT_SECONDS = 540
+_MAX_CONNECTION_COUNT = 64
+_REJECTION_CODES = {"condition_failed", "out_of_bounds", "overflow", "not_integer", "recovery_token_changed"}
+_RETRYABLE_STATUSES = {408, 429, 502, 503, 504}
+_Result = TypeVar("_Result")
+
+
+class TwinkvError(Exception):
+    """A failed request. Unless it is an OutcomeUnknownError, no attempt has changed or will change anything.
+
+    details is the server's error document, with fields such as failed_condition and current_version.
+    """
+
+    def __init__(self, details: dict[str, Any]) -> None:
+        super().__init__(f"code={details['code']} outcome={details['outcome']}: {details.get('message', '')}")
+        self.details = details
+        self.code: str = details["code"]
+
+
+class RejectedError(TwinkvError):
+    """A condition, an addition or the recovery token has failed, and that is final."""
+
+
+class OutcomeUnknownError(TwinkvError):
+    """The write may have been applied. Commit the same Transaction again, within 10 minutes of its first attempt."""
+
+
+class _FailedAttempt(Exception):
+    def __init__(self, details: dict[str, Any], is_retryable: bool) -> None:
+        self.details, self.is_retryable = details, is_retryable
+
+
+@dataclass(frozen=True)
+class Item:
+    key: bytes
+    value: bytes
+    version: int
+
+
+@dataclass(frozen=True)
+class WriteResult:
+    """An acknowledgment. counters has the sums of the additions, in their order."""
+
+    version: int
+    state_id: int
+    mode: str
+    both_sites: bool
+    recovery_token: int
+    counters: list[int]
+
+
+def _convert_to_bytes(data: bytes | str) -> bytes:
+    return data.encode() if isinstance(data, str) else data
+
+
+def _encode_field(name: str, data: bytes | str) -> dict[str, Any]:
+    return {f"{name}_base64": base64.b64encode(_convert_to_bytes(data)).decode()}
+
+
+def _decode_field(name: str, document: dict[str, Any]) -> bytes:
+    return _convert_to_bytes(document[name]) if name in document else base64.b64decode(document.get(f"{name}_base64", ""))
+
+
+class Transaction:
+    """Conditions and writes on the keys of one {tag}. Its request ID makes it apply once, however often it is committed.
+
+    With if_recovery_token, it is rejected after any recovery since the response that had that token.
+    """
+
+    def __init__(self, request_id: str = "", *, require_both_sites: bool = False, if_recovery_token: int = 0) -> None:
+        self.request_id = request_id or str(uuid.uuid4())
+        self._document: dict[str, Any] = {
+            "conditions": [], "writes": [], "request_id": self.request_id,
+            "require_both_sites": require_both_sites, "if_recovery_token": if_recovery_token,
+        }
+        self._requires_token = if_recovery_token != 0
+        self._has_unknown_attempt = False
+
+    def _append_element(self, list_name: str, key: bytes | str, **fields: Any) -> Transaction:
+        self._document[list_name].append(_encode_field("key", key) | {name: value for name, value in fields.items() if value is not None})
+        return self
+
+    def require_version(self, key: bytes | str, version: int) -> Transaction:
+        return self._append_element("conditions", key, version=version)
+
+    def require_absent(self, key: bytes | str) -> Transaction:
+        return self._append_element("conditions", key, absent=True)
+
+    def put(self, key: bytes | str, value: bytes | str, ttl_seconds: float | None = None) -> Transaction:
+        return self._append_element("writes", key, **_encode_field("value", value), ttl=None if ttl_seconds is None else f"{ttl_seconds:f}s")
+
+    def delete(self, key: bytes | str) -> Transaction:
+        return self._append_element("writes", key, delete=True)
+
+    def add(self, key: bytes | str, delta: int, minimum: int | None = None, maximum: int | None = None) -> Transaction:
+        """Adds delta to a counter. The transaction is rejected unless the sum is within the inclusive bounds."""
+        return self._append_element("writes", key, add=delta, min=minimum, max=maximum)
+
+
+class Client:
+    """A thread-safe client. It stays with one of endpoints, which are URLs, until a call to that one fails.
+
+    A request is repeated for retry_timeout seconds. call_timeout must exceed the cluster's max_write_stall.
+    report_retry takes the error document of each attempt that is repeated after a delay.
+    """
+
+    def __init__(
+        self, endpoints: Sequence[str], *, ssl_context: ssl.SSLContext | None = None, retry_timeout: float = 60,
+        call_timeout: float = 15, report_retry: Callable[[dict[str, Any]], object] = lambda _: None,
+    ) -> None:
+        self._endpoints = [urlsplit(endpoint) for endpoint in endpoints]
+        schemes = {"https"} if ssl_context else {"http", "https"}
+        if not endpoints or any(url.scheme not in schemes or not url.netloc for url in self._endpoints):
+            raise ValueError(f"endpoints={endpoints!r}, expected a list of URLs with a scheme in {sorted(schemes)}")
+        if not 0 <= retry_timeout <= _MAX_RETRY_TIMEOUT_SECONDS:
+            raise ValueError(f"retry_timeout={retry_timeout}, expected from 0 to {_MAX_RETRY_TIMEOUT_SECONDS}")
+        self._ssl_context, self._retry_timeout, self._call_timeout, self._report_retry = ssl_context, retry_timeout, call_timeout, report_retry
+        self._idle_connections: list[queue.LifoQueue[http.client.HTTPConnection]] = [queue.LifoQueue() for _ in endpoints]
+        self._connection_limit = threading.Semaphore(_MAX_CONNECTION_COUNT)
+        self._lock = threading.Lock()
+        self._endpoint_index = self._recovery_token = 0
+        #: The highest state ID in any response, which is evidence for `twinkv dr fence`.
+        self.highest_state_id = 0
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        for index in range(len(self._endpoints)):
+            self._close_idle_connections(index)
+
+    def get(self, key: bytes | str, *, require_both_sites: bool = False) -> Item | None:
+        """Returns None for an absent key."""
+        return self._run_with_retries(lambda: self._read_key(_convert_to_bytes(key), require_both_sites))
+
+    def put(self, key: bytes | str, value: bytes | str) -> WriteResult:
+        return self.commit(Transaction().put(key, value))
+
+    def delete(self, key: bytes | str) -> WriteResult:
+        return self.commit(Transaction().delete(key))
+
+    def commit(self, transaction: Transaction) -> WriteResult:
+        if not transaction._document["writes"]:
+            raise ValueError("the transaction has no write")
+        return self._run_with_retries(lambda: self._send_transaction(transaction), transaction)
+
+    def scan(self, prefix: bytes | str, *, start: bytes | str = b"", end: bytes | str = b"", require_both_sites: bool = False) -> Iterator[Item]:
+        """Yields the keys with prefix in their order, from start on and below end, and reads one page at a time."""
+        query, end = {"prefix": prefix, "start": start, "cursor": ""}, _convert_to_bytes(end)
+        while True:
+            page = json.loads(self._run_with_retries(lambda: self._send_call("/v1/scan?" + urlencode(query), None, require_both_sites))[0])
+            for document in page["items"]:
+                item = Item(_decode_field("key", document), _decode_field("value", document), document["version"])
+                if end and item.key >= end:
+                    return
+                yield item
+            if not page["cursor"]:
+                return
+            query["cursor"] = page["cursor"]
+
+    def _read_key(self, key: bytes, require_both_sites: bool) -> Item | None:
+        try:
+            value, headers = self._send_call("/v1/kv/" + quote(key, safe=""), None, require_both_sites)
+        except _FailedAttempt as failure:
+            if failure.details["code"] == "not_found":
+                return None
+            raise
+        return Item(key, value, int(headers["ETag"].strip('"')))
+
+    def _send_transaction(self, transaction: Transaction) -> WriteResult:
+        document = transaction._document
+        if not document["if_recovery_token"]:
+            if not self._recovery_token:  # Any get returns it, and the certificate covers this key.
+                self._read_key(_decode_field("key", document["writes"][0]), False)
+            document["if_recovery_token"] = self._recovery_token
+        had_unknown_attempt, transaction._has_unknown_attempt = transaction._has_unknown_attempt, True
+        try:
+            result = json.loads(self._send_call("/v1/txn", json.dumps(document).encode(), False)[0])
+        except _FailedAttempt as failure:
+            is_rejection, is_unknown = failure.details["code"] in _REJECTION_CODES, failure.details["outcome"] != "not-applied"
+            # Only a final rejection also covers the earlier attempts.
+            transaction._has_unknown_attempt = is_unknown or (had_unknown_attempt and not is_rejection)
+            failure.is_retryable |= is_rejection and is_unknown
+            if failure.details["code"] == "recovery_token_changed" and not transaction._requires_token:
+                document["if_recovery_token"], failure.is_retryable = failure.details["recovery_token"], True
+            elif is_rejection and not is_unknown:
+                transaction._requires_token = True  # A repetition after a recovery must not revive it.
+            raise
+        transaction._requires_token = True  # A repetition after a recovery must not execute it again.
+        self._record_response(result)
+        return WriteResult(
+            result["version"], result["state_id"], result["mode"], result["both_sites"], result["recovery_token"], result.get("counters", []))
+
+    def _run_with_retries(self, attempt: Callable[[], _Result], transaction: Transaction | None = None) -> _Result:
+        deadline, delay = time.monotonic() + self._retry_timeout, 0.02
+        while True:
+            try:
+                return attempt()
+            except _FailedAttempt as failure:
+                if failure.is_retryable and time.monotonic() < deadline:
+                    self._report_retry(failure.details)
+                elif transaction is not None and transaction._has_unknown_attempt:
+                    raise OutcomeUnknownError(failure.details | {"outcome": "outcome-unknown", "request_id": transaction.request_id}) from None
+                else:
+                    error_type = RejectedError if failure.details["code"] in _REJECTION_CODES else TwinkvError
+                    raise error_type(failure.details | {"outcome": "not-applied"}) from None
+            time.sleep(random.uniform(delay / 2, delay))
+            delay = min(2 * delay, 1)
+
+    def _record_response(self, document: dict[str, Any]) -> None:
+        with self._lock:
+            self._recovery_token = document.get("recovery_token") or self._recovery_token
+            self.highest_state_id = max(self.highest_state_id, document.get("state_id", 0))
+
+    def _send_call(self, path: str, body: bytes | None, require_both_sites: bool) -> tuple[bytes, http.client.HTTPMessage]:
+        """Sends one POST with body, or one GET without. A retryable failure selects the next endpoint."""
+        index = self._endpoint_index
+        try:
+            with self._connection_limit:
+                response, content = self._exchange_messages(index, path, body, require_both_sites)
+        except (OSError, http.client.HTTPException) as error:
+            self._close_idle_connections(index)
+            failure = _FailedAttempt(
+                {"code": "connection_failed", "outcome": "outcome-unknown", "message": f"{self._endpoints[index].netloc}: {error!r}"},
+                not isinstance(error, ssl.SSLCertVerificationError))
+        else:
+            self._record_response({"recovery_token": int(response.headers.get("Twinkv-Recovery-Token", 0))})
+            if response.status == 200:
+                return content, response.headers
+            failure = _FailedAttempt(_parse_error(response.status, content), response.status in _RETRYABLE_STATUSES)
+            self._record_response(failure.details)
+        if failure.is_retryable:
+            with self._lock:
+                if self._endpoint_index == index:
+                    self._endpoint_index = (index + 1) % len(self._endpoints)
+        raise failure
+
+    def _exchange_messages(self, index: int, path: str, body: bytes | None, require_both_sites: bool) -> tuple[http.client.HTTPResponse, bytes]:
+        url = self._endpoints[index]
+        try:
+            connection = self._idle_connections[index].get_nowait()
+        except queue.Empty:
+            if url.scheme == "https":
+                connection = http.client.HTTPSConnection(url.netloc, timeout=self._call_timeout, context=self._ssl_context)
+            else:
+                connection = http.client.HTTPConnection(url.netloc, timeout=self._call_timeout)
+        try:
+            connection.request("GET" if body is None else "POST", path, body, {"Twinkv-Require-Both-Sites": "true"} if require_both_sites else {})
+            response = connection.getresponse()
+            content = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        self._idle_connections[index].put(connection)
+        return response, content
+
+    def _close_idle_connections(self, index: int) -> None:
+        try:
+            while True:
+                self._idle_connections[index].get_nowait().close()
+        except queue.Empty:
+            pass
+
+
+def _parse_error(status: int, content: bytes) -> dict[str, Any]:
+    """Returns the error document in content. A load balancer's response has none."""
+    try:
+        document = json.loads(content)
+    except ValueError:
+        document = None
+    if isinstance(document, dict) and "code" in document and "outcome" in document:
+        return document
+    return {"code": "unexpected_response", "outcome": "outcome-unknown", "message": f"status={status} body={content[:200]!r}"}

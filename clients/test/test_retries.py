@@ -1,0 +1,70 @@
+"""Runs both clients against a server with the responses of cases.json: "drop", or STATUS [CODE OUTCOME RECOVERY_TOKEN]."""
+
+import json
+import subprocess
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from twinkv_client import Client, OutcomeUnknownError, RejectedError, Transaction, TwinkvError
+
+ACKNOWLEDGMENT = {"version": 1, "state_id": 1, "mode": "sync", "both_sites": True, "recovery_token": 7}
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    def send_document(self, status, document):
+        self.send_response(status)
+        self.send_header("Twinkv-Recovery-Token", str(document.get("recovery_token", 7)))
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode() if document else b"Bad Gateway")
+
+    def do_GET(self):
+        self.send_document(404, {"code": "not_found", "outcome": "not-applied"})
+
+    def do_POST(self):
+        self.server.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        match self.server.responses.pop(0).split():
+            case ["200"]:
+                self.send_document(200, ACKNOWLEDGMENT)
+            case [status, code, outcome, token]:
+                self.send_document(int(status), {"code": code, "outcome": outcome, "recovery_token": int(token)})
+            case [status] if status != "drop":
+                self.send_document(int(status), {})
+
+    def log_message(self, *_):
+        pass
+
+
+def commit_in_python(url, retry_timeout, required_token, commit_count):
+    transaction = Transaction(if_recovery_token=required_token).add(b"\x01", 1)
+    with Client([url], retry_timeout=retry_timeout) as client:
+        for _ in range(commit_count):
+            try:
+                client.commit(transaction)
+                yield "ok"
+            except TwinkvError as error:
+                yield {RejectedError: "rejected", OutcomeUnknownError: "unknown", TwinkvError: "not-applied"}[type(error)]
+
+
+def commit_in_java(*arguments):
+    return subprocess.check_output(["java", "Driver", *map(str, arguments)], text=True).split()
+
+
+class RetryTest(unittest.TestCase):
+    def test_cases(self):
+        for case in json.loads(Path(__file__).with_name("cases.json").read_text()):
+            for commit in commit_in_python, commit_in_java:
+                with self.subTest(case["name"], client=commit.__name__), ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
+                    server.requests, server.responses = [], list(case["responses"])
+                    threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+                    url = f"http://127.0.0.1:{server.server_port}"
+                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"])))
+                    server.shutdown()
+                    self.assertEqual(case["results"], results)
+                    self.assertEqual(case["tokens"], [request["if_recovery_token"] for request in server.requests])
+                    self.assertEqual(1, len({request["request_id"] for request in server.requests}))
+
+
+if __name__ == "__main__":
+    unittest.main()
