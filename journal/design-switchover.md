@@ -19,8 +19,10 @@ the integral of the exposed share, from the change of the primary site.
 | Design | Last shard moved after | Exposure |
 |---|---|---|
 | Batches of 64 shards per node, each after the reports of the last (before) | 2.16 s | 1.2 s |
-| One batch, after the first reports to the new controller leader | 1.86 s | 1.0 s |
-| One batch, as soon as the controllers have moved (chosen) | 1.76 s | 0.9 s |
+| One batch, after the first reports to the new controller leader (chosen) | 1.86 s | 1.0 s |
+| One batch, as soon as the controllers have moved | 1.76 s | 0.9 s |
+
+The last design was in use briefly. If both replicas of the new site died as step 2 began, their leader gave the learner a vote before it noticed, and the shard stopped.
 
 The batches duplicated the pacing of the shards' leaders, which allows 64 steps per tick and now sets the duration. These were considered and not built:
 

@@ -112,8 +112,8 @@ func (d *Driver) checkIsolatedNodes(target base.SiteID) error {
 	return nil
 }
 
-// Decide returns the next change, or nil.
-func (d *Driver) Decide() *controlpb.Change {
+// Decide returns the next change, or nil. Storage nodes have been asked for reports since readyAt.
+func (d *Driver) Decide(readyAt env.Instant) *controlpb.Change {
 	roles := d.State.Stored.Roles
 	if roles.SwitchoverSite == nil {
 		return nil
@@ -125,7 +125,7 @@ func (d *Driver) Decide() *controlpb.Change {
 	case !d.Host.AreVotersSettled():
 		return d.decideControllerMove()
 	default:
-		return d.decideExchange()
+		return d.decideExchange(readyAt)
 	}
 }
 

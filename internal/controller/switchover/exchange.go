@@ -3,6 +3,7 @@ package switchover
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -12,8 +13,13 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
-// settleTimeout bounds the wait, without progress, for roles that a slow node never gets.
-const settleTimeout = 2 * timing.StableAfter
+const (
+	// The exchange waits until the nodes report that they know the new primary site, within these bounds. A learner whose
+	// node failed as step 2 began then gets no vote.
+	minExchangeDelay, maxExchangeDelay = 2 * timing.TickInterval, 2 * time.Second
+	// settleTimeout bounds the wait, without progress, for roles that a slow node never gets.
+	settleTimeout = 2 * timing.StableAfter
+)
 
 // exchangeProgress is the state of step 3.
 type exchangeProgress struct {
@@ -67,16 +73,19 @@ func (c *shardCounts) describeStall() string {
 
 // decideExchange returns the change of step 3 or 4. All layouts change at once, because a link cut stops each shard until
 // it has moved. The shards' leaders pace their steps.
-func (d *Driver) decideExchange() *controlpb.Change {
+func (d *Driver) decideExchange(readyAt env.Instant) *controlpb.Change {
 	now, current, progress := d.Sessions.GetNow(), d.State.Topology, &d.exchange
+	counts := d.countShards()
 	if !progress.areLayoutsExchanged {
+		if elapsed := now.Sub(readyAt); elapsed < minExchangeDelay || len(counts.outdatedNodes) > 0 && elapsed < maxExchangeDelay {
+			return nil
+		}
 		if moves := planExchange(current); len(moves) > 0 {
 			d.description = fmt.Sprintf("switchover: %d shards remain", len(moves))
 			return &controlpb.Change{Layouts: controlpb.EncodeMoves(moves)}
 		}
 		progress.areLayoutsExchanged, progress.progressAt = true, now
 	}
-	counts := d.countShards()
 	if counts.unsettledCount != progress.unsettledCount || counts.upCount != progress.upCount {
 		progress.unsettledCount, progress.upCount, progress.progressAt = counts.unsettledCount, counts.upCount, now
 	}

@@ -107,10 +107,10 @@ func TestConsistentPromotionDuringSwitchoverKeepsBothSitesWrite(t *testing.T) {
 		u, cut := &simtest.UnevenCluster{Cluster: c, T: t, Removals: sim.RemovalRecorder{}}, c.GetLayout(0)
 		failed := cut[topology.SlotSecondaryVoter:]
 		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
-		for _, p := range failed { // In step 1, so that the learner gets no vote.
+		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
+		for _, p := range failed {
 			p.Kill()
 		}
-		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
 		for shard := range base.ShardID(c.Options.ShardCount) {
 			if layout := c.GetLayout(shard); layout[topology.SlotSecondaryVoter].IsRunning() && layout[topology.SlotLearner].IsRunning() {
 				u.CurrentShard = shard

@@ -123,10 +123,10 @@ func TestBothSitesSnapshotNeedsLeadersInPrimarySite(t *testing.T) {
 		layout := c.GetLayout(0)
 		failedNodes := layout[topology.SlotSecondaryVoter:]
 		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
-		for _, p := range failedNodes { // In step 1, so that the learner gets no vote.
+		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
+		for _, p := range failedNodes {
 			p.Kill()
 		}
-		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
 		u := &simtest.UnevenCluster{Cluster: c, T: t}
 		write := u.RunOperation(u.NewPut(0, 0))
 		require.Equal(t, base.ModeAsync, write.Response.StateID.GetMode())
