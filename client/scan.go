@@ -30,9 +30,9 @@ const (
 // [Client.WithSnapshot] reads all shards and pages at one instant.
 type ScanOptions struct {
 	Prefix []byte
-	// Start, unless empty, skips the keys below it.
-	Start []byte
-	// Cursor is that of the previous page, or empty. Prefix, Start and Unordered must be the same for every page.
+	// Start, unless empty, skips the keys below it. End, unless empty, skips itself and the keys above it.
+	Start, End []byte
+	// Cursor is that of the previous page, or empty. Prefix, Start, End and Unordered must be the same for every page.
 	Cursor []byte
 	// Limit bounds the items. Zero means [MaxScanLimit]. A page also ends once it holds 1 MiB.
 	Limit int
@@ -139,6 +139,7 @@ func (c *Client) readShardPages(ctx context.Context, scan *scanState, deadline t
 type scanState struct {
 	query           command.Query
 	shard, endShard int
+	endKey          []byte
 	items           []Item
 	size            int
 	// isMerged is set if each page reads all shards, with up to mergedLimit items. shard is then zero before the end.
@@ -148,7 +149,7 @@ type scanState struct {
 }
 
 func (c *Client) newScan(options ScanOptions) (*scanState, error) {
-	scan := &scanState{endShard: c.GetShardCount()}
+	scan := &scanState{endShard: c.GetShardCount(), endKey: bytes.Clone(options.End)}
 	scan.query = command.Query{Kind: command.QueryScan, Key: bytes.Clone(options.Prefix), Limit: cmp.Or(options.Limit, MaxScanLimit)}
 	scan.query.Snapshot = c.snapshot
 	if _, found := topology.FindTag(options.Prefix); found {
@@ -184,6 +185,7 @@ func (c *Client) newScan(options ScanOptions) (*scanState, error) {
 
 // addPage consumes the page of the current shard, and reports whether that of the next one may follow.
 func (s *scanState) addPage(page command.Page) bool {
+	s.truncateAtEndKey(&page)
 	s.items = slices.Grow(s.items, len(page.Items))
 	for _, item := range page.Items {
 		if s.isFull() {
@@ -198,6 +200,18 @@ func (s *scanState) addPage(page command.Page) bool {
 	}
 	s.shard, s.query.After = s.shard+1, nil
 	return !s.isFull()
+}
+
+// truncateAtEndKey makes an ordered page the last one if it reaches endKey, and reports whether it does.
+func (s *scanState) truncateAtEndKey(page *command.Page) bool {
+	if len(s.endKey) == 0 {
+		return false
+	}
+	index := slices.IndexFunc(page.Items, func(item command.Item) bool { return bytes.Compare(item.Key, s.endKey) >= 0 })
+	if index >= 0 {
+		page.Items, page.HasMore = page.Items[:index], false
+	}
+	return index >= 0
 }
 
 func convertItem(item command.Item) Item {

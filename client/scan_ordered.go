@@ -95,13 +95,14 @@ func (c *Client) readMergedPage(ctx context.Context, scan *scanState, deadline t
 	if err != nil {
 		return err
 	}
+	hasReachedEnd := scan.truncateAtEndKey(&page)
 	scan.items = make([]Item, len(page.Items))
 	for index, item := range page.Items {
 		scan.items[index], scan.query.After = convertItem(item), item.Key
 	}
 	switch {
 	case page.HasMore:
-	case ordered.lastKey != nil:
+	case ordered.lastKey != nil && !hasReachedEnd:
 		scan.query.After = ordered.lastKey
 	default:
 		scan.shard = scan.endShard

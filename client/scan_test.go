@@ -158,9 +158,9 @@ func TestGrowingPagesReturnEachKeyOnceAndTheirCursorsResume(t *testing.T) {
 	}
 	slices.Sort(keys)
 	leaderOffset := spreadLeaders(cluster)
-	for _, options := range []client.ScanOptions{{}, {Prefix: []byte("{")}, {Prefix: []byte("1")}, {Start: []byte("5")}} {
+	for _, options := range []client.ScanOptions{{}, {Prefix: []byte("{")}, {Prefix: []byte("1")}, {Start: []byte("5")}, {End: []byte("{77}5")}} {
 		remaining := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-			return !strings.HasPrefix(key, string(options.Prefix)) || key < string(options.Start)
+			return !strings.HasPrefix(key, string(options.Prefix)) || key < string(options.Start) || options.End != nil && key >= string(options.End)
 		})
 		for page, err := range connected.ScanPages(t.Context(), options) {
 			require.NoError(t, err)

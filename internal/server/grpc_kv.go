@@ -139,7 +139,7 @@ func (s *kvService) Scan(ctx context.Context, request *twinkvv1.ScanRequest) (*t
 		return nil, err
 	}
 	page, err := embedded.Scan(ctx, client.ScanOptions{
-		Prefix: request.Prefix, Start: request.Start, Unordered: request.Unordered,
+		Prefix: request.Prefix, Start: request.Start, End: request.End, Unordered: request.Unordered,
 		Cursor: request.Cursor, Limit: int(request.Limit),
 	})
 	response := &twinkvv1.ScanResponse{Items: make([]*twinkvv1.Item, len(page.Items)), Cursor: page.Cursor}

@@ -298,6 +298,8 @@ func parseScanQuery(rawQuery string) (options client.ScanOptions, err error) {
 			options.Prefix = []byte(text)
 		case "start":
 			options.Start = []byte(text)
+		case "end":
+			options.End = []byte(text)
 		case "unordered":
 			if options.Unordered, err = strconv.ParseBool(text); err != nil {
 				err = fmt.Errorf("unordered=%.64q, expected true or false", text)
@@ -309,7 +311,7 @@ func parseScanQuery(rawQuery string) (options client.ScanOptions, err error) {
 				err = fmt.Errorf("limit=%.64q, expected an integer", text)
 			}
 		default:
-			err = fmt.Errorf("query parameter %.64q is unknown, expected prefix, start, unordered, cursor or limit", name)
+			err = fmt.Errorf("query parameter %.64q is unknown, expected prefix, start, end, unordered, cursor or limit", name)
 		}
 		if err != nil {
 			return options, err

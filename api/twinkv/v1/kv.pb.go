@@ -1035,6 +1035,8 @@ type ScanRequest struct {
 	AsOf             string `protobuf:"bytes,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Skip the keys below this one.
 	Start []byte `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
+	// Unless empty, skip this key and those above it.
+	End []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
 	// Read shard by shard, which is cheaper for many pages of a prefix without a complete {tag}.
 	Unordered     bool `protobuf:"varint,8,opt,name=unordered,proto3" json:"unordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1116,6 +1118,13 @@ func (x *ScanRequest) GetAsOf() string {
 func (x *ScanRequest) GetStart() []byte {
 	if x != nil {
 		return x.Start
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
 	}
 	return nil
 }
@@ -1832,7 +1841,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x03get\x18\x01 \x01(\v2\x16.twinkv.v1.GetResponseH\x00R\x03get\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.twinkv.v1.WriteResponseH\x00R\x05write\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.twinkv.v1.ErrorH\x00R\x05errorB\x06\n" +
-	"\x04kind\"\xe6\x01\n" +
+	"\x04kind\"\xf8\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
@@ -1840,7 +1849,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\x12\x1a\n" +
 	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\x12\x13\n" +
 	"\x05as_of\x18\x06 \x01(\tR\x04asOf\x12\x14\n" +
-	"\x05start\x18\a \x01(\fR\x05start\x12\x1c\n" +
+	"\x05start\x18\a \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\t \x01(\fR\x03end\x12\x1c\n" +
 	"\tunordered\x18\b \x01(\bR\tunordered\"i\n" +
 	"\fScanResponse\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.twinkv.v1.ItemR\x05items\x12\x16\n" +

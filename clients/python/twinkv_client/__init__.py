@@ -171,14 +171,11 @@ class Client:
 
     def scan(self, prefix: bytes | str, *, start: bytes | str = b"", end: bytes | str = b"", require_both_sites: bool = False) -> Iterator[Item]:
         """Yields the keys with prefix in their order, from start on and below end, and reads one page at a time."""
-        query, end = {"prefix": prefix, "start": start, "cursor": ""}, _convert_to_bytes(end)
+        query = {"prefix": prefix, "start": start, "end": end, "cursor": ""}
         while True:
             page = json.loads(self._run_with_retries(lambda: self._send_call("/v1/scan?" + urlencode(query), None, require_both_sites))[0])
             for document in page["items"]:
-                item = Item(_decode_field("key", document), _decode_field("value", document), document["version"])
-                if end and item.key >= end:
-                    return
-                yield item
+                yield Item(_decode_field("key", document), _decode_field("value", document), document["version"])
             if not page["cursor"]:
                 return
             query["cursor"] = page["cursor"]

@@ -98,6 +98,7 @@ func newGetCommand(globals *cmdutil.Globals) *cobra.Command {
 func addScanFlags(command *cobra.Command) *client.ScanOptions {
 	options := &client.ScanOptions{}
 	command.Flags().Var((*keyFlag)(&options.Start), "start", "skip the keys below this one")
+	command.Flags().Var((*keyFlag)(&options.End), "end", "skip this key and those above it")
 	command.Flags().BoolVar(&options.Unordered, "unordered", false, "read shard by shard, which is cheaper for many keys")
 	return options
 }

@@ -101,6 +101,9 @@ func (d cliDriver) Scan(ctx context.Context, options client.ScanOptions) (client
 	arguments := []string{
 		"scan", "--limit", strconv.Itoa(options.Limit), "--cursor", string(options.Cursor), fmt.Sprint("--unordered=", options.Unordered),
 	}
+	if len(options.End) > 0 {
+		arguments = append(arguments, "--end", string(options.End))
+	}
 	if len(options.Start) > 0 {
 		arguments = append(arguments, "--start", string(options.Start))
 	}

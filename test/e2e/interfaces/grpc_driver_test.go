@@ -136,7 +136,7 @@ func (d grpcDriver) RunBatch(ctx context.Context, operations []client.Operation)
 }
 
 func (d grpcDriver) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
-	response, err := d.service.Scan(ctx, &twinkvv1.ScanRequest{Prefix: options.Prefix, Start: options.Start, Unordered: options.Unordered,
+	response, err := d.service.Scan(ctx, &twinkvv1.ScanRequest{Prefix: options.Prefix, Start: options.Start, End: options.End, Unordered: options.Unordered,
 		Cursor: options.Cursor, Limit: uint32(options.Limit)})
 	page := client.ScanPage{Cursor: response.GetCursor()}
 	for _, item := range response.GetItems() {

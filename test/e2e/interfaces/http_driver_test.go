@@ -95,6 +95,7 @@ func (d httpDriver) RunBatch(ctx context.Context, operations []client.Operation)
 func (d httpDriver) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
 	query := url.Values{"prefix": {string(options.Prefix)}, "cursor": {string(options.Cursor)}, "limit": {strconv.Itoa(options.Limit)}}
 	query.Set("start", string(options.Start))
+	query.Set("end", string(options.End))
 	query.Set("unordered", strconv.FormatBool(options.Unordered))
 	return decodeScanPage(d.sendRequest(ctx, http.MethodGet, "/v1/scan?"+query.Encode(), http.Header{}, nil))
 }

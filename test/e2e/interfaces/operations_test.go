@@ -226,6 +226,14 @@ func checkScan(c checker) {
 	require.Equal(c.t, keys[20:], c.scanPages(options))
 	options.Unordered = true
 	require.ElementsMatch(c.t, keys[20:], c.scanPages(options))
+	options.End = []byte(keys[44])
+	require.ElementsMatch(c.t, keys[20:44], c.scanPages(options))
+	options.Unordered = false
+	require.Equal(c.t, keys[20:44], c.scanPages(options))
+	options.Prefix = c.makeKey("{tag}/")
+	require.Equal(c.t, keys[25:44], c.scanPages(options))
+	options.End = options.Start
+	require.Empty(c.t, c.scanPages(options))
 	require.Empty(c.t, c.scanKeys(c.makeKey("absent"), 10))
 }
 

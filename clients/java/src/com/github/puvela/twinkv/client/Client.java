@@ -12,7 +12,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -112,12 +111,12 @@ public final class Client {
     String cursor = "";
     do {
       String path = "/v1/scan?prefix=" + escapeBytes(prefix) + (start == null ? "" : "&start=" + escapeBytes(start))
-          + "&cursor=" + escapeBytes(cursor.getBytes(UTF_8));
+          + (end == null ? "" : "&end=" + escapeBytes(end)) + "&cursor=" + escapeBytes(cursor.getBytes(UTF_8));
       JsonObject page = parseDocument(runWithRetries(() -> sendCall(path, null, requireBothSites), null));
       for (JsonElement element : page.getAsJsonArray("items")) {
         JsonObject document = element.getAsJsonObject();
         Item item = new Item(decodeField("key", document), decodeField("value", document), getLong(document, "version"));
-        if (end != null && Arrays.compareUnsigned(item.key, end) >= 0 || !visit.test(item)) {
+        if (!visit.test(item)) {
           return;
         }
       }
