@@ -16,3 +16,8 @@ Every certificate covered all keys, monitoring needed the read role, one certifi
 | Floods | A token bucket for each identity, and merging beyond it | One limit for a listener, which dropped refusals and let one caller hide another |
 
 The log takes a mutex for each event and writes from a timer, so gRPC's tap handle does not block. A stream session adds its totals once for each batch.
+
+## Cost
+
+The reference workload at 10,000 operations a second for 15 s, with TLS, 4 nodes and 64 shards, on a machine with a load average above 100. In alternating runs, the nodes used
+14.9, 14.4 and 13.6 s of CPU before the change, and 15.4, 14.5 and 13.4 s after it: 0.8% more in total, which is within the noise. The full reference run has not been repeated.

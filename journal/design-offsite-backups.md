@@ -26,3 +26,8 @@ Backups and exports were plain files on the command's machine. Nothing scheduled
 |---|---|---|
 | Restore | 4.9, 4.6 and 3.9 s | 5.1, 4.7 and 5.3 s |
 | Backup | 1.9 s | 7.4 s, as the first write to that server |
+
+## Open
+
+- Only SeaweedFS has been tried, over plain HTTP. The timers have not run under systemd; a test runs their commands.
+- Nothing restores a scheduled backup to prove it. `backup verify --checksums-only` is not scheduled either.
