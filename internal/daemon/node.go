@@ -77,6 +77,10 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err := p.claimStore(machineLoop, storePath); err != nil {
 		return err
 	}
+	if machineLoop.GetContext().Err() != nil { // The node has refused its cluster file. An open port would announce it as started.
+		machineLoop.WaitForTasks()
+		return context.Cause(machineLoop.GetContext())
+	}
 	p.followRevocations(machineLoop, machine.GetAgent().GetSettings)
 	backendContext, stopBackend := context.WithCancel(ctx)
 	defer stopBackend()
