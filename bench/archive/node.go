@@ -56,7 +56,7 @@ type replica struct {
 }
 
 func openNode(directory string) (*node, error) {
-	n := &node{conditions: engine.Conditions{Now: time.Now(), LogRetention: 70 * time.Minute}, random: rand.NewChaCha8([32]byte{})}
+	n := &node{conditions: engine.Conditions{Now: time.Now(), LogRetention: 70 * time.Minute, ExpectsLists: *layout != "none" && *layout != "version4"}, random: rand.NewChaCha8([32]byte{})}
 	logDirectory, err := disk.OpenDirectory(filepath.Join(directory, "wal"))
 	if err == nil {
 		n.database, err = statedir.OpenEngine(directory, logDirectory, engine.Options{CacheSize: config.DefaultCacheSize})
@@ -123,7 +123,7 @@ func (n *node) writeEntries() error {
 		r.lastIndex, r.checksum = r.lastIndex+1, crc32.Update(r.checksum, crc32.IEEETable, data)
 		r.unarchived = append(r.unarchived, raft.Entry{Index: r.lastIndex, Term: 1, Kind: raft.EntryNormal, Time: uint32(n.conditions.Now.Unix()), Data: data})
 		n.located = append(n.located, engine.LoggedEntry{
-			Shard: shard, Version: base.ComputeVersion(1, r.lastIndex), Offset: int64(len(n.payload)), Size: len(data),
+			Shard: shard, Version: base.ComputeVersion(1, r.lastIndex), Offset: int64(len(n.payload)), Data: data, Term: 1,
 		})
 		if n.payload = append(n.payload, data...); shard%roleCount == 0 {
 			n.backlogSize += len(data)

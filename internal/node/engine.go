@@ -56,5 +56,6 @@ func (n *Node) updateEngineConditions() {
 		ViewLimit:          viewLimit,
 		MaxCleanOutputSize: guard.GetMaxCleanOutputSize(),
 		IsDrainingBacklog:  n.now < n.drainingUntil,
+		ExpectsLists:       n.identity.StateID.GetMode() != base.ModeSync,
 	})
 }

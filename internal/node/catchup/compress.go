@@ -54,15 +54,23 @@ func (c *compressor) compressResponse(requestID uint64, raw []byte) []byte {
 	if b.skipCount > 0 {
 		b.skipCount--
 	} else if len(body) >= minCompressSize {
-		payload := getEncoder().EncodeAll(body, makeEnvelope(kindCompressedResponse, requestID, len(body)))
-		if len(payload)-envelopeSize <= len(body)-computeMinSaving(len(body)) {
-			b.backoffCount = 0
-			return payload
+		if b.backoffCount == 0 || hasCompressibleSample(body) {
+			payload := getEncoder().EncodeAll(body, makeEnvelope(kindCompressedResponse, requestID, len(body)))
+			if len(payload)-envelopeSize <= len(body)-computeMinSaving(len(body)) {
+				b.backoffCount = 0
+				return payload
+			}
 		}
 		b.backoffCount = min(2*b.backoffCount+1, maxSkipCount)
 		b.skipCount = b.backoffCount
 	}
 	return raw
+}
+
+// hasCompressibleSample tests largeBodySize bytes of a larger body. The sample needs only half of the saving.
+func hasCompressibleSample(body []byte) bool {
+	return len(body) <= largeBodySize ||
+		len(getEncoder().EncodeAll(body[:largeBodySize], nil)) <= largeBodySize-largeBodySize/minLargeSavingDivisor/2
 }
 
 func computeMinSaving(bodySize int) int {

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -18,6 +19,9 @@ const (
 	entryOverhead = 8
 	// sampleSize bytes of the in-memory log give the mean entry size for an estimate.
 	sampleSize = 8 << 10
+	// A response yields the processor after each readStepSize bytes, like other work with readDebt.
+	readStepSize = 128 << 10
+	readDebt     = engine.MaxDebt / 2
 )
 
 // job serves one request in three stages. The node's thread plans each pull. The apply queues open
@@ -199,7 +203,7 @@ func (s *server) finishWait(owner *peer) {
 	var err error
 	buffers := responseBufferPool.Get().(*responseBuffers)
 	env.SubmitFunc(s.environment, owner.getReadQueue(), func() {
-		payload, err = current.readResponse(s.store, buffers)
+		payload, err = current.readResponse(s.store, buffers, func() { owner.yielder.YieldProcessor(s.environment, readDebt) })
 		readSize = len(payload)
 		if err == nil && owner.isRemote {
 			payload = owner.compressor.compressResponse(current.request.id, payload)
@@ -253,12 +257,16 @@ func (s *server) finishJob(owner *peer) {
 }
 
 // readResponse fills the results with data until the size limit is used, and returns the uncompressed payload.
-func (j *job) readResponse(store *kv.Store, buffers *responseBuffers) ([]byte, error) {
+func (j *job) readResponse(store *kv.Store, buffers *responseBuffers, yield func()) ([]byte, error) {
 	readArchive := func(shard base.ShardID, from base.LogIndex, maxBytes int) (kv.ArchiveRange, error) {
 		return store.ReadArchiveRange(&buffers.archive, shard, from, maxBytes)
 	}
-	usedSize := 0
+	usedSize, yieldedSize := 0, 0
 	for i := range j.parts {
+		if usedSize-yieldedSize >= readStepSize {
+			yield()
+			yieldedSize = usedSize
+		}
 		size, err := j.parts[i].readResult(readArchive, &j.results[i], j.request.sizeLimit-usedSize, usedSize == 0)
 		if err != nil {
 			return nil, fmt.Errorf("read catch-up data of shard=%d: %w", j.parts[i].shard, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -50,7 +51,9 @@ type peer struct {
 	oversized   []*oversizedResult // Least recently used first.
 	pins        map[base.ShardID]*archivePin
 	backlog     peerBacklog
-	compressor  compressor // Belongs to the peer's read queue.
+	// compressor and yielder belong to the peer's read queue.
+	compressor compressor
+	yielder    maintenance.Yielder
 }
 
 func (p *peer) getReadQueue() env.Queue {

@@ -11,9 +11,9 @@ import (
 
 const (
 	// While the latency of its writes is tolerable, a source sends the entries that its pullers lack within backlogDuration, if
-	// that takes at most maxRequiredRate. At that rate 30 nodes send 300 GB, and the writes that arrive meanwhile, in 6 minutes.
-	backlogDuration                  = 15 * time.Second
-	maxRequiredRate maintenance.Rate = 32 << 20
+	// that takes at most maxRequiredRate. At that rate 30 nodes send 300 GB, and the writes that arrive meanwhile, in 4 minutes.
+	backlogDuration                  = 12 * time.Second
+	maxRequiredRate maintenance.Rate = 48 << 20
 	// However late its writes are, it then has minOverdueDebt. That requires two thirds of the log's rate, which is twice that
 	// of its own writes if it is also a follower and a third voter. The debt doubles within debtRiseDuration, for a source
 	// of more shards than it leads.

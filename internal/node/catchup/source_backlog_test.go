@@ -14,7 +14,7 @@ import (
 
 func TestSourceWithoutOptionalRateFinishesBacklog(t *testing.T) {
 	for backlogSize, expectedDuration := range map[int64]time.Duration{
-		100e6: backlogDuration, 300e6: backlogDuration, 11e9: 328 * time.Second,
+		100e6: backlogDuration, 300e6: backlogDuration, 11e9: 219 * time.Second,
 	} {
 		puller := &peer{backlog: peerBacklog{sizesByShard: map[base.ShardID]int64{}}}
 		s := server{peers: []*peer{puller}}

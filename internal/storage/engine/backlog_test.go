@@ -177,3 +177,17 @@ func TestLogOfOutageIsNotCleanedEarly(t *testing.T) {
 		require.Equal(t, test.isExpected, len(p.planCleaning().groups) > 0, "%+v", test)
 	}
 }
+
+func TestListNeverReturnsEntryOfAnotherTerm(t *testing.T) {
+	for _, expectsLists := range []bool{false, true} {
+		h := newHarness(t, 1)
+		h.engine.SetConditions(Conditions{ExpectsLists: expectsLists})
+		batch := h.engine.NewWriteBatch()
+		require.NoError(t, h.putValue(batch, makeKey('d', 0, "truncated"), h.makeBody(400), true))
+		committed := ListedBody{Data: make([]byte, len(h.unarchived[0])), Version: h.lastVersion, Term: testTerm + 1}
+		batch.SetList(makeKey('a', 0, "list"), nil, []ListedBody{committed})
+		require.NoError(t, errors.Join(batch.Commit(), h.engine.Flush()))
+		_, err := h.scanContents(h.engine, testKinds[0].getRange())
+		require.ErrorIs(t, err, ErrCorrupt)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
 )
 
 // Flushes become parallel once the next segment has startParallelFillRatio at the end of one, which was then unpaced for
@@ -12,6 +14,9 @@ const (
 	startParallelFillRatio = 0.75
 	stopParallelFillRatio  = 0.25
 )
+
+// requestedFlushDebt spreads the flush of a checkpoint over seconds, unless the next segment fills sooner.
+const requestedFlushDebt = MaxDebt / 5
 
 // flushScratch is the memory that the flushes of one Kind reuse.
 type flushScratch struct {
@@ -52,7 +57,7 @@ func (d *database) isFlushRequested() bool { return d.requestedID.Load() > d.flu
 func (d *database) getFlushDebt() Debt {
 	switch {
 	case d.isFlushRequested():
-		return max(MaxDebt/2, Debt(2*d.buffer.getFillRatio()))
+		return max(requestedFlushDebt, Debt(2*d.buffer.getFillRatio()))
 	case d.IsBufferFull() || d.workers[WorkFlush].isRunning.Load() || d.log.hasReleases.Load():
 		return max(minDebt, Debt(2*d.buffer.getFillRatio()))
 	default:
@@ -217,21 +222,21 @@ func (f *flush) writeChanges(writer *tableWriter, items []sortItem) (err error) 
 // separateBody returns the record to store for value. It is valid until the next call.
 func (f *flush) separateBody(kind *Kind, key []byte, value bufferedValue) (_ Record, err error) {
 	body := reference{size: uint32(len(value.body)), checksum: value.checksum}
-	if body.address, err = f.placeBody(kind, key, value.body, value.origin); err != nil {
+	if entry, found := f.findLoggedEntry(key, value.origin.Version); found {
+		body.address = entry.address + address(value.origin.Offset)
+	} else if body.address, err = f.writeBody(addressSpace(kind.Separation), value.body); err != nil {
 		return nil, err
 	}
 	f.record = appendSeparated(f.record[:0], body, value.header)
 	return f.record, nil
 }
 
-// placeBody returns the address of body in the log, or else writes it to a value file.
-func (f *flush) placeBody(kind *Kind, key, body []byte, origin Origin) (address, error) {
-	if origin.Version != 0 {
-		if entry := f.database.log.findEntry(getShard(key), origin.Version); f.logExtents.findExtent(entry) >= 0 {
-			return entry + address(origin.Offset), nil
-		}
+// findLoggedEntry searches the shard of key, in the segments whose addresses the flush may use.
+func (f *flush) findLoggedEntry(key []byte, version base.Version) (entry entryAddress, found bool) {
+	if version != 0 {
+		entry = f.database.log.findEntry(getShard(key), version)
 	}
-	return f.writeBody(addressSpace(kind.Separation), body)
+	return entry, entry.address != 0 && f.logExtents.findExtent(entry.address) >= 0
 }
 
 func (f *flush) writeBody(space addressSpace, body []byte) (_ address, err error) {

@@ -24,6 +24,7 @@ var seedCount = flag.Uint64("seeds", 60, "the number of seeds of each random tes
 
 const (
 	testShardCount = 3
+	testTerm       = 7
 	// entryHeaderSize covers the shard and the version that start each batch of the test's log.
 	entryHeaderSize = 12
 )
@@ -108,7 +109,7 @@ func (h *harness) openEngine() error {
 	h.engine = opened
 	h.log, err = wal.Open(h.logDirectory, wal.Options{SegmentSize: 16 << 10, NoteBatch: func(position wal.Position, payload []byte) {
 		opened.NoteEntries(position.Segment, []LoggedEntry{{
-			base.ShardID(binary.BigEndian.Uint32(payload)), base.Version(binary.BigEndian.Uint64(payload[4:])), position.Offset, len(payload),
+			base.ShardID(binary.BigEndian.Uint32(payload)), base.Version(binary.BigEndian.Uint64(payload[4:])), position.Offset, payload, testTerm,
 		}})
 	}}, func(base.LogSequence, []byte) error { return nil })
 	if err == nil {
@@ -152,7 +153,7 @@ func (h *harness) archiveEntries(batch WriteBatch, isCopied bool) {
 	var bodiesByShard [testShardCount][]ListedBody
 	for _, entry := range h.unarchived {
 		shard := binary.BigEndian.Uint32(entry)
-		bodiesByShard[shard] = append(bodiesByShard[shard], ListedBody{entry, base.Version(binary.BigEndian.Uint64(entry[4:]))})
+		bodiesByShard[shard] = append(bodiesByShard[shard], ListedBody{entry, base.Version(binary.BigEndian.Uint64(entry[4:])), testTerm})
 	}
 	for shard, remaining := range bodiesByShard {
 		for len(remaining) > 0 {
@@ -251,6 +252,7 @@ func (h *harness) runRandomAction() (err error) {
 		return h.runCheckpoint()
 	case choice < 36:
 		h.conditions.IsSpaceLow, h.conditions.IsDrainingBacklog = h.random.IntN(8) == 0, h.random.IntN(8) == 0
+		h.conditions.ExpectsLists = h.random.IntN(2) == 0
 		h.advanceTime(time.Duration(h.random.IntN(90)) * time.Second)
 	default:
 		work := Work(h.random.IntN(int(WorkCount)))

@@ -16,8 +16,7 @@ import (
 // pass through the write buffer: its segment refers to the caller's memory until the flush has stored their addresses.
 
 const (
-	// listedBodyCost is the work for a body that stays in the log, besides the 1/listedByteDivisor of its size that
-	// stands for its checksum.
+	// listedBodyCost is the work for the address of a body. Its checksum costs 1/listedByteDivisor of its size.
 	listedBodyCost    = 16
 	listedByteDivisor = 8
 	// A flush loads the first maxLoadedSize bytes of loadedBodyCount bodies together. The processor predicts the rest.
@@ -31,9 +30,10 @@ const (
 // ListedBody is one element of a list.
 type ListedBody struct {
 	Data []byte
-	// Version identifies the log entry of the key's shard whose data is Data. If it is zero, the flush writes Data to a
+	// Version and Term identify the log entry of the key's shard whose data is Data. If Version is zero, the flush writes Data to a
 	// value file, directly after the preceding such body, so that one read returns them all.
 	Version base.Version
+	Term    base.Term
 }
 
 // listID identifies a list in the write buffer.
@@ -118,17 +118,24 @@ func (f *flush) separateList(kind *Kind, key []byte, buffered Record) (_ Record,
 	header, _ := buffered.splitList()
 	f.record = codec.AppendBytes(append(f.record[:0], tagList), header)
 	var previous reference
-	bodies := f.sealed.lists[buffered.getListID()]
+	bodies, loadedEnd := f.sealed.lists[buffered.getListID()], 0
 	for index, listed := range bodies {
-		if index%loadedBodyCount == 0 {
-			loadCacheLines(bodies[index:min(index+loadedBodyCount, len(bodies))])
+		entry, isLogged := f.findLoggedEntry(key, listed.Version)
+		body, cost := reference{entry.address, uint32(len(listed.Data)), maskChecksum(entry.maskedChecksum, listed.Term)}, listedBodyCost
+		if !isLogged || entry.maskedChecksum == 0 {
+			if index >= loadedEnd {
+				loadedEnd = min(index+loadedBodyCount, len(bodies))
+				loadCacheLines(bodies[index:loadedEnd])
+			}
+			body.checksum, cost = table.UpdateChecksum(0, listed.Data), cost+len(listed.Data)/listedByteDivisor
 		}
-		body := reference{size: uint32(len(listed.Data)), checksum: table.UpdateChecksum(0, listed.Data)}
-		if body.address, err = f.placeBody(kind, key, listed.Data, Origin{Version: listed.Version}); err != nil {
-			return nil, err
+		if !isLogged {
+			if body.address, err = f.writeBody(addressSpace(kind.Separation), listed.Data); err != nil {
+				return nil, err
+			}
 		}
 		f.record, previous = appendListedReference(f.record, previous, body), body
-		if err := f.addCost(listedBodyCost + len(listed.Data)/listedByteDivisor); err != nil {
+		if err := f.addCost(cost); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/table"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
@@ -19,9 +20,10 @@ const maxGenerationCount = 32
 type LoggedEntry struct {
 	Shard   base.ShardID
 	Version base.Version
-	// Offset is a wal.Position.Offset. The data has Size bytes.
+	// Offset is the wal.Position.Offset of Data.
 	Offset int64
-	Size   int
+	Data   []byte
+	Term   base.Term
 }
 
 // entryAddress is the address of the first byte of an entry's data.
@@ -29,6 +31,14 @@ type entryAddress struct {
 	version base.Version
 	address address
 	shard   base.ShardID
+	// maskedChecksum is zero, or the result of maskChecksum for the entry.
+	maskedChecksum uint32
+}
+
+// maskChecksum is its own inverse. An entry that truncation has replaced has the version of its successor, but another term.
+// A list that refers to the wrong one of the two therefore gets a wrong checksum, as it would from its own data.
+func maskChecksum(checksum uint32, term base.Term) uint32 {
+	return checksum ^ uint32(term) ^ uint32(term>>32)
 }
 
 // logSegment is a segment of the log that has addresses, from start on.
@@ -47,6 +57,8 @@ type logDirectory struct {
 	// file is set by AdoptSegments. hasReleases is set from then until WorkFlush has looked at its released segments.
 	file        atomic.Pointer[wal.Log]
 	hasReleases atomic.Bool
+	// expectsLists is Conditions.ExpectsLists.
+	expectsLists atomic.Bool
 
 	mutex sync.Mutex // Guards segments and pending.
 	// segments are those that the log is not known to have released, in the order of their addresses.
@@ -81,16 +93,21 @@ func (d *database) NoteEntries(number wal.SegmentNumber, entries []LoggedEntry) 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var target *logSegment
+	expectsLists := l.expectsLists.Load()
 	for _, entry := range entries {
-		end := entry.Offset + int64(entry.Size)
-		if entry.Size <= d.options.MaxInlineSize || end > int64(extentSpan) {
+		end := entry.Offset + int64(len(entry.Data))
+		if len(entry.Data) <= d.options.MaxInlineSize || end > int64(extentSpan) {
 			continue
 		}
 		if target == nil {
 			target = d.findOrAddSegment(number)
 		}
 		target.size = max(target.size, wal.ComputeFileSize(end))
-		l.pending = append(l.pending, entryAddress{entry.Version, target.start + address(entry.Offset), entry.Shard})
+		noted := entryAddress{version: entry.Version, address: target.start + address(entry.Offset), shard: entry.Shard}
+		if expectsLists {
+			noted.maskedChecksum = maskChecksum(table.UpdateChecksum(0, entry.Data), entry.Term)
+		}
+		l.pending = append(l.pending, noted)
 	}
 }
 
@@ -171,8 +188,8 @@ func (g *entryGeneration) replaceEntries(noted []entryAddress) {
 	}
 }
 
-// findEntry returns the newest address of an entry's data, or zero. A checkpoint logs an unapplied entry again.
-func (l *logDirectory) findEntry(shard base.ShardID, version base.Version) address {
+// findEntry returns the newest address of an entry's data, or the zero value. A checkpoint logs an unapplied entry again.
+func (l *logDirectory) findEntry(shard base.ShardID, version base.Version) entryAddress {
 	for _, g := range l.generations {
 		if int(shard)+1 >= len(g.shardStarts) {
 			continue
@@ -180,10 +197,10 @@ func (l *logDirectory) findEntry(shard base.ShardID, version base.Version) addre
 		entries := g.entries[g.shardStarts[shard]:g.shardStarts[shard+1]]
 		end := sort.Search(len(entries), func(index int) bool { return entries[index].version > version })
 		if end > 0 && entries[end-1].version == version {
-			return entries[end-1].address
+			return entries[end-1]
 		}
 	}
-	return 0
+	return entryAddress{}
 }
 
 func (d *database) AdoptSegments(log *wal.Log) {

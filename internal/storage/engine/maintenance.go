@@ -61,6 +61,9 @@ type Conditions struct {
 	MaxCleanOutputSize int64
 	// IsDrainingBacklog says that the keys with SeparateTemporary are being read and deleted. Work on them would be wasted.
 	IsDrainingBacklog bool
+	// ExpectsLists says that most new log entries will become the bodies of lists. NoteEntries then computes their
+	// checksums, which costs a fraction of what it does once their data has left the processor's cache.
+	ExpectsLists bool
 }
 
 func (c Conditions) getTimestamp() timestamp { return timestamp(max(c.Now.UnixMilli(), 1)) }
@@ -147,6 +150,7 @@ func (d *database) getConditions() Conditions {
 func (d *database) SetConditions(conditions Conditions) {
 	now, lastID := conditions.getTimestamp(), d.buffer.getLastID()
 	d.scrubbedAt.CompareAndSwap(0, int64(now))
+	d.log.expectsLists.Store(conditions.ExpectsLists)
 	d.planMutex.Lock()
 	if d.conditions = conditions; d.changedID != lastID {
 		d.changedID, d.changedAt = lastID, now

@@ -51,7 +51,7 @@ func writeScatteredShards(b *testing.B, path string) (Engine, *wal.Log) {
 		_, _ = random.Read(payload)
 		for index := range entries {
 			version++
-			entries[index] = LoggedEntry{Shard: base.ShardID(index % scannedShardCount), Version: version, Offset: int64(index * entrySize), Size: entrySize}
+			entries[index] = LoggedEntry{Shard: base.ShardID(index % scannedShardCount), Version: version, Offset: int64(index * entrySize), Data: payload[index*entrySize:][:entrySize]}
 			entry := payload[index*entrySize:][:entrySize]
 			entry[0] = 'd'
 			binary.BigEndian.PutUint32(entry[1:], uint32(entries[index].Shard))

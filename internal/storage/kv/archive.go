@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -66,6 +67,7 @@ func (b *Batch) Archive(shard base.ShardID, previous raft.EntryID, entries []raf
 	} else if count := handle.ArchiveLast - previous.Index; count > 0 {
 		previous, entries = entries[count-1].GetID(), entries[count:]
 	}
+	handle.uncommittedOffsets = slices.Grow(handle.uncommittedOffsets, len(entries))
 	for len(entries) > 0 {
 		count := 1
 		if b.store.hasVersion5.Load() {

@@ -65,7 +65,7 @@ func (r *archiveRun) replaceEntries(entries []raft.Entry, layout ArchiveLayout) 
 		if entry.Kind == raft.EntryNormal && len(entry.Data) > 0 { // The log locates only those.
 			body.Data, entry.Data = entry.Data, nil
 			if layout == ArchiveInLog {
-				body.Version = base.ComputeVersion(entry.Term, entry.Index)
+				body.Version, body.Term = base.ComputeVersion(entry.Term, entry.Index), entry.Term
 			}
 			bodies = append(bodies, body)
 		}

@@ -26,7 +26,7 @@ func MakeEntryLocator(database engine.Engine) func(wal.Position, []byte) {
 					offset, _ := codec.FindOffset(payload, entry.Data)
 					located = append(located, engine.LoggedEntry{
 						Shard: shard, Version: base.ComputeVersion(entry.Term, entry.Index),
-						Offset: position.Offset + int64(offset), Size: len(entry.Data),
+						Offset: position.Offset + int64(offset), Data: entry.Data, Term: entry.Term,
 					})
 				}
 			}

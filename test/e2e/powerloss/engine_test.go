@@ -60,7 +60,7 @@ func (e *volatileEngine) openEngine() error {
 	e.closers = append(e.closers, e.engine)
 	noteBatch := func(position wal.Position, payload []byte) {
 		version := base.Version(binary.BigEndian.Uint64(payload))
-		e.engine.NoteEntries(position.Segment, []engine.LoggedEntry{{Version: version, Offset: position.Offset, Size: len(payload)}})
+		e.engine.NoteEntries(position.Segment, []engine.LoggedEntry{{Version: version, Offset: position.Offset, Data: payload}})
 	}
 	e.log, err = wal.Open(logDirectory, wal.Options{SegmentSize: 128 << 10, NoteBatch: noteBatch}, func(base.LogSequence, []byte) error { return nil })
 	if err == nil {

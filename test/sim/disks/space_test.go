@@ -263,7 +263,7 @@ func TestOutageCopiesValueOnce(t *testing.T) {
 				waitUntilLoggedInSecondarySite(t, c)
 				c.WaitUntilSettled()
 				c.RunFor(time.Minute)
-				require.Len(t, listSuffixes(t, c), topology.SlotCount)
+				require.Len(t, listSuffixes(t, c), 2)
 			})
 		})
 	}
@@ -292,9 +292,14 @@ func TestFollowerServesBacklogAfterLeaderChange(t *testing.T) {
 func archiveBacklog(t *testing.T, c *sim.Cluster, outage time.Duration) (heal func()) {
 	c.WaitUntilSettled()
 	heal = simtest.CutLinkUntilAsync(c)
-	for keyIndex, text := 0, "archived."; keyIndex < 60; keyIndex, text = keyIndex+1, "following" {
+	for keyIndex := range 120 {
+		text := "neighbor."
+		if keyIndex == 60 { // An earlier segment is mostly padding, so the cleaner would copy it.
+			text = "archived."
+		}
 		write := command.Write{Key: c.GetKey(0, keyIndex), Value: bytes.Repeat([]byte(text), 1500)}
 		c.RunOperations(time.Second, c.NewWrite(0, command.Command{Writes: []command.Write{write}}))
+		c.RunFor(50 * time.Millisecond) // A full write buffer would be flushed before its entries are logged.
 	}
 	c.RunFor(outage)
 	state, _ := c.FindLeader(0).GetNode().GetStore().GetShardState(0)
@@ -316,10 +321,17 @@ func waitUntilLoggedInSecondarySite(t *testing.T, c *sim.Cluster) {
 	}
 }
 
-// listSuffixes returns the suffix of each file that has that value.
+// listSuffixes returns the suffix of each file of the primary voters that has that value. It counts a node's log once,
+// because a checkpoint may log an unapplied entry again.
 func listSuffixes(t *testing.T, c *sim.Cluster) (suffixes []string) {
-	for _, file := range listFilesWith(t, c, "archived.") {
-		suffixes = append(suffixes, path.Ext(file))
+	layout, files := c.GetLayout(0), listFilesWith(t, c, "archived.")
+	for _, p := range layout[:topology.SlotSecondaryVoter] {
+		isLogged := false
+		for _, file := range files {
+			if suffix := path.Ext(file); path.Dir(file) == p.String() && (suffix != ".wal" || !isLogged) {
+				suffixes, isLogged = append(suffixes, suffix), isLogged || suffix == ".wal"
+			}
+		}
 	}
 	return suffixes
 }
