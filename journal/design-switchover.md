@@ -45,7 +45,8 @@ A process that is down is not waited for, because a switchover must continue aft
 
 ## Deadlines
 
-Step 2 is reversed by exchanging the primary site again. Both node sets exist throughout, so the reversal is the tail of an ordinary switchover. Step 3 cannot be reversed
+Step 2 is reversed by exchanging the primary site again. Both node sets exist throughout, so the reversal is the tail of an ordinary switchover. It is reversed at once if the old site starts async:
+until then the status named the new site as the primary for the whole cut, and so reported the writes as missing from the site that had them. Step 3 cannot be reversed
 safely: the nodes that block it would block the way back too.
 
 The wait of 10 s for absent nodes of the old site restarts whenever a node fails or returns. Without that, a switchover that had stalled on a dead node ended as soon as the node

@@ -37,7 +37,7 @@ func TestSwitchoverSurvivesFaults(t *testing.T) {
 					end := startFault(c)
 					c.RunFor(6 * time.Second)
 					end()
-					if name == "link cut" && strings.Contains(describeHistory(c), "canceled the switchover") {
+					if name == "link cut" && strings.Contains(describeHistory(c), "the switchover, because the cluster left sync") {
 						require.Equal(t, east, c.GetTopology().PrimarySite)
 						waitForStatus(t, c, west, "sync", 30*time.Second, isHealthy)
 						c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[west]})

@@ -89,7 +89,7 @@ func New(now env.Instant, state *metadata.State, proposer Proposer, group Group,
 		Audit: l.audit, Alarms: &l.clusterAlarms, Group: group, Arbiter: l.arbiter, Host: l,
 	})
 	l.switchover = switchover.NewDriver(switchover.Options{
-		State: state, Sessions: l.sessions, Audit: l.audit, Paths: options.Paths, Host: switchoverHost{l},
+		Site: options.Self.Site, State: state, Sessions: l.sessions, Audit: l.audit, Paths: options.Paths, Host: switchoverHost{l},
 	})
 	return l
 }

@@ -5,8 +5,8 @@
 //	1. Both sites get a node set and leases, so that either can be   The switchover is canceled, as it is if the
 //	   promoted with a true verdict. Package pathcheck tests the     cluster leaves sync.
 //	   routes across the link.
-//	2. The primary site changes, and the controllers' voters and     The primary site changes back.
-//	   leader follow.
+//	2. The primary site changes, and the controllers' voters and     The primary site changes back, as it does if the
+//	   leader follow.                                                old site starts async.
 //	3. All layouts are exchanged. The two-site rule is symmetric,    The status names the cause. Repairs run, and
 //	   so the mode stays sync.                                       the switchover continues when they allow it.
 //	4. The new primary site's node set is dropped.

@@ -2,6 +2,7 @@ package switchover
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ type PathChecker interface {
 
 // Options are the parts of one term of leadership that a Driver uses.
 type Options struct {
+	// Site is that of the controller leader.
+	Site     base.SiteID
 	State    *metadata.State
 	Sessions *session.Table
 	Audit    *audit.Recorder
@@ -169,17 +172,23 @@ func (d *Driver) haveBothSitesLeases() bool {
 	return true
 }
 
-// decideControllerMove waits for step 2, and reverses an overdue one if no layout has been exchanged. The reverse
-// switchover has step 1 behind it too, so it also starts only in sync and with leases in both sites.
+// decideControllerMove waits for step 2. It reverses that step while no layout has been exchanged:
+//   - in async, if the old site still has the leader. That site acknowledges the writes, so it must be named the primary.
+//   - in sync, if the step is overdue. The reverse switchover skips step 1, so it needs leases in both sites too.
 func (d *Driver) decideControllerMove() *controlpb.Change {
-	current := d.State.Topology
+	current, mode := d.State.Topology, d.State.Mode.ActiveID.GetMode()
 	d.description = "switchover: moving the controller's voters"
-	if !d.isStepOverdue() || d.State.Mode.ActiveID.GetMode() != base.ModeSync || !d.haveBothSitesLeases() ||
-		len(planExchange(current)) < len(current.Layouts) {
+	var cause string
+	switch {
+	case mode == base.ModeAsync && d.Site != current.PrimarySite:
+		cause = "the cluster left sync"
+	case mode == base.ModeSync && d.isStepOverdue() && d.haveBothSitesLeases():
+		cause = fmt.Sprintf("the controllers of %s did not take over within %s", current.SiteNames[current.PrimarySite], stepTimeout)
+	}
+	if cause == "" || len(planExchange(current)) < len(current.Layouts) {
 		return nil
 	}
-	return d.Audit.AddEvent(d.setPrimarySite(current.PrimarySite.GetOther()), controlpb.EventOperator,
-		"reversed the switchover, because the controllers of %s did not take over within %s", current.SiteNames[current.PrimarySite], stepTimeout)
+	return d.Audit.AddEvent(d.setPrimarySite(current.PrimarySite.GetOther()), controlpb.EventOperator, "reversed the switchover, because %s", cause)
 }
 
 // setPrimarySite starts step 2 towards site.

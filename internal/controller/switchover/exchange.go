@@ -128,6 +128,8 @@ func (d *Driver) isExchangeComplete(counts *shardCounts) bool {
 	shardCount, isStalled := len(current.Layouts), d.Sessions.GetNow().Sub(d.exchange.progressAt) >= settleTimeout
 	isServed, isProtected := counts.servingCount >= shardCount, counts.protectedCount >= shardCount
 	switch {
+	case d.State.Mode.ActiveID.GetMode() == base.ModeAsync && !isStalled: // Both sites stay promotable while a fault is recent.
+		return false
 	case isServed && counts.unsettledCount == 0, isStalled && isProtected:
 		return true
 	case hasAbsentNode[current.PrimarySite]:

@@ -366,3 +366,38 @@ func TestEitherSiteContinuesAfterSiteLossDuringReversal(t *testing.T) {
 		}
 	}
 }
+
+// The link fails after the primary site has changed, and before the controllers' voters do.
+func TestSwitchoverIsReversedWhenOldSiteStartsAsync(t *testing.T) {
+	t.Parallel()
+	for _, lostSite := range []string{"", "east", "west"} {
+		t.Run("lostSite="+lostSite, func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 2}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				c.RunFor(2 * time.Second)
+				simtest.StartSwitchoverWithoutWestControllers(c)
+				c.RunFor(time.Second) // West learns that it is the primary site.
+				heal := simtest.CutLinkUntilAsync(c)
+				c.RestoreSite(simtest.West)
+				simtest.RunPuts(c, 1)
+				status := simtest.FetchStatusThrough(c.GetSiteNodes(simtest.East)[0])
+				require.Equal(t, "east", status.PrimarySite)
+				require.Contains(t, status.Advice, "the nodes of west")
+				simtest.WaitForSwitchoverEnd(c, simtest.East)
+				switch lostSite {
+				case "east":
+					evidence := c.DestroySite(simtest.East)
+					report := c.PromoteAfterRefusal(simtest.West, evidence)
+					require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
+					require.Len(t, c.CheckPromotion(report), 1)
+				case "west":
+					c.DestroySite(simtest.West)
+				default:
+					heal()
+					c.Converge()
+				}
+				simtest.RunPuts(c, 1)
+			})
+		})
+	}
+}
