@@ -3,7 +3,6 @@ package controller_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -37,9 +36,9 @@ func TestSwitchoverSurvivesFaults(t *testing.T) {
 					end := startFault(c)
 					c.RunFor(6 * time.Second)
 					end()
-					if name == "link cut" && strings.Contains(describeHistory(c), "the switchover, because the cluster left sync") {
-						require.Equal(t, east, c.GetTopology().PrimarySite)
+					if name == "link cut" && c.GetTopology().PrimarySite == east {
 						waitForStatus(t, c, west, "sync", 30*time.Second, isHealthy)
+						require.Regexp(t, "(canceled|reversed) the switchover, because the cluster left sync", describeHistory(c))
 						c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[west]})
 					}
 					waitForStatus(t, c, west, "the switchover", 30*time.Second, func(status *twinkvv1.Status) bool {

@@ -90,6 +90,11 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 		return fmt.Sprintf("Generation %d is fenced", status.Generation),
 			nextstep.FormatAdvice(nextstep.ListSteps(status)) + " If the promotion has finished, ask a node of the new primary site."
 	}
+	if status.SwitchoverRunning {
+		return "The mode is unknown: no controller leader answers during a switchover", fmt.Sprintf(
+			"Either site may be acknowledging writes. Restore the link and the controllers. If that is impossible, ask a node of each site, and follow "+
+				"a status that is not stale. If there is none, stop every process of one site, %s", describeFence(status))
+	}
 	hasPrimaryNode := func(health string) bool {
 		return slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
 			return node.Site == status.PrimarySite && node.Health == health
@@ -185,15 +190,20 @@ func chooseUnavailableAdvice(status *twinkvv1.Status) string {
 	case !hasFailedNode:
 		return "Wait for the shards to elect their leaders. If they stay unavailable, see " + page + "."
 	case status.SwitchoverRunning && deadSiteIndex >= 0:
-		return fmt.Sprintf("Restore the link and the nodes of %[1]s. If that is impossible, stop every process of %[1]s, "+
-			"run `twinkv dr fence --confirm-primary-fenced %[2]s --primary-stopped-at TIME`, and promote: see docs/operating/runbook-primary-loss.md.",
-			deadNames[deadSiteIndex], status.ClusterName)
+		return fmt.Sprintf("Restore the link and the nodes of %[1]s. If that is impossible, stop every process of %[1]s, %[2]s",
+			deadNames[deadSiteIndex], describeFence(status))
 	case len(deadNames) > 0:
 		return fmt.Sprintf("%s If that is impossible, make sure that they stay down and run `twinkv dr recover --dead-nodes %s --confirm-nodes-dead %s`. "+
 			"If one of their disks is readable, first see %s.", restartAdvice, strings.Join(deadNames, ","), status.ClusterName, page)
 	default:
 		return restartAdvice + " If the shards stay unavailable and those disks are lost, see " + page + "."
 	}
+}
+
+// describeFence ends a sentence about a site that is stopped during a switchover.
+func describeFence(status *twinkvv1.Status) string {
+	return "run `twinkv dr fence --confirm-primary-fenced " + status.ClusterName + " --primary-stopped-at TIME`, and promote the other: " +
+		"see docs/operating/runbook-primary-loss.md."
 }
 
 // listDeadNodeNames returns the value of --dead-nodes: the storage nodes that are down, with the name of a site for all of its nodes.

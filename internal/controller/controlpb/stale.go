@@ -28,7 +28,7 @@ func RedactStatus(status *twinkvv1.Status) {
 		ClusterName: status.ClusterName, Mode: status.Mode, Generation: status.Generation, ShardCount: status.ShardCount,
 		PrimarySite: status.PrimarySite, SecondarySite: status.SecondarySite, Settings: status.Settings,
 		Stale: true, Fenced: status.Fenced, Source: status.Source, ObservedAt: status.ObservedAt,
-		Promotion:      status.Promotion,
+		Promotion: status.Promotion, SwitchoverRunning: status.SwitchoverRunning,
 		AwaitingRejoin: status.AwaitingRejoin, Nodes: status.Nodes, Link: &twinkvv1.LinkStatus{State: LinkUnknown},
 		DegradedReasons: []string{"no controller leader is reachable from " + status.Source},
 	}

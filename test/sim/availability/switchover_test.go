@@ -219,6 +219,9 @@ func TestEitherSiteContinuesAfterLinkCutDuringSwitchover(t *testing.T) {
 					c.RunFor(delay)
 					c.Network.CutLink()
 					c.RunFor(10 * time.Second)
+					if status := simtest.FetchStatusThrough(c.GetSiteNodes(lostSite)[0]); status.Stale {
+						require.Contains(t, status.Advice, "`twinkv dr fence ")
+					}
 					evidence := c.DestroySite(lostSite)
 					if !isServedByAnyNode(c, func() *sim.Operation { return c.NewPut(0, 0) }) {
 						require.Empty(t, c.CheckPromotion(c.PromoteAfterRefusal(lostSite.GetOther(), evidence)))
@@ -400,4 +403,22 @@ func TestSwitchoverIsReversedWhenOldSiteStartsAsync(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStaleStatusShowsNoFinishedSwitchover(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, _ simtest.ShardLayout) {
+		defer simtest.StartAllExcept(c)
+		simtest.StartSwitchoverToWest(c)
+		simtest.WaitForSwitchoverEnd(c, simtest.West)
+		c.RunFor(time.Second)
+		for _, p := range simtest.ListSiteControllers(c, simtest.West) {
+			p.Kill()
+		}
+		c.RunFor(2 * time.Second)
+		for _, p := range c.GetNodes() {
+			status := simtest.FetchStatusThrough(p)
+			require.True(t, status.Stale)
+			require.False(t, status.SwitchoverRunning, "node=%s", p)
+		}
+	})
 }
