@@ -38,3 +38,11 @@ to 4.25 MiB a connection. About 60 such connections used all 256 MiB.
 A request that no handler received still stayed charged until the connection's client streams had ended. The library tells no stream ID to a handler, so a call cannot release
 its own bytes. Instead the scanner follows both directions, and sums the DATA of the streams that have had no trailers and no reset. That sum, less what running client streams
 have delivered, bounds the charge. Refusing in the interceptor instead would have buffered unauthorized requests, and missed unknown methods.
+
+## Eviction and memory accounting
+
+At its connection limit, a node closes a connection that has never sent a byte, if more than a quarter are of that kind. Otherwise it closes the one that has been
+silent longest, provided that is at least 1 s. If there is none, the new connection waits.
+
+A batch or a gRPC transaction counts 300 bytes of the memory budget for each operation, condition and write. Requests below 64 KiB are bounded by the number of
+connections. A stalled HTTP connection can hold about 100 KiB.

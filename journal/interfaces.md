@@ -72,3 +72,14 @@ it to the next task would have let later operations, such as the removal of the 
 The other kinds stayed below 480 MiB: oversized (refused within 0.3 s), malformed on each port (0.4 s), and silent or slow (closed after 5 or 10 s).
 The cluster stayed in sync mode. The limit is on memory, not on CPU: during 1,000 concurrent documents of 21,000 empty operations, a valid
 request to the same node waited up to 5 s.
+
+## Deadlines and request IDs
+
+A deadline is shorter than `max_write_stall` to leave time for delivering the error. It is at most 3 minutes, so that no call outlives its request ID. A node or a proxy
+that resumes after a pause of over 3 minutes discards the requests that waited for it. A shard remembers an ID for at least 19 minutes, which covers shorter pauses,
+so no repetition within the promised 10 minutes outlives its ID.
+
+Outside sync mode, a rejection is `outcome-unknown` if an attempt of the call went unanswered. It also is if the caller chose the ID and a replica in the other site,
+or before a rejoin in the only one, has not heard from the shard's current leader.
+
+The Go client's `Close` waits up to 0.5 s for its state report, and as long again for the shard map if its own is outdated.

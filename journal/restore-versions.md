@@ -70,3 +70,12 @@ Records are imported after the keys, and imports do not advance the deduplicatio
 
 The command records its start through the controller, and stops if it cannot. Auditing in each node's handler would log 60 events or more for one backup, and the log keeps
 10,000. The calls that copy and import shards need the operator role; an operator who calls them directly leaves no event.
+
+## Sizes
+
+A cluster with keys and a secondary site raises its versions in steps, with one election each, and needs `sync` only if they are not high enough already. Each restore
+reserves 16 billion versions per shard. An election skips a million versions, and a reboot up to a billion. Without the record or `--known-version`, two restores of one backup
+are still separated by their time, at a million versions per second, and within 100 s by the target's random ID. Copied disks go unrecognized after 131,000 snapshots.
+
+A copied request ID records the shards that it came from, so after further restores only the copy that has always been in the shard of its keys answers a retry. Restores to
+several shard counts before the IDs expire therefore multiply the copies.

@@ -77,3 +77,10 @@ files on each replica would avoid most of that, and was not built.
 in async and in sync-recover. In sync, no shard was read from the primary site.
 
 [Backup throughput](backup-throughput.md) continues with these targets.
+
+## Costs and bounds
+
+- An incremental backup does not scan a shard without a write. For any other it reads about 24 bytes for each request ID since up to 5.5 minutes before the previous backup.
+- A restarted node deletes no history for 30 s, so a running backup keeps its snapshot.
+- A node installs 64 MiB of a restore at once, or one larger shard. The command succeeds only after it has read every shard's result back.
+- A command that can record its start but not its end prints a warning, and keeps its exit code.
