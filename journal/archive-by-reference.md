@@ -1,5 +1,7 @@
 # The archive: a copy, or references into the log
 
+[design-ranges.md](design-ranges.md) replaces this design from cluster version 5 on.
+
 ## Problem
 
 During an outage each checkpoint copied the entries that the secondary site lacks into value files, on the leader, its partner and the third voter.

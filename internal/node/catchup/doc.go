@@ -15,6 +15,7 @@
 //   - A transfer that is faster than the shard's writes finishes: its source keeps the entries that it
 //     has yet to send, whatever the archive's limit.
 //   - Entries cross the link roughly in the order of their epochs, so the complete snapshot advances meanwhile.
+//   - One round of slices is bounded, so a source never needs its whole log in the page cache.
 //   - An image is sent only to a replica whose next entry no preferred source retains. It is staged
 //     while the replica keeps running, and is durable before Raft learns of it.
 //   - After a promotion, a cross-site image omits the records that the node's quarantined store holds. The result

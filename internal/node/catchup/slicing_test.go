@@ -52,3 +52,18 @@ func checkLowestEpoch(t *testing.T, node base.NodeID, shardCount, entrySize int,
 	epochs, _ := listEpochs(node)
 	require.GreaterOrEqual(t, slices.Min(epochs), minEpoch)
 }
+
+func TestRoundOfSlicesIsBoundedForLongBacklog(t *testing.T) {
+	const transferCount, backlogSize = 1000, 50 << 20
+	c, _ := newLaggingCluster(t, []int{1})
+	p := c.nodes[voterNode].manager.puller
+	p.transfers = make([]*transfer, transferCount)
+	for _, isRemote := range []bool{true, false} {
+		long := &transfer{source: &source{isRemote: isRemote}, priority: backlogSize, remainingSize: backlogSize}
+		p.updateSlicing(long, &ReplicaView{}, &result{})
+		require.EqualValues(t, maxSliceRoundSize/transferCount, long.getPullableSize(), "isRemote=%t", isRemote)
+	}
+	short := &transfer{source: &source{}, priority: 100 << 10, remainingSize: 100 << 10}
+	p.updateSlicing(short, &ReplicaView{}, &result{})
+	require.Equal(t, short.remainingSize, short.getPullableSize())
+}
