@@ -44,7 +44,11 @@ the longest stall was 149 ms, and the mode stayed sync.
 `TestRandomFaultsWithLostControllers` found that a removed controller with the lowest ID blocked the recovery. Every controller of the site now collects the answers, and the
 node table decides which one creates the group. The test then passed 200 seeds.
 
+An independent test on real processes found that three controllers on old copies counted as a quorum behind a cut link, because their logs ended with unapplied entries.
+
 ## Limits that this does not remove
+
+Nodes expose rolled-back controllers by the state ID and the topology version, not yet by the version of the control copy. If only that is ahead, they keep their copy until the leader's version passes it.
 
 | Test | Two histories that look the same |
 |---|---|

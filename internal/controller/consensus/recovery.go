@@ -21,7 +21,8 @@ func (r *Replica) hasQuorum() bool {
 	if r.group == nil || !r.isVerified || r.isSuperseded || !r.isVoter(r.group.GetID().GetStore()) {
 		return false
 	}
-	isBehind := r.nodeEvidence.IsAheadOf(r.state) && r.group.GetAppliedMeta().Index == r.group.GetLastID().Index
+	// mayElect has examined any entries that are not applied.
+	isBehind := r.nodeEvidence.IsAheadOf(r.state) && (r.hasLoggedLack || r.group.GetAppliedMeta().Index == r.group.GetLastID().Index)
 	return !isBehind && r.group.HasReachableQuorum()
 }
 

@@ -385,3 +385,28 @@ func TestControllersAreRecoveredOnOtherMachines(t *testing.T) {
 		c.PollUntil("every controller to be up", time.Minute, func() bool { return !fetchStatus(c).Degraded })
 	})
 }
+
+// The copies are a quorum, but elect no leader, because the nodes know a later state. Their logs end with entries that are not applied.
+func TestControllersAreRecoveredFromOldCopies(t *testing.T) {
+	runControllerTest(t, func(c *sim.Cluster, east []*sim.Process) {
+		c.RunFor(3 * time.Second)
+		var backups []sim.Backup
+		for _, p := range east {
+			backups = append(backups, p.CopyDisk())
+		}
+		heal := simtest.CutLinkUntilAsync(c)
+		c.RunFor(time.Second)
+		for index, p := range east {
+			p.RestoreDisk(backups[index])
+		}
+		c.RunFor(3 * time.Second)
+		for _, p := range east {
+			p.Start()
+		}
+		c.RunFor(3 * time.Second)
+		requireRecovery(t, c, simtest.East)
+		require.EqualValues(t, 2, simtest.FetchStatusThrough(c.GetSiteNodes(simtest.East)[0]).StateId)
+		heal()
+		c.Converge()
+	})
+}
