@@ -89,3 +89,10 @@ The first real-process test failed in 4 of 9 runs, in which the killed node held
 may have started unseen, so nothing can be removed. The test now kills another node. Avoiding this would need the secondary site's consent to enter sync.
 
 A member that joined in async, and that no surviving log names, can hold a read's pin without the report's sentence. Its state ID is still named as possibly missing.
+
+## When a refusal occurs
+
+- A write lacks its proof only after a further fault, such as a partition or a dead node in the primary site, or the loss of that site within a second after the link returned.
+- The floor is uncertain if a missing node alone completed it for a shard, if most secondary nodes are missing, rolled back or rebooted, or if only the lost site of a switchover had reached it.
+
+A later promotion keeps held writes unless a surviving node has received the result of `dr resume-writes`.

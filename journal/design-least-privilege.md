@@ -21,3 +21,9 @@ The log takes a mutex for each event and writes from a timer, so gRPC's tap hand
 
 The reference workload at 10,000 operations a second for 15 s, with TLS, 4 nodes and 64 shards, on a machine with a load average above 100. In alternating runs, the nodes used
 14.9, 14.4 and 13.6 s of CPU before the change, and 15.4, 14.5 and 13.4 s after it: 0.8% more in total, which is within the noise. The full reference run has not been repeated.
+
+## Further rules
+
+- If a fence or a promotion names another certificate than its caller's, the history event adds `as stated by certificate NAME`. Without TLS, no name is verified.
+- The keys of TLS session tickets exist only in memory, and a change of a server's files invalidates its tickets.
+- `go test ./test/e2e/security` calls every endpoint with every kind of certificate, and replaces the authority under load.

@@ -81,3 +81,46 @@ On a 32-core machine, with `--rate 60000 --cache-mib 128`, these met every requi
 
 The last row misses targets. Each node has a quarter of a core, and falls silent for over a second before it starts to refuse.
 The generator also fell 2.1 s behind its schedule.
+
+## Checks of each scenario
+
+These are in addition to the [checks of every scenario](../docs/internals/chaos.md#checks).
+
+| Scenarios | Requirements | Targets |
+|---|---|---|
+| `primary-*`, `secondary-kill`, `-pause`, `-disk-hang`, `-slow`, `controller-kill`, `controllers-down`, `rolling-restart`, `reconnect` | No failed operation, no mode change | Stall at most 1.5 s |
+| `empty-disk`, `old-disk`, `old-disk-reboot`, `deleted-disk`, `flipped-bits` | The same, and the node gets a new disk epoch | The same |
+| `duplicate-process` | The same, and no disk is replaced | The same |
+| `disk-error` | The same, and the node exits with the cause | The same; the other nodes' memory grows by at most 25% |
+| `node-loss` | The same, and every shard has four replicas elsewhere | The same |
+| `repair-primary`, `repair-secondary` | A node that holds `--existing-mb` is rebuilt elsewhere after 10 s, with no failed write. It needs 5 times that on disk | The rate projects 267 GB within 15 minutes, at a p99 of at most 1.5 times steady |
+| `gray-link` | The same, and status shows degraded | The same; at most 2% of throughput lost |
+| `unmounted-disks`, `swapped-disks` | No intact disk is replaced or changed | |
+| `reboot-in-outage` | Every shard serves after `dr confirm-no-promotion`, without `node trust-disk` | |
+| `site-bit-flips` | No operation fails, and no store is moved aside | |
+| `disk-full` | The node restarts on a full disk. It withdraws, and no operation fails. With `--nodes 4`, puts are refused as `disk_full`, and gets and deletes continue | |
+| `startup` | Every shard accepts a write | Within 30 s; idle CPU within 20% of 200 shards |
+| `one-per-site` | Only shards without a majority fail | Stall of the others at most 1.5 s |
+| `no-majority` | Nothing is acknowledged; requests fail | Memory grows by at most 25% |
+| `link-cut` | State IDs 1, 2, 3, 4; writes that span the switch carry 2; async waits for the leases; no failed operation | Stall at most 5 s |
+| `state-propagation` | | Each state reaches all nodes in 100 ms |
+| `flap-short` | No failed operation, no mode change | Stall at most 3.5 s |
+| `flap-recovery` | No failed operation, no relapse | |
+| `flap-long` | No failed operation, at most 4 exits from sync | Stall at most 5 s |
+| `third-voter` | No failed operation | Every shard protected within 15 s, at most 1.5 times the steady p99 meanwhile |
+| `third-voter-flap` | No failed operation; 3 s without or with the link change no voter | Stall at most 5 s |
+| `node-then-link` | No failed operation | Stall at most 5 s |
+| `only-site-power-loss`, `only-site-restart` | No failed operation once every shard is protected | Stall at most 1 s |
+| `cut-controller-kill` | Async is reached each time, after the leases | |
+| `power-loss` | No node is rebuilt | |
+| `slow-network`, `-packet-loss`, `-disk`, `-cpu` | No failed operation, no mode change | From 3 s on, p99 at most 1.5 times steady; the node declares itself slow at most once |
+| `silent-node` | The same | A pause of 200 ms causes no suspicion, and a longer one a stall of at most 350 ms |
+| `costly-requests` | The same | p99 at most 1.5 times steady |
+| `read-flood` | No failed write, no mode change; reads fail only as `overloaded`, and are served at 90% of their peak | Stall at most 1.5 s; no node suspected |
+| `client-storm` | No get of up to 5,000 clients fails at a mode switch, a heal or a node restart, or after a promotion. The descriptor limit sets `client_count` | No get takes over 1 s |
+| `overload`, `overload-link` | No mode change; the excess is refused | The generator keeps its schedule; 90% of peak goodput; refusals within 1 s of the scheduled time, and from 2 s on within 100 ms of sending; no unknown outcome; no node suspected |
+| `remove-needed-nodes`, `promote-during-refill`, `rejoin-before-export` | The command is refused with its cause, and no disk of the primary site is replaced | |
+| `rejoin-incremental` | Every dropped write is exported, and less than half of the data crosses the link. The changes are `--rate` writes a second for `--duration`, and the data is 20 times that or `--existing-mb`. It needs 6 times the data on disk | All link bytes, in both directions, are at most 1.3 times the changes (`link_ratio`) |
+| The other `promote-*`, `random` | Promotion needs a fence; the report covers every missing write | Every shard serves within 10 s |
+
+Four processes generate the load of `overload`. One of them keeps a history, and times the refusals.

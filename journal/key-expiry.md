@@ -62,3 +62,10 @@ was too short: many records expired before their update, so there were more remo
 
 The guess that removal would be nearly free was wrong. Each replica looks up each expired key, because the undo record for snapshots needs the old record, and then
 writes that, a tombstone and a deletion in the index. Dropping keys only in merges would avoid all four, but snapshots and incremental backups would then see no delete.
+
+## Records of the time
+
+A new leader counts the time since it applied the shard's last removal, write with a `ttl` or record of the time. If its node has restarted since, it loses the time from that entry
+until the start. An idle shard with a future expiry therefore appends a record of about 20 bytes at a quarter of the time to its next expiry, from 5 s to 5 minutes.
+So that a revert can count that time, it continues for up to `history_retention` after its last key with a `ttl` is deleted or replaced, or after a restart, at a quarter of the time
+since then and within the same bounds. A shard that never had a `ttl` does no work.

@@ -103,3 +103,9 @@ six pages at a time, so that its own pages do not displace each other. Refusing 
 A full scan sized its pages for 1 s. If visiting all shards takes longer, the pages stay at 1,000 keys, which would explain a scan of 380,000 keys that was unfinished after 100 s.
 The target is now a third of the timeout. On the new storage engine that failure did not recur with either client: beside 3,000 writes a second, 402,000 keys of 700 bytes took 12.5 s, and 475,000 took 14.9 s with the
 earlier client. The writes' p99 was 21.0 ms against 21.5 alone, and 39 against 33. The change has no measured gain.
+
+## Bounds
+
+Shards may read one page beyond a scan's end key. A lookup reads no block of a table in which no shard has the prefix.
+
+An import fails unless each shard confirms at the end that no recovery has dropped its writes. It also looks for recoveries in the audit log, if a controller answers.

@@ -54,3 +54,14 @@ that state. The report is then amended without need: 3 of 19 simulated runs.
 
 Requiring `no-data-loss` in the random operator errors found a second cause, in 1 of those 19. The roles changed once the old primary site had stored its node set,
 which is one report before it has leases. The switchover now waits for the leases.
+
+## Further rules
+
+- A stop time is refused if the primary granted a lease after it, a fence has seen the primary serve since, or it is in the future. A refused fence stores what it saw,
+  so the same evidence is still refused after that site has stopped. Once a fence has stopped every primary storage node, that proof stays.
+- The fence measures the clocks of each secondary node, the primary controller and its own machine. A lease counts until its end on the clock that is furthest behind.
+- Clients retry their state reports until they are closed, and inform the nodes that an outdated shard map lacked once they have the new one. A node ignores a report that its lease rules out.
+- Dead nodes and old disks can have seen any number of outages, so the report names every later state. The skip of 999,999 IDs covers a third of a million forgotten outages.
+- A suspended learner cannot vote again until the other secondary member knows. A removed node counts as missing only for the states up to its removal.
+- If the surviving log is too old to list a shard's last members, `missing_members` names every node with a missing disk, up to 16.
+- Versions are never reused: each election skips a million of them, and each promotion starts at the next multiple of 2^44.

@@ -67,3 +67,11 @@ Four idle nodes with 20,000 shards, on a busy machine, in three consecutive inte
 
 The rest is wake-ups and heartbeats, which do not grow with the shard count. A dense table of each replica's term and role, with unchanged passes, was estimated
 to gain only a factor of six. A checkpoint saves every hard state, so it causes one full round.
+
+## Which replica answers
+
+Snapshot reads run on a worker that writes do not use. A replica whose disk is stalled, or that has dropped the history early, leaves the read to the others. Those confirm a new
+snapshot about 250 ms after the leader. A read that requires both sites is answered by a secondary voter in sync mode, and by any replica once the floor has reached the snapshot.
+Outside sync mode, a shard that can commit without its primary-site data, as during a switchover, serves it only from the primary site. A shard that is copied takes its history along.
+
+If the clock of shard 0's leader is up to a minute behind the newest snapshot, each snapshot's time is 1 ms after the previous one until the clock catches up.
