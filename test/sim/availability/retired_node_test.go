@@ -1,6 +1,7 @@
 package availability
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/test/sim"
@@ -163,4 +166,47 @@ func TestResumedRetiredNodesServeNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The retired nodes were only cut off, so no pause makes them doubt their admission.
+func TestPeersStopRetiredNodesThatNeverPaused(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.AllowsRebuilds = true
+		layout := c.GetLayout(0)
+		retired := layout[:topology.SlotSecondaryVoter]
+		defer c.Network.Block(retired, c.GetControllers())()
+		reconnectNodes := c.Network.Block(retired, slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *sim.Process) bool {
+			return slices.Contains(retired, p)
+		}))
+		c.RunFor(3 * time.Second)
+		coordinator := c.NewCoordinator(nil)
+		coordinator.Caller = partialCaller{coordinator.Caller, retired}
+		options := c.MakeRecoverOptions(retired[0].Spec.Name, retired[1].Spec.Name)
+		_, err := shardrecovery.RecoverShards(coordinator, options)
+		require.NoError(t, err)
+		c.RunFor(5 * time.Second)
+		require.True(t, retired[0].GetNode().IsServing())
+		reconnectNodes()
+		c.WaitUntil("the notice", 5*time.Second, func() bool { return !retired[0].GetNode().IsServing() })
+	})
+}
+
+// partialCaller is that of an operator who does not reach some nodes.
+type partialCaller struct {
+	failover.Caller
+	unreachable []*sim.Process
+}
+
+func (c partialCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failoverpb.Reply {
+	replies := make([]failoverpb.Reply, len(nodes))
+	for index := range nodes {
+		if slices.ContainsFunc(c.unreachable, func(p *sim.Process) bool { return p.Spec.ID == nodes[index].ID }) {
+			replies[index].Err = errors.New("the node is unreachable")
+		} else {
+			replies[index] = c.Caller.CallNodes(nodes[index:index+1], request, timeout)[0]
+		}
+	}
+	return replies
 }

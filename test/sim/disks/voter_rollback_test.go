@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/test/sim"
@@ -195,6 +196,10 @@ func TestErasedReplicaSkipsForgottenTerm(t *testing.T) {
 		c.WaitUntil("the transfer", time.Second, func() bool { return c.FindLeader(0) == b })
 		defer commitWithoutPartner(c, a, b)()
 		rollBack()
+		verifiedAt := c.GetTime() + 2*timing.DiskCheckTimeout // Until then, the node may skip the terms of any replica.
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.To != host || frame.Header.Kind != wire.KindShardMessages || c.GetTime() >= verifiedAt
+		}
 		requireDeposedLeader(t, c, b)
 		require.Empty(t, host.Quarantined, "no witness must expose the rollback")
 	})
