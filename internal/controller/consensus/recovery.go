@@ -21,9 +21,7 @@ func (r *Replica) hasQuorum() bool {
 	if r.group == nil || !r.isVerified || r.isSuperseded || !r.isVoter(r.group.GetID().GetStore()) {
 		return false
 	}
-	// mayElect has examined any entries that are not applied.
-	isBehind := r.nodeEvidence.IsAheadOf(r.state) && (r.hasLoggedLack || r.group.GetAppliedMeta().Index == r.group.GetLastID().Index)
-	return !isBehind && r.group.HasReachableQuorum()
+	return r.group.HasReachableQuorum() && !r.lacksReportedState()
 }
 
 // MayElectLeader reports whether some group of generation has a quorum, or has just been created.
