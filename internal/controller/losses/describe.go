@@ -37,8 +37,15 @@ func formatID(entry *lossespb.Entry) string {
 
 // ListMissingWrites returns twinkvv1.Status.MissingWrites.
 func (l Ledger) ListMissingWrites() (list []*twinkvv1.MissingWrites) {
-	for _, entry := range l.entries {
-		list = append(list, describeEntry(entry))
+	for index, entry := range l.entries {
+		described := describeEntry(entry)
+		// The ledger does not know whether the apply had reached both sites before that recovery.
+		hasLaterRecovery := index+1 < len(l.entries) && l.entries[index+1].Generation == entry.Generation
+		if state := State(described.State); hasLaterRecovery && (state == StateApplied || state == StateResolved) {
+			described.Summary += fmt.Sprintf("; if %s followed the apply, it may have dropped some again, and `twinkv dr reconcile apply` with the same files repeats those",
+				formatID(l.entries[index+1]))
+		}
+		list = append(list, described)
 	}
 	return list
 }

@@ -87,6 +87,12 @@ func TestWriteCounts(t *testing.T) {
 	}
 }
 
+func TestSummaryNamesRecoveryThatMayHaveDroppedApply(t *testing.T) {
+	transitions := []transition{promoteWithLoss, exportAll, applyFiles(0, nil, exportChecksum)}
+	require.Equal(t, "every dropped write has been put back", runTransitions(t, transitions...).ListMissingWrites()[0].Summary)
+	require.Contains(t, runTransitions(t, append(transitions, forceShards)...).ListMissingWrites()[0].Summary, "if recover-2.1 followed the apply")
+}
+
 func acceptLoss(id string) transition {
 	return func(l Ledger) (Ledger, error) {
 		next, _, err := l.AcceptLoss(id, &twinkvv1.LossAcceptance{Reason: "the disks are destroyed"})

@@ -142,6 +142,8 @@ type Reapplication struct {
 	Reverted RevertedVersions
 	// Resolution belongs to ReapplyForce and ReapplyDiscard, and to a transaction with IsDroppedDiscard.
 	Resolution Resolution
+	// OverridesRejection belongs to ReapplyForce. It is set if the operator has seen the conflict as StatusRequestIDReused.
+	OverridesRejection bool
 	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
 	FirstWriteIndex int
 	Writes          []ExportedWrite
@@ -228,7 +230,7 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	}
 	buffer = codec.AppendUvarint(append(buffer, reapplicationFormat, byte(r.Action), flags, byte(r.WithheldStatus)), r.Generation)
 	if buffer = codec.AppendUvarint(buffer, r.OriginalGeneration); r.IsResolution() || r.IsDroppedDiscard() {
-		buffer = r.Resolution.AppendTo(buffer)
+		buffer = codec.AppendBool(r.Resolution.AppendTo(buffer), r.OverridesRejection)
 	}
 	for _, version := range r.listVersions() {
 		buffer = codec.AppendUvarint(buffer, *version)
@@ -255,7 +257,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	}
 	r.WithheldStatus, r.Generation = Status(reader.ReadUint8()), base.Generation(reader.ReadBounded(math.MaxUint32))
 	if r.OriginalGeneration = base.Generation(reader.ReadBounded(math.MaxUint32)); r.IsResolution() || r.IsDroppedDiscard() {
-		r.Resolution = ReadResolution(reader)
+		r.Resolution, r.OverridesRejection = ReadResolution(reader), reader.ReadBool()
 	}
 	if r.WithheldStatus == StatusApplied || r.WithheldStatus == StatusApplicable {
 		reader.Fail()

@@ -11,7 +11,7 @@ import (
 // Outcome is the result of a resolution.
 type Outcome string
 
-// The values of Outcome. The conflict stays open after the last three.
+// The values of Outcome. The conflict stays open after the last four.
 const (
 	OutcomeApplied   Outcome = "applied"
 	OutcomeDiscarded Outcome = "discarded"
@@ -21,6 +21,8 @@ const (
 	OutcomeOutOfBounds      Outcome = "out_of_bounds"
 	// OutcomeNotInteger means that the key of an addition is no longer a counter.
 	OutcomeNotInteger Outcome = "not_integer"
+	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
+	OutcomeRetried Outcome = "retried"
 	// OutcomeEarlierOpen means that the transaction builds on an earlier one that has stayed open in the same call.
 	OutcomeEarlierOpen Outcome = "earlier_open"
 )
@@ -78,18 +80,18 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 		r.resolved = append(r.resolved, ResolvedItem{item.GetID(), OutcomeEarlierOpen})
 		return unresolved.addTransaction(t)
 	}
-	if t.HasDelta() { // No other write can fail.
+	if t.HasDelta() || t.IsCommand { // No other transaction can fail.
 		if err := r.pending.addTransaction(t); err != nil {
 			return err
 		}
 	}
-	t.Action, t.Resolution = r.action, r.resolution
+	t.Action, t.Resolution, t.OverridesRejection = r.action, r.resolution, item.Status == command.StatusRequestIDReused
 	return r.window.queueTransaction(r.window.selectGroup(r.outline), t, func(result command.Result) error {
 		outcome, err := r.convertToOutcome(item, result)
 		if err != nil {
 			return err
 		}
-		if r.resolved = append(r.resolved, ResolvedItem{item.GetID(), outcome}); outcome == OutcomeOutOfBounds || outcome == OutcomeNotInteger {
+		if r.resolved = append(r.resolved, ResolvedItem{item.GetID(), outcome}); slices.Contains(failedOutcomes, outcome) {
 			return unresolved.addTransaction(t)
 		}
 		return nil
@@ -108,6 +110,8 @@ func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 	return r.unresolved.blocksTransaction(t)
 }
 
+var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeRetried}
+
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}
 
 func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outcome, error) {
@@ -125,6 +129,8 @@ func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outc
 		return OutcomeOutOfBounds, nil
 	case command.StatusNotInteger:
 		return OutcomeNotInteger, nil
+	case command.StatusRequestIDReused:
+		return OutcomeRetried, nil
 	case command.StatusConflictUnknown:
 		return "", fmt.Errorf("%w: a recovery has dropped ID=%s; apply its export again", ErrConflictUnknown, item.GetID())
 	default:

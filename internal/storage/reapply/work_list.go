@@ -217,6 +217,15 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	if t.Verdict.isPresent = t.retries.HasSuccess || t.item.IsWithheld && listing != nil && listing.Position >= t.item.Version; t.Verdict.isPresent {
 		return command.Result{}, false, nil
 	}
+	if t.header.IsCommand && !t.header.OverridesRejection {
+		if retry, err := t.checkRequests(part); err != nil {
+			return command.Result{}, false, err
+		} else if retry.isSet() { // Its client has got a final rejection, and may have sent a new transaction instead.
+			t.item.Status = retry.status
+			t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.encodeValue())
+			return command.Result{Status: retry.status}, true, nil
+		}
+	}
 	sums, failure, err := t.computeSums(part, func(write *command.ExportedWrite) bool { return write.Delta != nil })
 	t.sums = sums
 	return command.Result{Status: failure.status, FailedCondition: failure.writeIndex}, failure.isSet(), err

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -166,4 +167,39 @@ func TestDroppedDiscardReturns(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The client gets a final rejection after the apply, and may pay anew. The operator must learn that before the debit is booked.
+func TestResolutionReportsRejectionAfterListing(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
+		_, first := dropOverdrafts(s)
+		require.Equal(t, command.StatusOutOfBounds, s.RetryTransaction(first).Status)
+		commitPayment(s, "funding0", 500)
+		items := listOpenItems(s)
+		for range 2 { // As after a lost response.
+			require.Equal(t, []reconcile.Outcome{reconcile.OutcomeRetried}, resolveItems(s, command.ReapplyForce, items[0]))
+		}
+		require.Equal(t, "520", readValue(s, "balance0"))
+		items = listOpenItems(s)
+		require.Equal(t, reconcile.ReasonRequestRepeated, items[0].GetReason())
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, items[0]))
+	})
+}
+
+// No request ID shows that the transaction was resolved again before the export of its dropped resolution is applied.
+func TestDroppedResolutionWithoutRequestIDIsBookedOnce(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		commitPayment(s, "opening0", 100)
+		file := dropCommands(s, func() { s.CommitTransaction(s.MakeAddition("balance0", 10)) })
+		s.CommitTransaction(command.Write{Key: s.MakeKey("balance0"), Value: []byte("7")})
+		require.Len(t, s.ApplyExport(regexp.MustCompile(`"request_id(_base64)?":"[^"]*",`).ReplaceAll(file, nil)), 1)
+		heal := rejoinAndCutLink(s)
+		resolveItems(s, command.ReapplyForce, listOpenItems(s)...)
+		s.PromoteAfterLoss(simtest.West, promotion.PromoteOptions{})
+		heal()
+		resolveItems(s, command.ReapplyForce, listOpenItems(s)...)
+		secondFile, _ := s.ExportDisks(s.GetSiteNodes(simtest.West)...)
+		require.Empty(t, s.ApplyExport(secondFile))
+		require.Equal(t, "17", readValue(s, "balance0"))
+	})
 }
