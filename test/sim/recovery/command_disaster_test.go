@@ -155,7 +155,9 @@ func (s *scenario) interruptApply() {
 		}
 	}
 	s.checkAccounts("the apply of an earlier promotion's exports", startedAt, expected)
-	for _, id := range ids {
-		first.hasConflict[id] = reasons[id] != ""
+	for id, u := range units {
+		if slices.Contains(ids, id) || first.findRetry(u) != nil {
+			first.hasConflict[id] = reasons[id] != ""
+		}
 	}
 }
