@@ -61,6 +61,34 @@ func TestLateApplyExecutesNoRetriedTransaction(t *testing.T) {
 	}
 }
 
+// A transaction without an addition has no retry record, so only the tombstone of its rejection outlasts its request ID.
+func TestLateApplyExecutesNoRejectedConditionalWrite(t *testing.T) {
+	for name, hasSecondPromotion := range map[string]bool{"one promotion": false, "two promotions": true} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
+				var conditionalWrite *sim.Operation
+				file := dropCommands(s, func() {
+					version := s.CommitTransaction(s.MakePut("hold0", 0)).Response.Result.Version
+					conditionalWrite = s.NewWrite(0, command.Command{
+						Conditions: []command.Condition{{Key: s.MakeKey("hold0"), Version: version}},
+						Writes:     []command.Write{s.MakePut("outbox0", 0)},
+					})
+					s.RunOperations(time.Minute, conditionalWrite)
+					require.Equal(t, command.StatusApplied, conditionalWrite.Response.Result.Status)
+				})
+				require.Equal(t, command.StatusConditionFailed, s.RetryTransaction(conditionalWrite).Status)
+				if hasSecondPromotion {
+					promoteAgain(s, false)
+				}
+				expireRequestIDs(s)
+				require.Equal(t, []reconcile.Reason{reconcile.ReasonRequestRepeated}, s.ApplyExport(file))
+				require.NotEmpty(t, readValue(s, "hold0"))
+				require.Empty(t, readValue(s, "outbox0"))
+			})
+		})
+	}
+}
+
 func TestHeldWritesAllowApplyAfterSecondPromotion(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
 		file, debit, _ := dropTransactions(s, simtest.HeldPromotion)
