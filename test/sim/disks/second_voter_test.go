@@ -5,14 +5,15 @@ import (
 	"testing"
 	"time"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -158,6 +159,35 @@ func TestPrimaryReplicaBecomesSecondVoterOfImport(t *testing.T) {
 				require.True(t, p == dead || p.HoldsEntry(base.ShardID(affected.Shard), put.Attempts[len(put.Attempts)-1].Entry), "node=%s", p)
 			}
 		}
+	})
+}
+
+// As above, but no replica can read one key of the imported shard. The running primary replica cannot follow the salvaged image.
+func TestKnownIssueSalvagedImportWithoutFreeHostHasNoSecondVoter(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 6}, func(c *sim.Cluster) {
+		c.AllowsRebuilds, c.HasChangedNodes = true, true
+		c.WaitUntilSettled()
+		const shard = 1 // Its import goes to the node without a replica.
+		layout := c.GetLayout(shard)
+		c.RunOperations(time.Second, c.NewPut(shard, 0))
+		c.RunFor(time.Second)
+		for _, p := range layout {
+			p.DamageValue(shard, 0)
+		}
+		options := simtest.MakeImportOptionsWithout(c, layout[topology.SlotLeader], layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner])
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+		var unconfirmed *shardrecovery.UnconfirmedLossError
+		require.ErrorAs(t, err, &unconfirmed)
+		blockPrimaryCopies(c)
+		_, err = c.ConfirmImportLoss(unconfirmed)
+		require.NoError(t, err)
+		c.Network.CutLink()
+		put := c.NewPut(shard, 1)
+		c.RunOperations(20*time.Second, put)
+		entry := put.Attempts[len(put.Attempts)-1].Entry
+		holders := slices.DeleteFunc(c.GetSiteNodes(simtest.East), func(p *sim.Process) bool { return !p.IsRunning() || !p.HoldsEntry(shard, entry) })
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Len(t, holders, 2) })
 	})
 }
 

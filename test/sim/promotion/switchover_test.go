@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -96,6 +98,38 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 		c.RestoreSite(simtest.West)
 		c.RunFor(2 * sim.RecordDelay)
 		require.Equal(t, []uint64{2}, c.ReadPlan().Report.PossiblyMissingStateIds)
+	})
+}
+
+// West's storage nodes miss the new primary site, so they attribute the async state of west's controllers to the lost site.
+func TestKnownIssuePromotionInSwitchoverRefusesTrueStopTime(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(2 * time.Second)
+		simtest.StartSwitchoverToWest(c)
+		isWestPrimary := false
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			if envelope := new(controlpb.Envelope); frame.Header.Kind == wire.KindControl && proto.Unmarshal(frame.Payload, envelope) == nil {
+				isWestPrimary = isWestPrimary || envelope.Directive.GetTopology().GetPrimarySite() == uint32(simtest.West)
+			}
+			return !isWestPrimary || !slices.Contains(c.GetSiteNodes(simtest.West), frame.To)
+		}
+		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
+		c.RunFor(time.Second)
+		require.Equal(t, simtest.West, c.GetControllerLeader().Spec.Site)
+		evidence := c.DestroySite(simtest.East)
+		c.RunFor(8 * time.Second)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+		require.NoError(t, err)
+		c.Network.Filter = nil
+		c.RunFor(2 * time.Second)
+		if _, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true}); err != nil {
+			require.ErrorIs(t, err, proof.ErrEvidenceRefused)
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		_, lost := c.Promote(simtest.NoEvidence)
+		require.Empty(t, lost)
 	})
 }
 
