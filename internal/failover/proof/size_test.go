@@ -48,12 +48,17 @@ func TestPlanFitsInOneRequest(t *testing.T) {
 
 // Each log in a plan has its shard's earlier recoveries, and so do its retained versions in the report.
 func TestPlanWithEveryRecordedRecoveryFitsInStorage(t *testing.T) {
-	const shardCount, sampleDivisor = 80_000, 20
+	requirePlanFitsInStorage(t, 80_000, 2*base.RecoveriesPerGeneration)
+	requirePlanFitsInStorage(t, config.MaxShardCount, 24)
+}
+
+func requirePlanFitsInStorage(t *testing.T, shardCount int, recoveryCount uint32) {
+	const sampleDivisor = 20
 	random := rand.New(rand.NewPCG(1, 1))
 	logsByShard, choices := make([][]lineage.ReplicaLog, shardCount/sampleDivisor), make([]lineage.Choice, shardCount/sampleDivisor)
 	for shard := range choices {
 		committed := raft.ImageMeta{EntryID: raft.EntryID{Term: 1}, Config: lineagetest.MakeConfig(3, 4)}
-		for number := range uint32(2 * base.RecoveriesPerGeneration) {
+		for number := range recoveryCount {
 			committed.Index += base.LogIndex(1 + random.IntN(1<<27))
 			recovery := raft.Recovery{Kind: raft.RecoveryMajorityLoss, Term: base.MakeRecoveryTerm(number + 1), Committed: committed.EntryID}
 			recovery.Voters = []base.StoreID{base.MakeStoreID(base.NodeID(1+random.IntN(240)), 1), base.MakeStoreID(base.NodeID(1+random.IntN(240)), 1)}

@@ -146,17 +146,15 @@ func TestAsyncRoundsGoToOnePeer(t *testing.T) {
 	for nodeCount := 3; nodeCount <= 6; nodeCount++ {
 		runWithThirdVoters(t, nodeCount, func(c *sim.Cluster) {
 			leader, frameCounts := c.FindLeader(0), map[*sim.Process]int{}
-			var hedgeAt time.Duration // No hedge of the current write precedes it.
 			c.Network.Filter = func(frame *sim.Frame) bool {
 				// The first byte has the flags. Without any, the receiver syncs at once.
-				if frame.From == leader && frame.Header.Kind == wire.KindShardMessages && frame.Payload[0] == 0 && c.GetTime() < hedgeAt {
+				if frame.From == leader && frame.Header.Kind == wire.KindShardMessages && frame.Payload[0] == 0 {
 					frameCounts[frame.To]++
 				}
 				return true
 			}
 			for index := range 25 * c.Options.ShardCount {
 				if shard := base.ShardID(index % c.Options.ShardCount); c.FindLeader(shard) == leader {
-					hedgeAt = c.GetTime() + 2*time.Millisecond
 					simtest.WaitForResponse(c, c.StartAttempt(leader, c.NewPut(shard, 0), c.CompleteOperation))
 					c.RunFor(5 * time.Millisecond)
 				}
@@ -164,7 +162,7 @@ func TestAsyncRoundsGoToOnePeer(t *testing.T) {
 			c.Network.Filter = nil
 			promptPeerCount := 0
 			for _, frameCount := range frameCounts {
-				if frameCount > 40 { // Snapshot rounds send a few. The leader has 200 writes.
+				if frameCount > 40 { // Hedges and snapshot rounds send a few. The leader has 200 writes.
 					promptPeerCount++
 				}
 			}

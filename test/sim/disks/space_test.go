@@ -263,7 +263,7 @@ func TestOutageCopiesValueOnce(t *testing.T) {
 				waitUntilLoggedInSecondarySite(t, c)
 				c.WaitUntilSettled()
 				c.RunFor(time.Minute)
-				require.Len(t, listSuffixes(t, c), 2)
+				require.Len(t, listSuffixes(t, c), topology.SlotCount)
 			})
 		})
 	}
@@ -321,11 +321,11 @@ func waitUntilLoggedInSecondarySite(t *testing.T, c *sim.Cluster) {
 	}
 }
 
-// listSuffixes returns the suffix of each file of the primary voters that has that value. It counts a node's log once,
+// listSuffixes returns the suffix of each file of the replicas that has that value. It counts a node's log once,
 // because a checkpoint may log an unapplied entry again.
 func listSuffixes(t *testing.T, c *sim.Cluster) (suffixes []string) {
 	layout, files := c.GetLayout(0), listFilesWith(t, c, "archived.")
-	for _, p := range layout[:topology.SlotSecondaryVoter] {
+	for _, p := range layout {
 		isLogged := false
 		for _, file := range files {
 			if suffix := path.Ext(file); path.Dir(file) == p.String() && (suffix != ".wal" || !isLogged) {

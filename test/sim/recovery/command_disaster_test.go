@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -134,7 +135,10 @@ func (s *scenario) interruptApply() {
 		s.applyExports()
 	}
 	isSettled := losses.IsSettled(losses.FindPromotion(s.GetSummary(), s.GetSummary().GetGeneration()))
-	hasMergedUnit := slices.ContainsFunc(slices.Collect(maps.Values(s.readExports(s.promotion.listExports()))), func(u *unit) bool { return u.isMerged })
+	mergedShards := map[base.ShardID]bool{}
+	for id, u := range s.readExports(s.promotion.listExports()) {
+		mergedShards[id.Shard] = mergedShards[id.Shard] || u.isMerged
+	}
 	startedAt, reasons, expected := s.GetTime(), s.runApply(paths), map[*account]state{}
 	ids = slices.DeleteFunc(undecidedIDs, func(id unitID) bool { // A dropped conflict is decided again, after later additions.
 		return conflicts[id] != "" && (reasons[id] != "" || conflicts[id] != "out_of_bounds" && conflicts[id] != "earlier_conflict")
@@ -148,7 +152,7 @@ func (s *scenario) interruptApply() {
 				first.reapplyExecution(units[id], e, getExpectedState(expected, e.account))
 			case reasons[id] == "possibly_rejected" && first.salvagedShards[id.Shard]: // As in predictConflicts.
 			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
-			case reasons[id] == "possibly_rejected" && hasMergedUnit: // That omits the dropped rejections.
+			case reasons[id] == "possibly_rejected" && mergedShards[id.Shard]: // That omits the dropped rejections.
 			case reasons[id] != "later_promotion" || isSettled || s.promotion.report.findShard(id.Shard).LastRetainedVersion == 0:
 				s.Failf("unpredicted conflict=%s after a second promotion: %v", reasons[id], units[id])
 			}

@@ -137,7 +137,8 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		s.startMissingNode(p)
 		result = s.runWithSignals(fence...)
 	}
-	if p.missingNode != nil && secondaryNodeCount == 2 && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
+	if p.missingNode != nil && secondaryNodeCount == 2 && hasSetOfTwoNodes(p.missingNode) &&
+		strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
 		s.counts["refusal: fence without one of two nodes after a rebuild"]++
 		s.startMissingNode(p)
 		result = s.runWithSignals(fence...)
@@ -161,6 +162,11 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
 	s.unacceptedPromotions = append(s.unacceptedPromotions, p)
 	s.deliverDelayedCalls()
+}
+
+// hasSetOfTwoNodes reports whether the node set on the disk of p has no majority without p.
+func hasSetOfTwoNodes(p *sim.Process) bool {
+	return len(p.InspectDisk().GetAgentRecord().GetSet().GetNodes()) == 2
 }
 
 func (s *scenario) countNodesWithReplicas(site base.SiteID) int {
@@ -301,11 +307,12 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 	s.counts["plain promotion"]++
 }
 
-// runPromotion fences again without evidence if a switchover has left the controller leader in the surviving site, and that has
-// started a state after the time in the evidence.
+// runPromotion fences again without evidence after the refusal of TestKnownIssuePromotionInSwitchoverRefusesTrueStopTime: the surviving
+// controllers have started a state after the time in the evidence, and no storage node knows that their site is the primary.
 func (o *outage) runPromotion(fence, promote []string) commandResult {
 	result := o.runWithFaults(promote...)
-	if !o.isDuringSwitchover || !strings.Contains(result.stderr, proof.ErrEvidenceRefused.Error()) || o.GetStateID() == o.lastStateID {
+	isRefusedByController := strings.Contains(result.stderr, proof.ErrEvidenceRefused.Error()) && strings.Contains(result.stderr, "a controller has told")
+	if !o.isDuringSwitchover || !isRefusedByController || o.GetStateID() == o.lastStateID || o.getPrimarySite() != o.primarySite {
 		return result
 	}
 	o.counts["refusal: evidence before a state of the surviving controllers"]++

@@ -14,14 +14,15 @@ func (s *scenario) interruptSwitchover() {
 	s.finishRecovery()
 	s.waitForReplicas()
 	s.waitForMoves()
-	o, target := s.startOutage(), s.getPrimarySite().GetOther()
+	o, target, topologyVersion := s.startOutage(), s.getPrimarySite().GetOther(), s.GetTopology().Version
 	layout, hasLaggingShard := s.GetLayout(s.computeShard(sim.DrawItem(s.Cluster, s.accounts))), s.DrawChance(0.6)
 	if hasLaggingShard && s.DrawChance(0.8) { // The learner gets no vote, so the shard keeps its majority in the old primary site.
 		o.blockNodes(layout[topology.SlotLearner:], s.GetSiteNodes(o.primarySite))
 		s.RunFor(500 * time.Millisecond)
 	}
 	result := s.runCommand("dr", "switchover", "--no-wait", "--to", sim.SiteNames[target])
-	if containsAny(result.stderr, "replicas are moving", "shards are serving") { // A rebalancing can start at any time, and move a leader.
+	isMovingLeader := s.GetTopology().Version != topologyVersion && containsAny(result.stderr, "shards are serving")
+	if isMovingLeader || containsAny(result.stderr, "replicas are moving") { // A rebalancing can start at any time.
 		o.stopTraffic()
 		o.healLink()
 		s.waitForCalls()
