@@ -187,6 +187,26 @@ func TestLeaderAbortsAbandonedJob(t *testing.T) {
 	})
 }
 
+// The next leader applies no job entry during its leadership, so it must find the job in its store. A spare node would
+// allow a rebuild, whose leadership transfer restarts staging.AbandonTimeout.
+func TestNextLeaderAbortsJobThatItAppliedAsFollower(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
+		commit := stageRewind(s, "job", 0, s.MakePut("job0", 0))
+		leader := s.FindLeader(0)
+		_, stagedIndex := leader.GetNode().GetStore().GetJobs(0)
+		for _, p := range s.GetLayout(0) {
+			s.WaitUntil("the application of the job entries", time.Minute, func() bool {
+				_, appliedIndex := p.GetNode().GetStore().GetJobs(0)
+				return appliedIndex >= stagedIndex
+			})
+		}
+		leader.Kill() // After a restart it could lead again, and apply the job entries from its log.
+		s.RunFor(staging.AbandonTimeout + time.Minute)
+		require.Equal(t, command.StatusJobUnknown, runJobCommand(s, commit).Status)
+		require.Empty(t, s.ReadContents())
+	})
+}
+
 func TestSecondarySnapshotIsReadableAfterLinkCutDuringJob(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 		const partCount = 4000 // The steps then outlast a snapshot round.
