@@ -6,12 +6,14 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/losses/lossespb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 const (
@@ -91,6 +93,12 @@ func TestSummaryNamesRecoveryThatMayHaveDroppedApply(t *testing.T) {
 	transitions := []transition{promoteWithLoss, exportAll, applyFiles(0, nil, exportChecksum)}
 	require.Equal(t, "every dropped write has been put back", runTransitions(t, transitions...).ListMissingWrites()[0].Summary)
 	require.Contains(t, runTransitions(t, append(transitions, forceShards)...).ListMissingWrites()[0].Summary, "if recover-2.1 followed the apply")
+}
+
+// The apply has not reached sync, so the forced recovery can drop it.
+func TestKnownIssueRecoveryLeavesDroppedApplyClosed(t *testing.T) {
+	promotion := runTransitions(t, promoteWithLoss, exportAll, applyFiles(0, nil, exportChecksum), forceShards).ListMissingWrites()[0]
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, promotion.Open) })
 }
 
 func acceptLoss(id string) transition {

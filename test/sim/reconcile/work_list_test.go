@@ -5,10 +5,13 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/reapply"
@@ -201,5 +204,22 @@ func TestDroppedResolutionWithoutRequestIDIsBookedOnce(t *testing.T) {
 		secondFile, _ := s.ExportDisks(s.GetSiteNodes(simtest.West)...)
 		require.Empty(t, s.ApplyExport(secondFile))
 		require.Equal(t, "17", readValue(s, "balance0"))
+	})
+}
+
+// A removed addition is exported as the put of its sum, so its resolution loses the additions since the promotion.
+func TestKnownIssueResolvedRemovalOverwritesCounter(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		enterMaintenance(s)
+		commitPayment(s, "removed0", 10)
+		s.RunFor(100 * time.Millisecond)
+		file := exportRemoval(s)
+		s.ResumeWrites()
+		commitPayment(s, "new0", 1000)
+		s.ApplyExport(file)
+		resolveItems(s, command.ReapplyForce, listOpenItems(s)...)
+		require.NotEmpty(t, readValue(s, "removed0"))
+		balance := readValue(s, "balance0")
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "1010", balance) })
 	})
 }
