@@ -32,3 +32,10 @@ A plain promotion outside sync, `dr recover` and a salvage drop committed entrie
 
 The keys with the prefix now wait from the first prepare until their own shard has installed. The lock of a whole shard is as long as before, because the installation is unchanged.
 Shortening it needs reads and writes that merge the staged parts with the keys, which needs parts that are sorted and indexed.
+
+## Resolutions
+
+A promotion can drop the job in some shards. `dr conflicts resolve --apply` wrote its keys as a client's and recorded no job, so every later snapshot counted as partial.
+The shard now records the job with the resolution. The end of a restore in an export has the job's ID for that. Its epoch would not do: two restores can compare the same snapshot.
+A discarded conflict records nothing, because the snapshot is then partial.
+The export of a dropped resolution lacks that ID, because `ComputeInstalledForm` omits the markers, so `apply` puts back only its keys.

@@ -72,5 +72,4 @@ because a shard that refused only once would execute the repetition of a request
 - Removed and merged transactions have no deltas, because the history lacks the bounds. A consistent promotion therefore still needs held writes. For transactions across shards, the history needs a record
   of each addition with its bounds; `ExportedWrite.Delta` and the work list can then stay as they are, with the home's ID for the whole transaction.
 - A dropped restore returns only through a resolution. To return by itself, its export needs the imported request IDs with their scopes, and the raise of the versions.
-  A resolved restore also adds no `InstalledRewind`, so `rewindRun.includesRewind` counts that shard as lacking it for good.
 - The records of retries, and resolved items, are never deleted, except that the second promotion after them deletes the former.

@@ -34,6 +34,27 @@ func MakeRewindEnd(rewind *Rewind, version base.Version) RequestRecord {
 	return record
 }
 
+// MakeRewindJobEnd is MakeRewindEnd for the JobRewind with id, which is zero if unknown. It is the Fingerprint for a restore.
+func MakeRewindJobEnd(id JobID, rewind *Rewind, version base.Version) RequestRecord {
+	record := MakeRewindEnd(rewind, version)
+	if record.IsRestoreEnd() {
+		record.Fingerprint = uint64(id)
+	}
+	return record
+}
+
+// GetRestoreID returns the id with which MakeRewindJobEnd made r for a restore, and otherwise zero.
+func (r *RequestRecord) GetRestoreID() JobID {
+	if !r.IsRestoreEnd() {
+		return 0
+	}
+	return JobID(r.Fingerprint)
+}
+
+// MakeResolvedRestoreID returns the ID under which a shard remembers that a resolution has installed the dropped restore
+// with id. It differs from id, because the shard may still have the uncommitted job.
+func MakeResolvedRestoreID(id JobID) JobID { return ^id }
+
 var exactRevertMark = MakeCounters(1)
 
 // IsExactRevertEnd reports whether DecodeRevertEnd returns the whole Rewind of r, except for IsFinished.

@@ -184,7 +184,8 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 	}
 	for request, err := range d.image.IterateRequestsAndRewinds(d.start.Epoch, base.MaxEpoch) {
 		if request.IsRewindEnd() {
-			request.RequestRecord = command.MakeRewindEnd(request.Rewind, request.Result.Version)
+			version := request.Result.Version
+			request.RequestRecord = command.MakeRewindJobEnd(d.image.FindInstalledRewindID(version), request.Rewind, version)
 		}
 		if err == nil && request.Rewind == nil && d.includesRequest(&request) {
 			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))

@@ -133,7 +133,7 @@ func listRewindWrites(installed *kv.InstalledPart, template Write) (writes []Wri
 	}
 	for index := range part.Rewinds {
 		if record := (command.RequestRecord{Rewind: &part.Rewinds[index]}); record.IsRewindEnd() {
-			return append(writes, makeRequestWrite(new(command.MakeRewindEnd(record.Rewind, template.Transaction)), template)), nil
+			return append(writes, makeRequestWrite(new(command.MakeRewindJobEnd(job.ID, record.Rewind, template.Transaction)), template)), nil
 		}
 	}
 	return writes, nil

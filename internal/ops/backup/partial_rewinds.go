@@ -15,6 +15,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
@@ -93,6 +94,9 @@ func (r *rewindRun) isComplete() bool { return r.installedCount >= r.ShardCount 
 
 // includesRewind reports whether installed is one shard of r.
 func (r *rewindRun) includesRewind(installed *adminpb.InstalledRewind) bool {
+	if command.JobID(installed.JobId) == command.MakeResolvedRestoreID(command.JobID(r.JobId)) {
+		return true
+	}
 	if isReapplied := installed.ShardCount == 0; isReapplied { // An export may truncate the prefix.
 		return installed.TargetEpoch == r.TargetEpoch && installed.ComparedEpoch == r.ComparedEpoch && bytes.HasPrefix(r.Prefix, installed.Prefix)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/schema"
+	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
 // Batch collects changes to any number of shards. It sees its own writes, and is reusable after Commit.
@@ -23,8 +24,8 @@ type Batch struct {
 	// entry is the command that is being applied, and epoch is its epoch.
 	entry raft.Entry
 	epoch base.Epoch
-	// reappliedReverts are those that entry has completed so far.
-	reappliedReverts []command.Rewind
+	// reappliedRewinds are the dropped restores and reverts that entry has completed so far. They lack their Commit.
+	reappliedRewinds []staging.Job
 
 	// Scratch space, to apply without allocating.
 	command    command.Command

@@ -57,7 +57,7 @@ func (b *Batch) applyJobCommand(handle *shardHandle, c *command.JobCommand) (res
 		}
 	}
 	handle.jobs, result, err = handle.jobs.ApplyCommand(&jobShard{batch: b, handle: handle}, c, entry)
-	b.recordReappliedReverts(handle)
+	b.storeReappliedRewinds(handle)
 	b.epoch = entry.Epoch
 	return result, err
 }

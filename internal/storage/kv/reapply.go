@@ -63,16 +63,8 @@ func (b *Batch) applyReapplication(handle *shardHandle, exported *command.Reappl
 		result, err = transaction.ExecuteCommand()
 		return err
 	})
-	b.recordReappliedReverts(handle)
+	b.storeReappliedRewinds(handle)
 	return result, err
-}
-
-// recordReappliedReverts ends an entry. During the step of a job, a change of the shard's jobs would be overwritten.
-func (b *Batch) recordReappliedReverts(handle *shardHandle) {
-	for _, original := range b.reappliedReverts {
-		b.recordReappliedRevert(handle, original)
-	}
-	b.reappliedReverts = nil
 }
 
 // reapplyShard implements reapply.Shard.
@@ -194,11 +186,6 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch b
 	}
 	if requests.rewinds, requests.firstRewindSlot, err = s.listRevertRewinds(part, firstEpoch); err != nil {
 		return err
-	}
-	for index := range part.Requests {
-		if request := &part.Requests[index]; request.IsRevertEnd() {
-			s.batch.reappliedReverts = append(s.batch.reappliedReverts, request.DecodeRevertEnd())
-		}
 	}
 	if part.Action == command.ReapplyForce {
 		if err := s.recordForcedDeletes(part); err != nil {

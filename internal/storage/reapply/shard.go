@@ -75,4 +75,6 @@ type Shard interface {
 	// InstallContents performs the writes of part, and stores its request IDs. firstEpoch is Progress.FirstEpoch. With
 	// command.ReapplyForce, a delete causes KeyDeleted. After an error it has changed nothing.
 	InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error
+	// RecordRewindEnds notes that the shard has the writes of each restore or revert whose end is among requests.
+	RecordRewindEnds(requests []command.RequestRecord)
 }

@@ -287,7 +287,11 @@ func (t *Transaction) InstallPart(part *command.Reapplication, isLast bool) (err
 func (t *Transaction) installValidatedPart(part *command.Reapplication, isLast bool) (err error) {
 	switch {
 	case t.header.IsResolution():
-		return t.installResolution(part, isLast)
+		err := t.installResolution(part, isLast)
+		if err == nil && t.header.Action == command.ReapplyForce && !t.Verdict.isPresent {
+			t.shard.RecordRewindEnds(part.Requests)
+		}
+		return err
 	case t.header.WithheldStatus != 0:
 		t.storeWorkPart(part, isLast)
 		return nil
@@ -349,6 +353,7 @@ func (t *Transaction) installContents(part *command.Reapplication) error {
 		if err := t.shard.InstallContents(t.rebasePart(part), t.getFirstEpoch()); err != nil {
 			return err
 		}
+		t.shard.RecordRewindEnds(part.Requests)
 		t.recordInstallation(part)
 		for index := range part.Writes {
 			t.storeMarks(&part.Writes[index])

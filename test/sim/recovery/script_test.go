@@ -48,8 +48,11 @@ func setScriptOptions(name string, options *sim.Options) {
 	switch {
 	case strings.HasPrefix(name, "base-on-"):
 		options.ShardCount = 1
-	case name == "revert-with-lagging-shard":
+	case strings.HasSuffix(name, "-with-lagging-shard"):
 		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 4, 4, time.Hour
+		if strings.Contains(name, "merged") {
+			options.CheckpointSize, options.MaxArchiveSize = 8<<10, smallArchiveSize
+		}
 	case containsAny(name, "salvage-after", "import-after"):
 		options.NodeCount, options.ShardCount = 3, 1
 	case name == "salvage-of-shared-range":
