@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 var fencedStore = base.MakeStoreID(1, 2)
@@ -69,6 +71,20 @@ func TestFinalizationConvertsAdmissionEvents(t *testing.T) {
 		require.Equal(t, expected, table.ClassifyStore(fencedStore, 1), detail)
 		require.Equal(t, stores.StatusUnknown, table.ClassifyStore(fencedStore-1, 1), detail)
 	}
+}
+
+// `dr readmit` refuses a store with stores.StatusUnknown.
+func TestKnownIssueTrimmedAuditLogLosesStoreStatus(t *testing.T) {
+	state := makeStateAfterPromotion(t, version.V4)
+	state.Stored.Audit[0].CurrentStores = nil // A controller of cluster version 3 records none.
+	admitNextStore(t, state, &twinkvv1.AuditEvent{Kind: controlpb.EventNode, Generation: 2, Detail: "west-1 joined with a new disk, epoch 11"})
+	admitNextStore(t, state)
+	require.Equal(t, stores.StatusCurrent, state.GetStores().ClassifyStore(fencedStore, 1))
+	state = trimAuditLog(t, state)
+	require.NoError(t, state.ApplyChange(&controlpb.Change{ClusterVersion: uint32(version.V5)}))
+	status := state.GetStores().ClassifyStore(fencedStore, 1)
+	require.NotEqual(t, stores.StatusSuperseded, status)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stores.StatusCurrent, status) })
 }
 
 func TestPromotionCopiesStoresWithoutAuditLog(t *testing.T) {
