@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/config"
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
@@ -48,11 +50,17 @@ func TestPlanFitsInOneRequest(t *testing.T) {
 
 // Each log in a plan has its shard's earlier recoveries, and so do its retained versions in the report.
 func TestPlanWithEveryRecordedRecoveryFitsInStorage(t *testing.T) {
-	requirePlanFitsInStorage(t, 80_000, 2*base.RecoveriesPerGeneration)
-	requirePlanFitsInStorage(t, config.MaxShardCount, 24)
+	require.LessOrEqual(t, estimatePackedPlanSize(t, 80_000, 2*base.RecoveriesPerGeneration), plantransfer.MaxPlanSize)
+	require.LessOrEqual(t, estimatePackedPlanSize(t, config.MaxShardCount, 24), plantransfer.MaxPlanSize)
 }
 
-func requirePlanFitsInStorage(t *testing.T, shardCount int, recoveryCount uint32) {
+func TestKnownIssueLargestPlanExceedsStorage(t *testing.T) {
+	size := estimatePackedPlanSize(t, config.MaxShardCount, 2*base.RecoveriesPerGeneration)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, size, plantransfer.MaxPlanSize) })
+}
+
+// estimatePackedPlanSize extrapolates from a sample of the shards, and verifies the limit of the unpacked size.
+func estimatePackedPlanSize(t *testing.T, shardCount int, recoveryCount uint32) int {
 	const sampleDivisor = 20
 	random := rand.New(rand.NewPCG(1, 1))
 	logsByShard, choices := make([][]lineage.ReplicaLog, shardCount/sampleDivisor), make([]lineage.Choice, shardCount/sampleDivisor)
@@ -74,6 +82,6 @@ func requirePlanFitsInStorage(t *testing.T, shardCount int, recoveryCount uint32
 	}
 	proposal := failoverpb.NewProposal(1, plan)
 	t.Logf("sample size=%d, packed size=%d", proto.Size(plan), len(proposal.PackedPlan))
-	require.LessOrEqual(t, sampleDivisor*len(proposal.PackedPlan), plantransfer.MaxPlanSize)
 	require.LessOrEqual(t, sampleDivisor*proto.Size(plan), failoverpb.MaxUnpackedPlanSize)
+	return sampleDivisor * len(proposal.PackedPlan)
 }
