@@ -31,3 +31,21 @@ Likewise, a recovery keeps voters in both sites only if the other logs show that
 - A forced configuration records the stores that it omits, and `node remove` presumes a detached replica on those. Presuming one on every node asked for needless confirmations.
 - The simulation checks each deletion and removal, and scripted tests catch the removal of either rule. Random schedules rarely reach them: 100 seeds of forced recoveries
   passed with immediate deletion, and 150 seeds of operator errors without the test of `node remove`.
+
+## Open: an empty directory retires a site's last copy
+
+This analysis is model-labelled. `TestKnownIssueEmptyDirectoryRetiresLastSecondaryCopy` shows the bug. In async, both secondary nodes of a shard start on empty directories.
+
+1. In one history their disks are destroyed. Only an admission lets them hold a copy again, and the runbook promises that without a confirmation.
+2. In the other their volumes are not mounted. The primary site is lost before the refill, and the promotion needs the earlier disks.
+
+The controllers receive the same reports in both. It is still no limit, because only the retirement harms the second history, and an admission need not include it.
+
+| Action | Result |
+|---|---|
+| Always wait, as `node remove` does | Tried on `test/sim/disks` with `-short`. The known-issue test then shows no bug, but `TestWipedSecondaryPairRefillsAfterForcedAsync` and `TestTransferFinishesAfterItsImageIsRevoked` fail. A destroyed site would need a new confirmation |
+| Wait while the site's other replica is down, or while another of its nodes can take a copy | Not built. It covers the test, but not a site that starts without any volume |
+| Admit the directory, and let a promotion read the earlier store until the site has another copy of each shard | Not built. It serves both histories. The promotion must accept two stores of one node, and `ConfirmedRetiredStore` must wait for those copies, or a verdict could rely on the earlier store |
+
+The workaround is incomplete. In a simulation whose promotion left the shard without a replica, `dr import --confirm-data-loss` restored it from the earlier disk of the stopped node.
+When the lagging learner took part in the promotion, the shard continued from it, and `dr import` skipped the shard. Both promotions listed the sync state as possibly missing.
