@@ -67,8 +67,6 @@ because a shard that refused only once would execute the repetition of a request
 
 - `apply` reaches 19,000 to 21,300 transactions/s, and the target is 50,000. Before the parallel parsing, none of three runs ended within 100 s, against 81 to 91 s with the setup. The command needs
   about 70 µs of CPU for each transaction, and a window is filled, sent and handled in sequence. Sending one window while the next is filled has not been tried.
-- A forced recovery does not reopen the record of an applied export; only its summary warns. Reopening it always would count every write as discarded when the recovery's loss is accepted.
-  The ledger needs the state ID of the apply and that of the last sync.
 - Removed and merged transactions have no deltas, because the history lacks the bounds. A consistent promotion therefore still needs held writes. For transactions across shards, the history needs a record
   of each addition with its bounds; `ExportedWrite.Delta` and the work list can then stay as they are, with the home's ID for the whole transaction.
 - A dropped restore returns only through a resolution. To return by itself, its export needs the imported request IDs with their scopes, and the raise of the versions.

@@ -112,7 +112,7 @@ func (l *Leader) recordRecovery(change *controlpb.Change, request proto.Message,
 		event.CurrentStores = l.listCurrentStores(change)
 	}
 	if cause != lossespb.Cause_CAUSE_UNSPECIFIED && l.checkLedgerVersion() == nil {
-		change.Losses = l.observeLosses().AddRecovery(cause, event).Encode()
+		change.Losses = l.observeLosses().AddRecovery(cause, event, uint64(l.state.Mode.ConfirmedID)).Encode()
 	}
 }
 
@@ -148,8 +148,13 @@ func (l *Leader) recordExport(request *twinkvv1.RecordExportRequest) (*controlpb
 		controlpb.FormatCount(request.WriteCount, "write"), request.Generation, request.Complete, request.Checksum))
 }
 
+// getActiveState returns an upper bound of the states in which writes have been acknowledged.
+func (l *Leader) getActiveState() *lossespb.ActiveState {
+	return &lossespb.ActiveState{Generation: l.state.Stored.Generation, StateId: uint64(l.state.Mode.ActiveID)}
+}
+
 func (l *Leader) recordApply(request *twinkvv1.RecordApplyRequest) (*controlpb.Change, string, error) {
-	next, err := l.observeLosses().AddApply(request)
+	next, err := l.observeLosses().AddApply(request, l.getActiveState())
 	missing := losses.FindPromotion(&twinkvv1.Status{MissingWrites: next.ListMissingWrites()}, request.Generation)
 	return l.planLossChange(next, err, fmt.Sprintf("put back the exported writes of the promotion to generation %d, with %s",
 		request.Generation, controlpb.FormatCount(missing.GetConflictCount(), "conflict")))
@@ -161,7 +166,7 @@ func (l *Leader) recordConflicts(request *twinkvv1.RecordConflictsRequest) (*con
 	if err != nil {
 		return nil, "", err
 	}
-	next, err := l.observeLosses().SetWorkLists(request.WorkLists)
+	next, err := l.observeLosses().SetWorkLists(request.WorkLists, l.getActiveState())
 	change, detail, err := l.planLossChange(next, err, detail)
 	return cmp.Or(change, &controlpb.Change{}), detail, err
 }

@@ -14,7 +14,7 @@ import (
 // reads from all shards afterwards. If it fails before that, the numbers stay too high, or the export unapplied.
 
 // SetWorkLists records the conflicts of all shards. A promotion without an element of counts has none there.
-func (l Ledger) SetWorkLists(counts []*twinkvv1.WorkListCounts) (Ledger, error) {
+func (l Ledger) SetWorkLists(counts []*twinkvv1.WorkListCounts, active *lossespb.ActiveState) (Ledger, error) {
 	for _, list := range counts {
 		if err := l.checkPromotion(list.Generation); err != nil {
 			return l, err
@@ -25,10 +25,14 @@ func (l Ledger) SetWorkLists(counts []*twinkvv1.WorkListCounts) (Ledger, error) 
 		if entry.Cause != lossespb.Cause_CAUSE_PROMOTION || index < 0 && entry.WorkList == nil {
 			continue
 		}
+		previousResolvedCount := countResolvedConflicts(entry)
 		if entry = proto.CloneOf(entry); index < 0 {
 			entry.WorkList = nil
 		} else {
 			entry.WorkList = counts[index]
+		}
+		if countResolvedConflicts(entry) > previousResolvedCount {
+			entry.LastApply = active
 		}
 		entry.ListedCount = max(entry.ListedCount, entry.WorkList.GetOpenCount()+countResolvedConflicts(entry))
 		l = l.putEntry(entry)

@@ -39,7 +39,7 @@ func formatID(entry *lossespb.Entry) string {
 func (l Ledger) ListMissingWrites() (list []*twinkvv1.MissingWrites) {
 	for index, entry := range l.entries {
 		described := describeEntry(entry)
-		// The ledger does not know whether the apply had reached both sites before that recovery.
+		// A recovery can drop even an apply that had reached sync, if it has no current replica of either site.
 		hasLaterRecovery := index+1 < len(l.entries) && l.entries[index+1].Generation == entry.Generation
 		if state := State(described.State); hasLaterRecovery && (state == StateApplied || state == StateResolved) {
 			described.Summary += fmt.Sprintf("; if %s followed the apply, it may have dropped some again, and `twinkv dr reconcile apply` with the same files repeats those",

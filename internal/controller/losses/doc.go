@@ -8,6 +8,7 @@
 //   - It closes only if an export of every replica and all removed writes were applied and each conflict is resolved, or if an
 //     operator accepts the loss.
 //   - It opens again if further writes may be missing, or if a disk returns of which only another copy was exported.
+//     So it does if a forced recovery or an import follows an apply or a resolution that had not reached sync.
 //   - CheckPurge keeps every store that may hold a write of an open entry (I11).
 //
 // A Ledger is a value without I/O. Its methods return a changed copy, and modify no stored message.

@@ -56,8 +56,11 @@ func (l Ledger) putEntry(entry *lossespb.Entry) Ledger {
 }
 
 // AddRecovery records a step of a forced recovery, an import or a salvage, whose audit event is event. Consecutive steps
-// with one cause share an entry until it closes.
-func (l Ledger) AddRecovery(cause lossespb.Cause, event *twinkvv1.AuditEvent) Ledger {
+// with one cause share an entry until it closes. syncStateID is the last confirmed sync state, or zero.
+func (l Ledger) AddRecovery(cause lossespb.Cause, event *twinkvv1.AuditEvent, syncStateID uint64) Ledger {
+	if cause != lossespb.Cause_CAUSE_SALVAGE { // A salvage truncates no log.
+		l = l.withdrawAppliesAfter(event.Generation, syncStateID)
+	}
 	entry := &lossespb.Entry{Generation: event.Generation, Cause: cause, Serial: 1, Time: event.Time}
 	if count := len(l.entries); count > 0 && l.entries[count-1].Generation == event.Generation {
 		last := l.entries[count-1]
@@ -69,6 +72,26 @@ func (l Ledger) AddRecovery(cause lossespb.Cause, event *twinkvv1.AuditEvent) Le
 	entry.Revision++
 	entry.StateId, entry.CurrentStores = event.StateId, event.CurrentStores
 	return l.putEntry(entry)
+}
+
+// withdrawAppliesAfter reopens each promotion whose writes were put back in generation, in a state above syncStateID.
+// The ledger does not know which of them a recovery drops, so all count as missing until the next apply.
+func (l Ledger) withdrawAppliesAfter(generation uint32, syncStateID uint64) Ledger {
+	for _, entry := range l.entries {
+		if entry.LastApply.GetGeneration() != generation || entry.LastApply.GetStateId() <= syncStateID {
+			continue
+		}
+		entry = proto.CloneOf(entry)
+		entry.LastApply, entry.Acceptance = nil, nil
+		for _, export := range entry.Exports {
+			export.Result = nil
+		}
+		if entry.Removed != nil {
+			entry.Removed.Result = nil
+		}
+		l = l.putEntry(entry)
+	}
+	return l
 }
 
 // Merge adds the recoveries and revisions that only other has. It takes no other progress from there: other comes from

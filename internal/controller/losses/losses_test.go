@@ -6,21 +6,22 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/losses/lossespb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 const (
 	fencedStore       = 1<<16 + 1
 	fencedFingerprint = fencedStore<<32 + 7
 	exportChecksum    = 100
+	applyStateID      = 7
 )
+
+var applyState = &lossespb.ActiveState{Generation: 2, StateId: applyStateID}
 
 type transition func(Ledger) (Ledger, error)
 
@@ -49,7 +50,7 @@ func applyFiles(conflictCount uint64, removalConflictCount *uint64, checksums ..
 		if removalConflictCount != nil {
 			run.Removed = &twinkvv1.AppliedExport{UnlistedCount: *removalConflictCount}
 		}
-		return l.AddApply(run)
+		return l.AddApply(run, applyState)
 	}
 }
 
@@ -62,12 +63,12 @@ func makeWorkLists(openCount, appliedCount, discardedCount uint64) []*twinkvv1.W
 }
 
 func applyWithConflicts(l Ledger) (Ledger, error) {
-	return l.AddApply(&twinkvv1.RecordApplyRequest{Generation: 2, Checksums: []uint64{exportChecksum}, WorkLists: makeWorkLists(2, 0, 0)})
+	return l.AddApply(&twinkvv1.RecordApplyRequest{Generation: 2, Checksums: []uint64{exportChecksum}, WorkLists: makeWorkLists(2, 0, 0)}, applyState)
 }
 
 func setWorkList(openCount, appliedCount, discardedCount uint64) transition {
 	return func(l Ledger) (Ledger, error) {
-		return l.SetWorkLists(makeWorkLists(openCount, appliedCount, discardedCount))
+		return l.SetWorkLists(makeWorkLists(openCount, appliedCount, discardedCount), applyState)
 	}
 }
 
@@ -92,13 +93,20 @@ func TestWriteCounts(t *testing.T) {
 func TestSummaryNamesRecoveryThatMayHaveDroppedApply(t *testing.T) {
 	transitions := []transition{promoteWithLoss, exportAll, applyFiles(0, nil, exportChecksum)}
 	require.Equal(t, "every dropped write has been put back", runTransitions(t, transitions...).ListMissingWrites()[0].Summary)
-	require.Contains(t, runTransitions(t, append(transitions, forceShards)...).ListMissingWrites()[0].Summary, "if recover-2.1 followed the apply")
+	require.Contains(t, runTransitions(t, append(transitions, forceShardsAfterSync)...).ListMissingWrites()[0].Summary, "if recover-2.1 followed the apply")
 }
 
-// The apply has not reached sync, so the forced recovery can drop it.
-func TestKnownIssueRecoveryLeavesDroppedApplyClosed(t *testing.T) {
-	promotion := runTransitions(t, promoteWithLoss, exportAll, applyFiles(0, nil, exportChecksum), forceShards).ListMissingWrites()[0]
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, promotion.Open) })
+func TestRecoveryReopensApplyThatHadNotReachedSync(t *testing.T) {
+	applyBothFiles := applyFiles(0, new(uint64), 5, exportChecksum)
+	for _, cause := range []lossespb.Cause{lossespb.Cause_CAUSE_RECOVER, lossespb.Cause_CAUSE_IMPORT} {
+		transitions := []transition{promoteConsistently, exportAll, applyBothFiles, addRecovery(cause, 2, applyStateID-1)}
+		promotion := runTransitions(t, transitions...).ListMissingWrites()[0]
+		require.True(t, promotion.Open)
+		require.True(t, promotion.HasUnappliedExport)
+		require.Equal(t, "removed.jsonl", promotion.UnappliedRemovalPath)
+		require.Zero(t, promotion.Writes.Restored)
+		require.Equal(t, "applied not-exported", joinStates(runTransitions(t, append(transitions, applyBothFiles)...)))
+	}
 }
 
 func acceptLoss(id string) transition {
@@ -108,9 +116,15 @@ func acceptLoss(id string) transition {
 	}
 }
 
-func forceShards(l Ledger) (Ledger, error) {
-	return l.AddRecovery(lossespb.Cause_CAUSE_RECOVER, &twinkvv1.AuditEvent{Generation: 2, StateId: 10, CurrentStores: []uint32{fencedStore + 2000}}), nil
+func addRecovery(cause lossespb.Cause, generation uint32, syncStateID uint64) transition {
+	event := &twinkvv1.AuditEvent{Generation: generation, StateId: 10, CurrentStores: []uint32{fencedStore + 2000}}
+	return func(l Ledger) (Ledger, error) { return l.AddRecovery(cause, event, syncStateID), nil }
 }
+
+var (
+	forceShards          = addRecovery(lossespb.Cause_CAUSE_RECOVER, 2, 0)
+	forceShardsAfterSync = addRecovery(lossespb.Cause_CAUSE_RECOVER, 2, applyStateID)
+)
 
 func returnOtherCopy(l Ledger) (Ledger, error) {
 	return l.AddReturnedStore(2, fencedFingerprint+1), nil
@@ -156,6 +170,10 @@ func TestStatesAndPurge(t *testing.T) {
 	exportAmended := exportWith(func(r *twinkvv1.RecordExportRequest) { r.Revision, r.MayHaveDroppedWrites = 2, true })
 	exportNothing := exportWith(func(r *twinkvv1.RecordExportRequest) { r.Checksum, r.WriteCount = 0, 0 })
 	applyOtherCopy := applyFiles(0, nil, exportChecksum+1)
+	resolveAfterSync := func(l Ledger) (Ledger, error) {
+		return l.SetWorkLists(makeWorkLists(0, 2, 0), &lossespb.ActiveState{Generation: 2, StateId: applyStateID + 1})
+	}
+	salvageShard, forceNextGeneration := addRecovery(lossespb.Cause_CAUSE_SALVAGE, 2, 0), addRecovery(lossespb.Cause_CAUSE_RECOVER, 3, 0)
 	for name, test := range map[string]struct {
 		expectedStates string
 		transitions    []transition
@@ -194,7 +212,13 @@ func TestStatesAndPurge(t *testing.T) {
 		"selective acceptance":     {"not-exported accepted", []transition{promoteWithLoss, forceShards, forceShards, acceptLoss("recover-2.1")}},
 		"recovery after accepted":  {"none accepted not-exported", []transition{promoteSafely, forceShards, acceptLoss(""), forceShards}},
 		"second promotion":         {"applied none", []transition{promoteWithLoss, exportAll, applyExport, promoteTo(3, Verdict{Revision: 1})}},
-		"apply may be dropped":     {"applied not-exported", []transition{promoteWithLoss, exportAll, applyExport, forceShards}},
+		"apply may be dropped":     {"exported not-exported", []transition{promoteWithLoss, exportAll, applyExport, forceShards}},
+		"apply reached sync":       {"applied not-exported", []transition{promoteWithLoss, exportAll, applyExport, forceShardsAfterSync}},
+		"resolution after sync":    {"exported not-exported", []transition{promoteWithLoss, exportAll, applyWithConflicts, resolveAfterSync, forceShardsAfterSync}},
+		"salvage after apply":      {"applied not-exported", []transition{promoteWithLoss, exportAll, applyExport, salvageShard}},
+		"earlier generation":       {"applied none not-exported", []transition{promoteWithLoss, exportAll, applyExport, promoteTo(3, Verdict{Revision: 1}), forceNextGeneration}},
+		"accepted before recovery": {"exported not-exported", []transition{promoteWithLoss, exportAll, applyWithConflicts, acceptLoss(""), forceShards}},
+		"accepted after recovery":  {"accepted accepted not-exported", []transition{promoteWithLoss, exportAll, applyExport, forceShards, acceptLoss(""), forceShards}},
 		"forgotten promotion":      {"unknown none", []transition{promoteTo(3, Verdict{Revision: 1})}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -225,7 +249,7 @@ func TestPurgeAfterForcedRecovery(t *testing.T) {
 }
 
 func TestMergeTakesRecoveriesButNoProgress(t *testing.T) {
-	l := runTransitions(t, promoteWithLoss, exportAll).Merge(runTransitions(t, promoteWithLoss, exportAll, applyExport, forceShards))
+	l := runTransitions(t, promoteWithLoss, exportAll).Merge(runTransitions(t, promoteWithLoss, exportAll, applyExport, forceShardsAfterSync))
 	require.Equal(t, "exported not-exported", joinStates(l))
 	l = runTransitions(t, promoteSafely, forceShards, acceptLoss("")).Merge(runTransitions(t, promoteSafely, forceShards, forceShards))
 	require.Equal(t, "none not-exported", joinStates(l))
@@ -251,6 +275,7 @@ func TestRemovedWritesAreReleasedOnlyIfNoRecoveryCanNeedThem(t *testing.T) {
 	require.False(t, isReleased(exportAll, applyExport))
 	require.False(t, isReleased(applyFiles(0, new(uint64(1)))))
 	require.False(t, isReleased(applyFiles(0, new(uint64)), forceShards))
+	require.False(t, isReleased(applyFiles(0, new(uint64)), forceShardsAfterSync))
 	require.True(t, isReleased(applyFiles(0, new(uint64))))
 	require.True(t, isReleased(acceptLoss("")))
 }

@@ -119,11 +119,12 @@ func appendExport(entry *lossespb.Entry, export *lossespb.Export) {
 }
 
 // AddApply records a finished apply. It counts for an export whose lines are one of the files, or all of them together.
-func (l Ledger) AddApply(run *twinkvv1.RecordApplyRequest) (Ledger, error) {
+func (l Ledger) AddApply(run *twinkvv1.RecordApplyRequest, active *lossespb.ActiveState) (Ledger, error) {
 	if err := l.checkPromotion(run.Generation); err != nil {
 		return l, err
 	}
 	entry := proto.CloneOf(l.getPromotion(run.Generation))
+	entry.LastApply = active
 	var totalChecksum uint64
 	for _, checksum := range run.Checksums {
 		totalChecksum += checksum
@@ -141,10 +142,10 @@ func (l Ledger) AddApply(run *twinkvv1.RecordApplyRequest) (Ledger, error) {
 		entry.Removed = cmp.Or(entry.Removed, &lossespb.RemovedWrites{}) // The run can precede the verdict.
 		entry.Removed.Result = updateResult(entry.Removed.Result, run.Removed)
 	}
-	return l.putEntry(entry).SetWorkLists(run.WorkLists)
+	return l.putEntry(entry).SetWorkLists(run.WorkLists, active)
 }
 
-// updateResult keeps one without an unlisted conflict. If a later recovery drops those writes again, its own entry is open.
+// updateResult keeps one without an unlisted conflict. Only a later recovery withdraws it.
 func updateResult(previous, latest *twinkvv1.AppliedExport) *twinkvv1.AppliedExport {
 	if previous != nil && previous.UnlistedCount == 0 {
 		return previous

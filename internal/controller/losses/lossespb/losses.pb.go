@@ -160,7 +160,9 @@ type Entry struct {
 	// The last counts that a command has read from the shards.
 	WorkList *v1.WorkListCounts `protobuf:"bytes,14,opt,name=work_list,json=workList,proto3" json:"work_list,omitempty"`
 	// The highest number of conflicts in the work list since the last whole apply. One that a shard has lost stays open.
-	ListedCount   uint64 `protobuf:"varint,15,opt,name=listed_count,json=listedCount,proto3" json:"listed_count,omitempty"`
+	ListedCount uint64 `protobuf:"varint,15,opt,name=listed_count,json=listedCount,proto3" json:"listed_count,omitempty"`
+	// The active state after the last apply or resolution. Unset once a recovery has withdrawn the results.
+	LastApply     *ActiveState `protobuf:"bytes,16,opt,name=last_apply,json=lastApply,proto3" json:"last_apply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,66 @@ func (x *Entry) GetListedCount() uint64 {
 	return 0
 }
 
+func (x *Entry) GetLastApply() *ActiveState {
+	if x != nil {
+		return x.LastApply
+	}
+	return nil
+}
+
+// ActiveState is the state of the cluster when the controllers recorded a change.
+type ActiveState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	StateId       uint64                 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActiveState) Reset() {
+	*x = ActiveState{}
+	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActiveState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActiveState) ProtoMessage() {}
+
+func (x *ActiveState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActiveState.ProtoReflect.Descriptor instead.
+func (*ActiveState) Descriptor() ([]byte, []int) {
+	return file_internal_controller_losses_lossespb_losses_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ActiveState) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ActiveState) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
 // Export is one output of `dr reconcile`.
 type Export struct {
 	state       protoimpl.MessageState  `protogen:"open.v1"`
@@ -312,7 +374,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[2]
+	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +386,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[2]
+	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +399,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_internal_controller_losses_lossespb_losses_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_losses_lossespb_losses_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Export) GetDescription() *v1.RecordExportRequest {
@@ -368,7 +430,7 @@ type RemovedWrites struct {
 
 func (x *RemovedWrites) Reset() {
 	*x = RemovedWrites{}
-	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[3]
+	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +442,7 @@ func (x *RemovedWrites) String() string {
 func (*RemovedWrites) ProtoMessage() {}
 
 func (x *RemovedWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[3]
+	mi := &file_internal_controller_losses_lossespb_losses_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +455,7 @@ func (x *RemovedWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedWrites.ProtoReflect.Descriptor instead.
 func (*RemovedWrites) Descriptor() ([]byte, []int) {
-	return file_internal_controller_losses_lossespb_losses_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_losses_lossespb_losses_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RemovedWrites) GetExportPath() string {
@@ -431,7 +493,7 @@ const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
 	"0internal/controller/losses/lossespb/losses.proto\x12\rtwinkv.losses\x1a\x19api/twinkv/v1/admin.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"h\n" +
 	"\x06Ledger\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.twinkv.losses.EntryR\aentries\x12.\n" +
-	"\x13unrecorded_state_id\x18\x02 \x01(\x04R\x11unrecordedStateId\"\x8d\x05\n" +
+	"\x13unrecorded_state_id\x18\x02 \x01(\x04R\x11unrecordedStateId\"\xc8\x05\n" +
 	"\x05Entry\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -452,7 +514,14 @@ const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
 	"\x15returned_fingerprints\x18\f \x03(\x06R\x14returnedFingerprints\x126\n" +
 	"\aremoved\x18\r \x01(\v2\x1c.twinkv.losses.RemovedWritesR\aremoved\x126\n" +
 	"\twork_list\x18\x0e \x01(\v2\x19.twinkv.v1.WorkListCountsR\bworkList\x12!\n" +
-	"\flisted_count\x18\x0f \x01(\x04R\vlistedCount\"|\n" +
+	"\flisted_count\x18\x0f \x01(\x04R\vlistedCount\x129\n" +
+	"\n" +
+	"last_apply\x18\x10 \x01(\v2\x1a.twinkv.losses.ActiveStateR\tlastApply\"H\n" +
+	"\vActiveState\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x19\n" +
+	"\bstate_id\x18\x02 \x01(\x04R\astateId\"|\n" +
 	"\x06Export\x12@\n" +
 	"\vdescription\x18\x01 \x01(\v2\x1e.twinkv.v1.RecordExportRequestR\vdescription\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.twinkv.v1.AppliedExportR\x06result\"\x9f\x01\n" +
@@ -483,35 +552,37 @@ func file_internal_controller_losses_lossespb_losses_proto_rawDescGZIP() []byte 
 }
 
 var file_internal_controller_losses_lossespb_losses_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_losses_lossespb_losses_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_controller_losses_lossespb_losses_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_controller_losses_lossespb_losses_proto_goTypes = []any{
 	(Cause)(0),                     // 0: twinkv.losses.Cause
 	(*Ledger)(nil),                 // 1: twinkv.losses.Ledger
 	(*Entry)(nil),                  // 2: twinkv.losses.Entry
-	(*Export)(nil),                 // 3: twinkv.losses.Export
-	(*RemovedWrites)(nil),          // 4: twinkv.losses.RemovedWrites
-	(*timestamppb.Timestamp)(nil),  // 5: google.protobuf.Timestamp
-	(*v1.LossAcceptance)(nil),      // 6: twinkv.v1.LossAcceptance
-	(*v1.WorkListCounts)(nil),      // 7: twinkv.v1.WorkListCounts
-	(*v1.RecordExportRequest)(nil), // 8: twinkv.v1.RecordExportRequest
-	(*v1.AppliedExport)(nil),       // 9: twinkv.v1.AppliedExport
+	(*ActiveState)(nil),            // 3: twinkv.losses.ActiveState
+	(*Export)(nil),                 // 4: twinkv.losses.Export
+	(*RemovedWrites)(nil),          // 5: twinkv.losses.RemovedWrites
+	(*timestamppb.Timestamp)(nil),  // 6: google.protobuf.Timestamp
+	(*v1.LossAcceptance)(nil),      // 7: twinkv.v1.LossAcceptance
+	(*v1.WorkListCounts)(nil),      // 8: twinkv.v1.WorkListCounts
+	(*v1.RecordExportRequest)(nil), // 9: twinkv.v1.RecordExportRequest
+	(*v1.AppliedExport)(nil),       // 10: twinkv.v1.AppliedExport
 }
 var file_internal_controller_losses_lossespb_losses_proto_depIdxs = []int32{
 	2,  // 0: twinkv.losses.Ledger.entries:type_name -> twinkv.losses.Entry
 	0,  // 1: twinkv.losses.Entry.cause:type_name -> twinkv.losses.Cause
-	5,  // 2: twinkv.losses.Entry.time:type_name -> google.protobuf.Timestamp
-	6,  // 3: twinkv.losses.Entry.acceptance:type_name -> twinkv.v1.LossAcceptance
-	3,  // 4: twinkv.losses.Entry.exports:type_name -> twinkv.losses.Export
-	4,  // 5: twinkv.losses.Entry.removed:type_name -> twinkv.losses.RemovedWrites
-	7,  // 6: twinkv.losses.Entry.work_list:type_name -> twinkv.v1.WorkListCounts
-	8,  // 7: twinkv.losses.Export.description:type_name -> twinkv.v1.RecordExportRequest
-	9,  // 8: twinkv.losses.Export.result:type_name -> twinkv.v1.AppliedExport
-	9,  // 9: twinkv.losses.RemovedWrites.result:type_name -> twinkv.v1.AppliedExport
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 2: twinkv.losses.Entry.time:type_name -> google.protobuf.Timestamp
+	7,  // 3: twinkv.losses.Entry.acceptance:type_name -> twinkv.v1.LossAcceptance
+	4,  // 4: twinkv.losses.Entry.exports:type_name -> twinkv.losses.Export
+	5,  // 5: twinkv.losses.Entry.removed:type_name -> twinkv.losses.RemovedWrites
+	8,  // 6: twinkv.losses.Entry.work_list:type_name -> twinkv.v1.WorkListCounts
+	3,  // 7: twinkv.losses.Entry.last_apply:type_name -> twinkv.losses.ActiveState
+	9,  // 8: twinkv.losses.Export.description:type_name -> twinkv.v1.RecordExportRequest
+	10, // 9: twinkv.losses.Export.result:type_name -> twinkv.v1.AppliedExport
+	10, // 10: twinkv.losses.RemovedWrites.result:type_name -> twinkv.v1.AppliedExport
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_losses_lossespb_losses_proto_init() }
@@ -525,7 +596,7 @@ func file_internal_controller_losses_lossespb_losses_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_losses_lossespb_losses_proto_rawDesc), len(file_internal_controller_losses_lossespb_losses_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
