@@ -56,6 +56,20 @@ deadline of 15 s had passed: it then required twice the rate of its log, which w
 So the linear pauses were kept, and the source's required rate now yields at 1.6 times the usual p99, down to twice its own writes. Fixed rounds were not kept: they would add
 2.5 ms to each write of an idle cluster that runs in one site for weeks, and alone they showed no gain.
 
+## The result, and what is open
+
+One cluster ran alone, alternately with f9047694; [the manual](../docs/using/performance.md#catch-up) has the table. The ratio was 2.65, 2.01 and 1.50, against 9.2, 9.9 and 3.7. The factor of 2 is not kept.
+Alone, the disk is not the limit: a primary node uses 0.70 to 0.77 cores in sync, 0.89 to 0.93 in async, and 0.91 to 0.93 in catch-up. Work that yields then runs into its debt.
+
+**The limit of 1.6 times was probably a wrong choice for that case.** One run without it had a ratio of 1.98, 2.25 in the worst 10 s, and was in sync after 17 s instead of 36 to over 45. Flushes and collections make writes late too,
+and slow the source for nothing. It stays because neither variant was measured near the peak or on a saturated disk against the other. Next steps, in order:
+
+1. Compare both variants three times each, at 50% and 80% of the peak. Taking the baseline from the async period before the heal would count only the catch-up's own effect.
+2. Lower the CPU of async, which leaves no room for a catch-up. At 8,000 operations/s it was 0.39 cores against 0.23 in sync, probably because its rounds are shorter. Longer rounds only on a contended processor were not tried.
+3. Profile 8,000 shards, where async alone had 2.3 times the p99 of sync.
+
+An old backlog and separate machines were not measured.
+
 ## Not built
 
 - **Reuse of received frames and requests.** Nearly all their bytes are entries, which the Raft log, the apply queue, the write buffer and catch-up jobs refer to for an unbounded time. One missed reference would
