@@ -56,6 +56,14 @@ rather than execute again, because an older write of the key would then return a
 On four real processes, a shard of 200,000 values of 1,000 bytes had damage in 30% of its key range in each site. The confirming command took 2.7 s and lost no key
 (`TestSalvageCombinesDamagedFiles -salvage-keys 200000`, one run on a shared machine).
 
+## A replica beyond the retained log
+
+It supplies the keys that the history of a current replica does not list as changed since. The first release counted the whole epoch of its last entry as changed, and so
+lost its last second of writes. The listing now skips the start of that epoch, as far as the versions prove that the replica has applied it (`appliedPrefix`).
+
+A version is no proof after a list of cluster version 2, after a reapplied write, or, in a recovered shard, before the term of that entry. The keys then still count as changed.
+A job lists its writes in the epoch of its commit, and a removal lists none. For a replica that stopped during either, the listing starts at that epoch and skips nothing.
+
 ## Committing the plan
 
 **Wrong guess:** that a stuck leader can always commit. The scripted tests passed, but two of 400 random promotions with damage (seeds 708 and 836) did not: a promotion makes

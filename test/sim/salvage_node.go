@@ -109,9 +109,9 @@ func (r salvageReplica) ReadExcerpt(ranges recordloss.Loss) (excerpt *kv.Excerpt
 	return kv.DecodeExcerpt(excerpt.Encode())
 }
 
-func (r salvageReplica) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (changed recordloss.Loss, err error) {
+func (r salvageReplica) ListChangedKeys(lagging kv.LaggingState) (changed recordloss.Loss, err error) {
 	err = r.readImage(func(image *kv.Image) (err error) {
-		changed, err = image.ListChangedKeys(earlier, earlierEpoch)
+		changed, err = image.ListChangedKeys(lagging)
 		return err
 	})
 	return changed, err

@@ -105,9 +105,10 @@ func (r remoteReplica) ReadExcerpt(ranges recordloss.Loss) (*kv.Excerpt, error) 
 	return kv.DecodeExcerpt(data)
 }
 
-func (r remoteReplica) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (recordloss.Loss, error) {
+func (r remoteReplica) ListChangedKeys(lagging kv.LaggingState) (recordloss.Loss, error) {
 	data, err := joinParts(r.Client.ListChangedKeys(r.Context, &adminpb.ListChangedKeysRequest{
-		Shard: r.shard, Index: uint64(earlier.Index), Term: uint64(earlier.Term), Epoch: uint64(earlierEpoch),
+		Shard: r.shard, Index: uint64(lagging.Ancestor.Index), Term: uint64(lagging.Ancestor.Term), Epoch: uint64(lagging.Epoch),
+		CompleteIndex: uint64(lagging.Complete.Index), CompleteTerm: uint64(lagging.Complete.Term),
 	}))
 	if err != nil {
 		return nil, err

@@ -124,9 +124,13 @@ func (s *salvageService) ReadExcerpt(request *adminpb.ReadExcerptRequest, stream
 
 // ListChangedKeys implements adminpb.SalvageServer.
 func (s *salvageService) ListChangedKeys(request *adminpb.ListChangedKeysRequest, stream partStream) error {
-	earlier := raft.EntryID{Index: base.LogIndex(request.Index), Term: base.Term(request.Term)}
+	lagging := kv.LaggingState{
+		Ancestor: raft.EntryID{Index: base.LogIndex(request.Index), Term: base.Term(request.Term)},
+		Epoch:    base.Epoch(request.Epoch),
+		Complete: raft.EntryID{Index: base.LogIndex(request.CompleteIndex), Term: base.Term(request.CompleteTerm)},
+	}
 	return sendReplicaRead(s, request.Shard, stream, func(image *kv.Image) (recordloss.Loss, error) {
-		return image.ListChangedKeys(earlier, base.Epoch(request.Epoch))
+		return image.ListChangedKeys(lagging)
 	})
 }
 

@@ -360,10 +360,12 @@ func (x *ReadExcerptRequest) GetRanges() []byte {
 type ListChangedKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The applied entry of the replica to compare with.
+	// The kv.LaggingState of the replica to compare with. index and term are those of its Ancestor.
 	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	CompleteIndex uint64 `protobuf:"varint,5,opt,name=complete_index,json=completeIndex,proto3" json:"complete_index,omitempty"`
+	CompleteTerm  uint64 `protobuf:"varint,6,opt,name=complete_term,json=completeTerm,proto3" json:"complete_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,20 @@ func (x *ListChangedKeysRequest) GetTerm() uint64 {
 func (x *ListChangedKeysRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetCompleteIndex() uint64 {
+	if x != nil {
+		return x.CompleteIndex
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetCompleteTerm() uint64 {
+	if x != nil {
+		return x.CompleteTerm
 	}
 	return 0
 }
@@ -665,12 +681,14 @@ const file_internal_server_adminpb_salvage_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"B\n" +
 	"\x12ReadExcerptRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06ranges\x18\x02 \x01(\fR\x06ranges\"n\n" +
+	"\x06ranges\x18\x02 \x01(\fR\x06ranges\"\xba\x01\n" +
 	"\x16ListChangedKeysRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"A\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0ecomplete_index\x18\x05 \x01(\x04R\rcompleteIndex\x12#\n" +
+	"\rcomplete_term\x18\x06 \x01(\x04R\fcompleteTerm\"A\n" +
 	"\x15ProposeSalvageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\fR\x04plan\"B\n" +

@@ -35,7 +35,7 @@ func TestRestoredShardDoesNotDescendFromDroppedEntry(t *testing.T) {
 	for index := len(shared); index < len(recovered); index++ {
 		recovered[index].Term = base.MakeRecoveryTerm(1) + restoredTerm - 2
 	}
-	changed, err := openTestImage(t, 1, recovered).ListChangedKeys(raft.EntryID{Term: restoredTerm, Index: 2}, 1)
+	changed, err := openTestImage(t, 1, recovered).ListChangedKeys(LaggingState{Ancestor: raft.EntryID{Term: restoredTerm, Index: 2}, Epoch: 1})
 	require.NoError(t, err)
 	require.Equal(t, recordloss.AllUserKeys, changed)
 }

@@ -21,7 +21,7 @@ var ErrSurveyOutdated = errors.New("a replica has changed since its survey")
 // ReplicaReader calls the methods of an Image of one replica's current state.
 type ReplicaReader interface {
 	ReadExcerpt(ranges recordloss.Loss) (*Excerpt, error)
-	ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (recordloss.Loss, error)
+	ListChangedKeys(lagging LaggingState) (recordloss.Loss, error)
 }
 
 // SalvageSource is a replica from which a salvage reads.
@@ -246,11 +246,11 @@ func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) 
 		if slices.ContainsFunc(missing, changesKeys) || current.isAboutToLoseHistory() {
 			continue
 		}
-		ancestor := source.GetApplied()
+		lagging := source.makeLaggingState()
 		if term := source.DescendantTerm; term != 0 && term.GetRecoveryNumber() == current.GetApplied().Term.GetRecoveryNumber() {
-			ancestor = current.GetApplied() // The history need not prove the descent again.
+			lagging.Ancestor = current.GetApplied() // The history need not prove the descent again.
 		}
-		changed, err := current.ListChangedKeys(ancestor, source.record.Applied.Epoch)
+		changed, err := current.ListChangedKeys(lagging)
 		if err != nil {
 			return err
 		}

@@ -245,37 +245,3 @@ func visitRange(reader engine.Reader, keys engine.KeyRange, visit func(key, valu
 	}
 	return nil
 }
-
-// ListChangedKeys returns the keys that may differ between s and another replica that has applied the entries through
-// earlier. Those are all keys unless the history of s is readable back to that entry, and shows that s descends from it.
-func (s *Image) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (recordloss.Loss, error) {
-	record := s.record
-	// DiscardRange may have removed a part of the history, and the writes of epoch zero have none.
-	if record.Fault == FaultDiscarded || earlierEpoch < max(record.HistoryStart, 1) || earlier.Index > record.Applied.Index {
-		return recordloss.AllUserKeys, nil
-	}
-	// A forced recovery can drop applied entries. It has kept earlier if it has kept a command that is not older.
-	isDescendant := earlier.Term.GetRecoveryNumber() == record.Applied.Term.GetRecoveryNumber()
-	earlierVersion := base.ComputeVersion(earlier.Term, earlier.Index)
-	var changed recordloss.Loss
-	var lastEpoch base.Epoch
-	addChange := func(c change) {
-		switch {
-		case c.epoch < earlierEpoch:
-		case len(c.key) > 0:
-			changed = append(changed, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, c.key)))
-		case c.epoch != lastEpoch && c.version >= earlierVersion:
-			isDescendant = isDescendant || c.version-earlierVersion < minRecoverySkip
-		}
-		lastEpoch = c.epoch
-	}
-	start := schema.AppendChangesPrefix(nil, record.Shard, record.keyspace, earlierEpoch)
-	err := engine.ScanValues(s.view, start, schema.MakePrefixEnd(start[:schema.KeyspacePrefixSize]), func(_, changes []byte) (bool, error) {
-		return true, visitAllChanges(changes, addChange)
-	})
-	err = errors.Join(err, visitAllChanges(record.recentChanges, addChange))
-	if errors.Is(err, ErrCorrupt) || !isDescendant || raft.HasDroppedEntry(record.listRecoveries(), earlier) {
-		return recordloss.AllUserKeys, nil
-	}
-	return recordloss.Merge(changed), err
-}

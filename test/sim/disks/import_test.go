@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
@@ -235,14 +233,14 @@ func damageAndStopPrimaryVoters(c *sim.Cluster, asyncWriteCount int) (lostWrite,
 	return lostWrite, before
 }
 
-// Checkpoints have trimmed the stopped logs, so only the history can show that key 1 is unchanged. It lists changes by epoch.
-func TestKnownIssueSalvageOmitsKeyOfLaggingReplica(t *testing.T) {
+// Checkpoints have trimmed the stopped logs, so only the history can show that key 1 is unchanged. It was written in the last epoch
+// that the running replicas have.
+func TestSalvageTakesLastWriteOfLaggingReplica(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1, CheckpointSize: 2 << 10}, func(c *sim.Cluster) {
 		damageAndStopPrimaryVoters(c, 300)
 		report, _ := shardrecovery.ImportShards(c.NewCoordinator(nil), c.MakeImportOptions())
-		lost := report.Shards[0].LostRecords
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Len(t, lost, 1) })
+		require.Equal(t, []string{`key "` + string(c.GetKey(0, 0)) + `"`}, report.Shards[0].LostRecords)
 	})
 }
 

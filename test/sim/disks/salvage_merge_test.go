@@ -174,7 +174,7 @@ func TestSalvageTakesOnlyUnchangedKeysFromLaggingReplica(t *testing.T) {
 		for _, key := range keys {
 			c.RunOperations(time.Second, c.NewWrite(0, command.Command{Writes: []command.Write{{Key: key, Value: key}}}))
 		}
-		c.RunFor(3 * time.Second) // The history tells only in which epoch a key has changed.
+		c.RunFor(3 * time.Second) // The keys then belong to an earlier epoch than the last entry of the lagging replicas.
 		c.RunOperations(time.Second, c.NewPut(0, 1))
 		c.CheckReplicas()
 		c.RunFor(time.Second)
