@@ -25,3 +25,14 @@ was cut at once. All shards served in async, and 4 s of load at 1,000 requests/s
 - A shard whose only survivors are in the secondary site needs the link until a primary node has copied it. No protocol can avoid that, so the command waits for the copy.
 - With only two voters, the loss of either needs another recovery. That is the price of a second disk for each write.
 - A node that resumes a shard by itself has no coordinator. Its leader adds a log-only member instead, and refuses writes until that votes, for at most 5 s.
+
+## Open: a salvaged import without a free host
+
+`admitVoter` refuses a node that has a replica with data. An intact import makes that replica the second voter instead, but it cannot follow a salvaged image
+(`TestKnownIssueSalvagedImportWithoutFreeHostHasNoSecondVoter`). These options come from reading the code, and none was tried.
+
+| Option | Obstacle |
+|---|---|
+| Always import on the node with the replica, and put the voter on the other | An intact import would then have one copy of the data instead of two |
+| Swap the two nodes once the store proves corrupt | The first target may already be installing chunks, and `admitVoter` then refuses it. It does not help if both nodes have a replica |
+| Create the log-only voter beside the old replica, which is detached | It covers every case. `admitVoter` must then detach a replica that the salvage still reads, and that must serve again if the import is interrupted |
