@@ -69,5 +69,7 @@ because a shard that refused only once would execute the repetition of a request
   about 70 µs of CPU for each transaction, and a window is filled, sent and handled in sequence. Sending one window while the next is filled has not been tried.
 - Removed and merged transactions have no deltas, because the history lacks the bounds. A consistent promotion therefore still needs held writes. For transactions across shards, the history needs a record
   of each addition with its bounds; `ExportedWrite.Delta` and the work list can then stay as they are, with the home's ID for the whole transaction.
+  Until then a resolution refuses to put an integer over a newer value with a `SumOrigin`, or over a newer integer with a `ttl`, which stores none. Refusing every newer integer would stop
+  the second of two resolutions of one key. Not examined: an addition that an earlier promotion's export puts back with its old version, which is not newer.
 - A dropped restore returns only through a resolution. To return by itself, its export needs the imported request IDs with their scopes, and the raise of the versions.
 - The records of retries, and resolved items, are never deleted, except that the second promotion after them deletes the former.

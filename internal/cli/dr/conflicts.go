@@ -159,7 +159,8 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 		defer makeCurrentStepsPrinter(flags.Globals)(command, nil)
 	}
 	if err == nil && failureCount > 0 {
-		err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed, fmt.Errorf("--%s has failed for %d of %d conflicts", verb, failureCount, len(items)))
+		err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed,
+			fmt.Errorf("--%s has failed for %d of %d conflicts%s", verb, failureCount, len(items), explainChangedCounters(resolved)))
 	}
 	return errors.Join(explainRecoveryError(err), flags.PrintResult(command, result, func(t *cmdutil.Table) {
 		t.AddRow("ID", "OUTCOME")
@@ -167,6 +168,16 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 			t.AddRow(conflict.ID, conflict.Outcome)
 		}
 	}))
+}
+
+// explainChangedCounters returns the cause and the action for reconcile.OutcomeCounterChanged, or "" if resolved lacks it.
+func explainChangedCounters(resolved []reconcile.ResolvedItem) string {
+	index := slices.IndexFunc(resolved, func(item reconcile.ResolvedItem) bool { return item.Outcome == reconcile.OutcomeCounterChanged })
+	if index < 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %s means that the exported sum of a counter would overwrite the additions since the promotion, so nothing of that transaction is written: "+
+		"compare the values with `twinkv dr conflicts list %s`, repeat the transaction in the application, and --discard it", reconcile.OutcomeCounterChanged, resolved[index].ID)
 }
 
 func recordConflicts(globals *cmdutil.Globals, command *cobra.Command, list *reconcile.WorkList, detail string) error {

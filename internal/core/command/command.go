@@ -143,6 +143,8 @@ const (
 	StatusConflictUnknown
 	// StatusJobPrepared means that the job of a JobCommand is valid, and waits for its Decision.
 	StatusJobPrepared
+	// StatusCounterChanged means that a resolution would replace a counter with a sum that lacks its later additions, and nothing was written.
+	StatusCounterChanged
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

@@ -50,7 +50,8 @@ func (a *Addition) GetBounds() (minimum, maximum *int64) {
 // SumOrigin proves that a key has only been added to since some write. Only a shard that was promoted under version.V5 or
 // later stores it. The zero value proves nothing.
 type SumOrigin struct {
-	// Version is that of the value that the first of those additions read or, with WasAbsent, of that addition.
+	// Version is that of the value that the first of those additions read or, with WasAbsent, of that addition. An addition
+	// with a condition on its key counts as such a value.
 	Version   base.Version
 	WasAbsent bool
 }

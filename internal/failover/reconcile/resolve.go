@@ -11,7 +11,7 @@ import (
 // Outcome is the result of a resolution.
 type Outcome string
 
-// The values of Outcome. The conflict stays open after the last four.
+// The values of Outcome. The conflict stays open after the last five.
 const (
 	OutcomeApplied   Outcome = "applied"
 	OutcomeDiscarded Outcome = "discarded"
@@ -21,6 +21,8 @@ const (
 	OutcomeOutOfBounds      Outcome = "out_of_bounds"
 	// OutcomeNotInteger means that the key of an addition is no longer a counter.
 	OutcomeNotInteger Outcome = "not_integer"
+	// OutcomeCounterChanged means that a merged or removed transaction would replace a counter that may have been added to since.
+	OutcomeCounterChanged Outcome = "counter_changed"
 	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
 	OutcomeRetried Outcome = "retried"
 	// OutcomeEarlierOpen means that the transaction builds on an earlier one that has stayed open in the same call.
@@ -80,10 +82,8 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 		r.resolved = append(r.resolved, ResolvedItem{item.GetID(), OutcomeEarlierOpen})
 		return unresolved.addTransaction(t)
 	}
-	if t.HasDelta() || t.IsCommand { // No other transaction can fail.
-		if err := r.pending.addTransaction(t); err != nil {
-			return err
-		}
+	if err := r.pending.addTransaction(t); err != nil {
+		return err
 	}
 	t.Action, t.Resolution, t.OverridesRejection = r.action, r.resolution, item.Status == command.StatusRequestIDReused
 	return r.window.queueTransaction(r.window.selectGroup(r.outline), t, func(result command.Result) error {
@@ -110,7 +110,7 @@ func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 	return r.unresolved.blocksTransaction(t)
 }
 
-var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeRetried}
+var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeRetried}
 
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}
 
@@ -129,6 +129,8 @@ func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outc
 		return OutcomeOutOfBounds, nil
 	case command.StatusNotInteger:
 		return OutcomeNotInteger, nil
+	case command.StatusCounterChanged:
+		return OutcomeCounterChanged, nil
 	case command.StatusRequestIDReused:
 		return OutcomeRetried, nil
 	case command.StatusConflictUnknown:

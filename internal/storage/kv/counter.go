@@ -34,8 +34,11 @@ func (b *Batch) evaluateAdditions(handle *shardHandle, version base.Version) (co
 			b.expiries[index] = counter.Expiry
 		}
 		hasKey := func(condition command.Condition) bool { return bytes.Equal(condition.Key, write.Key) }
-		// Only a dropped addition needs the origin. It must not precede an addition whose client has relied on the counter.
-		if handle.reapplyState != nil && !slices.ContainsFunc(b.command.Conditions, hasKey) {
+		switch {
+		case handle.reapplyState == nil: // Only a dropped transaction needs the origin.
+		case slices.ContainsFunc(b.command.Conditions, hasKey): // The client has relied on the counter, so no dropped addition may precede this one.
+			b.sumOrigins[index] = command.SumOrigin{Version: version}
+		default:
 			b.sumOrigins[index] = counter.ComputeSumOrigin(version)
 		}
 		write.SetCounter(sum)

@@ -35,6 +35,23 @@ func (t *Transaction) checkChangedCounter(write *command.ExportedWrite) (command
 	}
 }
 
+// checkReplacedCounters finds, in a resolution, a put that may be the sum of an addition and whose key may have been added to since.
+// The puts of a client's command, a restore or a revert are no sums. A value with a ttl stores no SumOrigin, so any integer may be one.
+func (t *Transaction) checkReplacedCounters(part *command.Reapplication) (conflict, error) {
+	if t.header.IsCommand || t.item.HasRewind && !t.item.ID.IsMerged {
+		return conflict{}, nil
+	}
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		if _, isInteger := command.ParseCounter(write.Value); !isInteger || write.Delta != nil || write.Delete || write.IsCondition {
+			return 0, nil
+		}
+		current, err := t.shard.ReadValue(write.Key)
+		_, isInteger := command.ParseCounter(current.Body)
+		mayBeSum := current.SumOrigin.Version != 0 || isInteger && current.Expiry.Deadline != 0
+		return selectStatus(mayBeSum && current.Version > write.Version, command.StatusCounterChanged), err
+	})
+}
+
 // counter is the value to which a delta is added.
 type counter struct {
 	value     int64

@@ -226,6 +226,9 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 			return command.Result{Status: retry.status}, true, nil
 		}
 	}
+	if replaced, err := t.checkReplacedCounters(part); replaced.isSet() || err != nil {
+		return command.Result{Status: replaced.status, FailedCondition: replaced.writeIndex}, replaced.isSet(), err
+	}
 	sums, failure, err := t.computeSums(part, func(write *command.ExportedWrite) bool { return write.Delta != nil })
 	t.sums = sums
 	return command.Result{Status: failure.status, FailedCondition: failure.writeIndex}, failure.isSet(), err

@@ -207,19 +207,65 @@ func TestDroppedResolutionWithoutRequestIDIsBookedOnce(t *testing.T) {
 	})
 }
 
-// A removed addition is exported as the put of its sum, so its resolution loses the additions since the promotion.
-func TestKnownIssueResolvedRemovalOverwritesCounter(t *testing.T) {
+// removePayment returns the export of a consistent promotion that has removed an addition of 10.
+func removePayment(s *simtest.ReconciledShard) []byte {
+	enterMaintenance(s)
+	commitPayment(s, "removed0", 10)
+	s.RunFor(100 * time.Millisecond)
+	file := exportRemoval(s)
+	s.ResumeWrites()
+	return file
+}
+
+func TestResolvedRemovalKeepsNewAdditions(t *testing.T) {
+	for name, modifyCommand := range map[string]func(*command.Command){
+		"unconditional": func(*command.Command) {},
+		"ttl":           func(c *command.Command) { c.Writes[0].Expiry = command.Expiry{TTL: time.Hour.Milliseconds()} },
+		"conditional":   func(c *command.Command) { c.Conditions = []command.Condition{{Key: c.Writes[0].Key}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+				file := removePayment(s)
+				addition := command.Command{Writes: []command.Write{s.MakeAddition("balance0", 1000)}}
+				modifyCommand(&addition)
+				s.RunOperations(time.Minute, s.NewWrite(0, addition))
+				s.ApplyExport(file)
+				require.Equal(t, []reconcile.Outcome{reconcile.OutcomeCounterChanged}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
+				require.Equal(t, []string{"1000", ""}, []string{readValue(s, "balance0"), readValue(s, "removed0")})
+				require.Equal(t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, resolveItems(s, command.ReapplyDiscard, listOpenItems(s)...))
+			})
+		})
+	}
+}
+
+// The counter is in the last part of a job, and a second transaction depends on the first.
+func TestResolvedMergeKeepsNewAdditions(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{CheckpointSize: 64 << 20}, func(s *simtest.ReconciledShard) {
+		last := commitPayment(s, "opening0", 100).Response.Result.Version
+		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+		writes := append(makeLargeWrites(s), command.Write{Key: s.MakeKey("balance0"), Value: []byte("110")})
+		dependentWrites := []command.Write{{Key: writes[0].Key, Delete: true}, {Key: s.MakeKey("balance0"), Value: []byte("115")}}
+		commitPayment(s, "new0", 1000)
+		require.Len(t, s.ApplyExport(encodeExport(s, last, command.ReapplicationRules{IsMerged: true}, writes, dependentWrites)), 2)
+		contents := s.ReadContents()
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeCounterChanged, reconcile.OutcomeEarlierOpen}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
+		require.Equal(t, contents, s.ReadContents())
+
+		s.CommitTransaction(command.Write{Key: s.MakeKey("balance0"), Value: []byte("7")}) // A put leaves no addition to lose.
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
+		require.Equal(t, "115", readValue(s, "balance0"))
+	})
+}
+
+// A removed addition is exported as the put of its sum, so it cannot follow the additions since the promotion.
+func TestKnownIssueRemovedAdditionHasNoDelta(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
-		enterMaintenance(s)
-		commitPayment(s, "removed0", 10)
-		s.RunFor(100 * time.Millisecond)
-		file := exportRemoval(s)
-		s.ResumeWrites()
+		file := removePayment(s)
 		commitPayment(s, "new0", 1000)
 		s.ApplyExport(file)
 		resolveItems(s, command.ReapplyForce, listOpenItems(s)...)
-		require.NotEmpty(t, readValue(s, "removed0"))
 		balance := readValue(s, "balance0")
+		require.Contains(t, []string{"1000", "1010"}, balance)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "1010", balance) })
 	})
 }
