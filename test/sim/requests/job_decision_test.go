@@ -195,3 +195,19 @@ func TestPromotedSiteFollowsDecision(t *testing.T) {
 		}
 	}
 }
+
+// A snapshot between the commits of two shards would have a part of the change.
+func TestNoSnapshotRoundBeginsWhileJobIsPrepared(t *testing.T) {
+	runDecisionTest(t, func(j *multiShardJob) {
+		j.prepareShards(decidedShardCount)
+		getNewest := func() base.Snapshot { return j.FindLeader(0).GetNode().GetSnapshotCatalog().GetNewest() }
+		j.RunFor(200 * time.Millisecond) // A round that had begun ends.
+		newest := getNewest()
+		j.RunFor(2 * time.Second)
+		require.Equal(t, staging.PhasePrepared, j.findJob(1, 1).Phase)
+		require.Equal(t, newest, getNewest())
+		require.Equal(t, command.StatusApplied, j.commitDecision())
+		j.WaitUntil("the next snapshot", time.Minute, func() bool { return getNewest() != newest })
+		j.requireKeyCount(decidedKeyCount)
+	})
+}
