@@ -20,7 +20,7 @@ Frames identify a promotion only by its generation.
 **Cost.** One more confirmation in a disaster during a switchover, and 9 bytes in each control message after a promotion. Earlier binaries ignore the new fields, and have no such protection.
 
 **Open.** After a false confirmation, state IDs and versions are reused. Disjoint generations would prevent the reuse of versions, but plans, exports and the quarantine all derive
-the previous generation by subtracting one. A site that is cut off in the first moment of a switchover does not know of it, and asks for no confirmation. Only a controller detects the
+the previous generation by subtracting one. A site that is cut off in step 1 of a switchover may not know of it, and asks for no confirmation. Only a controller detects the
 conflict, and a node that joined after the promotion does not fence itself.
 
 **First attempt.** One site was made to skip 99 more states in a switchover. In one order of the failures the two promotions then started with states 5 and 104, and in the other with 104 and 5.

@@ -43,6 +43,18 @@ The batches duplicated the pacing of the shards' leaders, which allows 64 steps 
 
 A process that is down is not waited for, because a switchover must continue after the failure of a node.
 
+## What the surviving site knows
+
+From cluster version 5, step 1 ends only when every majority of each node set includes a node that has stored the other site's set. A lease does not show that,
+because the secondary site holds one before the switchover. A fence after step 1 therefore requires `--confirm-no-promotion`.
+
+The storage nodes can still miss the new primary site. Their own controllers then start async after the old site is lost, and that state refuted a true stop time.
+
+| Option | Result |
+|---|---|
+| Attribute a later state to the survivors whenever they know of a switchover | Rejected: in step 1 only the old site starts states, and its async state would no longer refute a false stop time |
+| A controller sends its topology's version and primary site with its state ID | Chosen. The proof is the one for nodes that know the new primary site |
+
 ## Deadlines
 
 Step 2 is reversed by exchanging the primary site again. Both node sets exist throughout, so the reversal is the tail of an ordinary switchover. It is reversed at once if the old site starts async:

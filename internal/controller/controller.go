@@ -161,8 +161,10 @@ func (c *Controller) receiveFromNode(node *topology.Node, header *wire.Header, e
 	case envelope.Report != nil && c.isLeading():
 		c.leader.ReceiveReport(c.now, node, header, envelope.Report)
 	case envelope.Report != nil:
+		state := c.replica.GetState()
 		evidence := &controlpb.ControllerEvidence{
-			Witness: c.replica.GetState().FindRecord(node.ID).Witness, Removed: node.State == topology.NodeRemoved,
+			Witness: state.FindRecord(node.ID).Witness, Removed: node.State == topology.NodeRemoved,
+			TopologyVersion: state.Topology.Version, PrimarySite: uint32(state.Topology.PrimarySite),
 		}
 		c.replica.SendEnvelope(node.ID, &controlpb.Envelope{Evidence: evidence})
 	}

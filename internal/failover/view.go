@@ -183,7 +183,7 @@ func (v *ClusterView) CheckGenerationCurrent() error {
 
 // IsInControllingSite reports whether the node's site is the primary, or has the controller leader, as far as the node knows.
 func (r NodeResponse) IsInControllingSite() bool {
-	return r.State.ControlledLocally || r.State.Membership.GetTopology().GetPrimarySite() == uint32(r.Site)
+	return r.State.ControlledLocally || r.State.InLaterPrimarySite || r.State.Membership.GetTopology().GetPrimarySite() == uint32(r.Site)
 }
 
 func (v *ClusterView) IsRemoved(id base.NodeID) bool {

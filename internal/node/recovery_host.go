@@ -76,7 +76,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		}
 	}
 	evidence := n.agent.GetControllerEvidence()
-	state.ControllerStateId = uint64(evidence.StateID)
+	state.ControllerStateId, state.InLaterPrimarySite = uint64(evidence.StateID), n.agent.IsInLaterPrimarySite()
 	if evidence.RollbackWitness != nil {
 		state.Witnesses = append(state.Witnesses, evidence.RollbackWitness)
 	}

@@ -254,9 +254,11 @@ type Report struct {
 	// The ClusterState.copy_version of the control copy that the node has stored in its generation, or zero.
 	CopyVersion uint64 `protobuf:"varint,231,opt,name=copy_version,json=copyVersion,proto3" json:"copy_version,omitempty"`
 	// The ledger of the last control copy of any generation. Only a process that is not admitted sets it.
-	Losses        *lossespb.Ledger `protobuf:"bytes,232,opt,name=losses,proto3" json:"losses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Losses *lossespb.Ledger `protobuf:"bytes,232,opt,name=losses,proto3" json:"losses,omitempty"`
+	// The version of the AgentRecord's other_site_set. A binary before cluster version 5 omits it.
+	OtherSetVersion uint64 `protobuf:"varint,233,opt,name=other_set_version,json=otherSetVersion,proto3" json:"other_set_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -476,6 +478,13 @@ func (x *Report) GetLosses() *lossespb.Ledger {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *Report) GetOtherSetVersion() uint64 {
+	if x != nil {
+		return x.OtherSetVersion
+	}
+	return 0
 }
 
 // DirectiveReceipt shows that a report was made after a directive, however long the network has delayed it.
@@ -1525,9 +1534,12 @@ type ControllerEvidence struct {
 	// The committed witness of the reporting node's disk.
 	Witness *Witness `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
 	// Set if the node was removed. The leader no longer contacts such a node, which may not know the leader's address.
-	Removed       bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removed bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The version and the primary site of the committed topology. A binary before cluster version 5 omits them.
+	TopologyVersion uint64 `protobuf:"varint,3,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
+	PrimarySite     uint32 `protobuf:"varint,4,opt,name=primary_site,json=primarySite,proto3" json:"primary_site,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControllerEvidence) Reset() {
@@ -1572,6 +1584,20 @@ func (x *ControllerEvidence) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *ControllerEvidence) GetTopologyVersion() uint64 {
+	if x != nil {
+		return x.TopologyVersion
+	}
+	return 0
+}
+
+func (x *ControllerEvidence) GetPrimarySite() uint32 {
+	if x != nil {
+		return x.PrimarySite
+	}
+	return 0
 }
 
 type Admission struct {
@@ -2929,7 +2955,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\x128\n" +
 	"\n" +
 	"path_probe\x18\x1e \x01(\v2\x19.twinkv.control.PathProbeR\tpathProbe\x12K\n" +
-	"\x11path_check_result\x18\x1f \x01(\v2\x1f.twinkv.control.PathCheckResultR\x0fpathCheckResult\"\xf7\b\n" +
+	"\x11path_check_result\x18\x1f \x01(\v2\x1f.twinkv.control.PathCheckResultR\x0fpathCheckResult\"\xa4\t\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -2963,7 +2989,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x11membership_stored\x18\xbb\x01 \x01(\bR\x10membershipStored\x12;\n" +
 	"\areceipt\x18\xbe\x01 \x01(\v2 .twinkv.control.DirectiveReceiptR\areceipt\x12\"\n" +
 	"\fcopy_version\x18\xe7\x01 \x01(\x04R\vcopyVersion\x12.\n" +
-	"\x06losses\x18\xe8\x01 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"I\n" +
+	"\x06losses\x18\xe8\x01 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12+\n" +
+	"\x11other_set_version\x18\xe9\x01 \x01(\x04R\x0fotherSetVersion\"I\n" +
 	"\x10DirectiveReceipt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fsent_instant\x18\x02 \x01(\x03R\vsentInstant\"\xab\x01\n" +
@@ -3068,10 +3095,12 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eproposed_floor\x18p \x01(\tR\rproposedFloor\x122\n" +
 	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12>\n" +
 	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\x12\"\n" +
-	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\"a\n" +
+	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\"\xaf\x01\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremoved\x12)\n" +
+	"\x10topology_version\x18\x03 \x01(\x04R\x0ftopologyVersion\x12!\n" +
+	"\fprimary_site\x18\x04 \x01(\rR\vprimarySite\"[\n" +
 	"\tAdmission\x12!\n" +
 	"\fstore_serial\x18\x01 \x01(\rR\vstoreSerial\x12+\n" +
 	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xaa\x03\n" +

@@ -12,7 +12,7 @@
 //	4. The new primary site's node set is dropped.
 //
 // Guarantees:
-//   - The primary site changes only in sync, with leases in both sites and no known fault of a route.
+//   - The primary site changes only in sync, with leases and both node sets in both sites, and no known fault of a route.
 //   - Both sites can be promoted until the new one has the majority of every shard, unless that would prevent sync.
 //
 // In steps 2 and 3, a link cut stops each shard whose majority is not in the site of the controllers' majority.

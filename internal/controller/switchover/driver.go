@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // stepTimeout is how long a step may last without progress. It is below the timeout of `dr switchover`, and repairs
@@ -140,8 +141,8 @@ func (d *Driver) decidePreparation() *controlpb.Change {
 		return d.endSwitchover("canceled the switchover, because the cluster left sync")
 	}
 	blocker := d.Paths.DescribeUnverifiedPath(d.Host.IsProcessUp)
-	if !d.haveBothSitesLeases() {
-		blocker = "most storage nodes of a site hold no lease"
+	if !d.areBothSitesPrepared() {
+		blocker = "most storage nodes of a site hold no lease, or lack the other site's node set"
 	}
 	switch {
 	case blocker == "":
@@ -156,16 +157,19 @@ func (d *Driver) decidePreparation() *controlpb.Change {
 	return nil
 }
 
-// haveBothSitesLeases reports whether a promotion of either site, which reads a majority of its node set, would find
-// that set and a lease. Without a lease it could not prove that the mode stayed sync.
-func (d *Driver) haveBothSitesLeases() bool {
+// areBothSitesPrepared reports whether a promotion of either site, which reads a majority of its node set, would find
+// both sets and a lease. Without a lease it could not prove that the mode stayed sync. Without the other site's set, its
+// fence would not require the confirmation that the other site was not promoted.
+func (d *Driver) areBothSitesPrepared() bool {
+	isOtherSetReported := d.State.Topology.ClusterVersion >= version.V5
 	for site, targetNodes := range d.Host.ListTargetSets() {
-		set := d.State.Mode.Sets[site]
-		hasLease := func(id base.NodeID) bool {
+		set, otherSet := d.State.Mode.Sets[site], d.State.Mode.Sets[base.SiteID(site).GetOther()]
+		isPrepared := func(id base.NodeID) bool {
 			s := d.Sessions.Get(id)
-			return s.IsAdmitted && s.Report.HasLease && s.Report.SetVersion >= set.Version
+			return s.IsAdmitted && s.Report.HasLease && s.Report.SetVersion >= set.Version &&
+				(!isOtherSetReported || s.Report.OtherSetVersion >= otherSet.Version)
 		}
-		if !slices.Equal(set.Nodes, targetNodes) || !set.IntersectsEveryMajority(hasLease) {
+		if !slices.Equal(set.Nodes, targetNodes) || !set.IntersectsEveryMajority(isPrepared) {
 			return false
 		}
 	}
@@ -182,7 +186,7 @@ func (d *Driver) decideControllerMove() *controlpb.Change {
 	switch {
 	case mode == base.ModeAsync && d.Site != current.PrimarySite:
 		cause = "the cluster left sync"
-	case mode == base.ModeSync && d.isStepOverdue() && d.haveBothSitesLeases():
+	case mode == base.ModeSync && d.isStepOverdue() && d.areBothSitesPrepared():
 		cause = fmt.Sprintf("the controllers of %s did not take over within %s", current.SiteNames[current.PrimarySite], stepTimeout)
 	}
 	if cause == "" || len(planExchange(current)) < len(current.Layouts) {

@@ -1812,8 +1812,10 @@ type NodeState struct {
 	OtherSitePromotable bool `protobuf:"varint,182,opt,name=other_site_promotable,json=otherSitePromotable,proto3" json:"other_site_promotable,omitempty"`
 	// The highest cluster version that the binary supports, or zero if that is below 5.
 	MaxClusterVersion uint32 `protobuf:"varint,190,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether a controller has told the node that its site is the primary in a later topology than that of membership.
+	InLaterPrimarySite bool `protobuf:"varint,191,opt,name=in_later_primary_site,json=inLaterPrimarySite,proto3" json:"in_later_primary_site,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -2075,6 +2077,13 @@ func (x *NodeState) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *NodeState) GetInLaterPrimarySite() bool {
+	if x != nil {
+		return x.InLaterPrimarySite
+	}
+	return false
 }
 
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
@@ -2787,7 +2796,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12\x18\n" +
-	"\adamaged\x18F \x01(\bR\adamagedJ\x04\b\x1f\x10 \"\x8d\v\n" +
+	"\adamaged\x18F \x01(\bR\adamagedJ\x04\b\x1f\x10 \"\xc1\v\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -2829,7 +2838,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x13observed_generation\x18\xb4\x01 \x01(\rR\x12observedGeneration\x120\n" +
 	"\x13accepted_generation\x18\xb5\x01 \x01(\rR\x12acceptedGeneration\x123\n" +
 	"\x15other_site_promotable\x18\xb6\x01 \x01(\bR\x13otherSitePromotable\x12/\n" +
-	"\x13max_cluster_version\x18\xbe\x01 \x01(\rR\x11maxClusterVersion\"\xe8\x01\n" +
+	"\x13max_cluster_version\x18\xbe\x01 \x01(\rR\x11maxClusterVersion\x122\n" +
+	"\x15in_later_primary_site\x18\xbf\x01 \x01(\bR\x12inLaterPrimarySite\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +

@@ -14,6 +14,9 @@ type ControllerEvidence struct {
 	StateID base.StateID
 	// RollbackWitness has seen a write that this node's disk lacks. It is nil if they know of none.
 	RollbackWitness *controlpb.Witness
+	// primarySite is that of topologyVersion, the highest of any of them.
+	topologyVersion uint64
+	primarySite     base.SiteID
 }
 
 // GetControllerEvidence returns the evidence about the node's current generation.
@@ -22,6 +25,12 @@ func (a *Agent) GetControllerEvidence() ControllerEvidence {
 		return ControllerEvidence{generation: generation}
 	}
 	return a.evidence
+}
+
+// IsInLaterPrimarySite reports whether a controller knows of a switchover to the node's site that the node's topology lacks.
+func (a *Agent) IsInLaterPrimarySite() bool {
+	evidence := a.GetControllerEvidence()
+	return a.topology != nil && evidence.topologyVersion > a.topology.Version && evidence.primarySite == a.options.Self.Site
 }
 
 // receiveEvidence starts no rebuild: without a leader, the disk may hold the last copy of its shards.
@@ -34,6 +43,9 @@ func (a *Agent) receiveEvidence(header *wire.Header, identity *Identity, message
 	}
 	a.evidence = a.GetControllerEvidence()
 	a.evidence.StateID = max(a.evidence.StateID, header.StateID)
+	if message.TopologyVersion > a.evidence.topologyVersion {
+		a.evidence.topologyVersion, a.evidence.primarySite = message.TopologyVersion, base.SiteID(message.PrimarySite)
+	}
 	if a.isRolledBack(identity, message.Witness) {
 		a.evidence.RollbackWitness = message.Witness
 	}

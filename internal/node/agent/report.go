@@ -38,6 +38,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()
+		report.OtherSetVersion = record.OtherSiteSet.GetVersion()
 		report.LeaseSettingsVersion, report.HasLease = record.LeaseSettingsVersion, record.LeaseNs > 0
 		report.ConsentedSyncId, report.BarrierId = record.ConsentedSyncId, uint64(a.barrierID)
 	}

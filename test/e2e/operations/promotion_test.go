@@ -3,44 +3,13 @@ package operations
 import (
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/failover/failoverpb"
-	"github.com/puvela/twinkv/internal/net/rpc"
-	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/test/e2e"
 )
-
-// waitUntilBothSitesArePromotable returns once every node has the node sets of a switchover on its disk. The status shows the new
-// primary site earlier.
-func waitUntilBothSitesArePromotable(f *e2e.Fixture) {
-	var endpoints rpc.Endpoints
-	for _, node := range f.LoadConfig().Nodes {
-		if node.Role == topology.RoleStorage {
-			endpoints.Addresses = append(endpoints.Addresses, node.Addresses.GRPC)
-		}
-	}
-	coordinator := failoverclient.NewCoordinator(f.Context, endpoints, "")
-	require.EventuallyWithT(f.T, func(t *assert.CollectT) {
-		view, err := coordinator.ProbeCluster()
-		require.NoError(t, err)
-		nodes := view.ListIntact(0, 1)
-		require.Len(t, nodes, len(endpoints.Addresses))
-		for _, node := range nodes {
-			require.NotEmpty(t, node.State.SiteSet.GetNodes())
-			require.True(t, node.State.OtherSitePromotable)
-		}
-		// A node answers this step once its earlier records are durable.
-		_, err = coordinator.RunStep(view, nodes, &failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: &failoverpb.PrimaryObservation{}}})
-		require.NoError(t, err)
-	}, time.Minute, 50*time.Millisecond)
-}
 
 // Each site is promoted while the other is down, the second one after a false confirmation.
 func TestLaterPromotionToSameGenerationFencesEarlierOne(t *testing.T) {
@@ -51,7 +20,6 @@ func TestLaterPromotionToSameGenerationFencesEarlierOne(t *testing.T) {
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-controller-1"))
 	f.RunCommand("dr", "switchover", "--to", west, "--no-wait")
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.PrimarySite == west })
-	waitUntilBothSitesArePromotable(f)
 	fence := []string{"dr", "fence", "--confirm-primary-fenced=dev", "--no-evidence"}
 	for _, site := range []string{west, east} {
 		require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.TargetAll))

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -101,18 +99,26 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 	})
 }
 
-// West's storage nodes miss the new primary site, so they attribute the async state of west's controllers to the lost site.
-func TestKnownIssuePromotionInSwitchoverRefusesTrueStopTime(t *testing.T) {
+// decodeDirective returns the directive in frame, or nil.
+func decodeDirective(frame *sim.Frame) *controlpb.Directive {
+	var envelope controlpb.Envelope
+	if frame.Header.Kind != wire.KindControl || proto.Unmarshal(frame.Payload, &envelope) != nil {
+		return nil
+	}
+	return envelope.Directive
+}
+
+// West's storage nodes miss the new primary site. They hear of it only with the async state of west's controllers.
+func TestPromotionInMissedSwitchoverAcceptsTrueStopTime(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
 		c.RunFor(2 * time.Second)
 		simtest.StartSwitchoverToWest(c)
 		isWestPrimary := false
 		c.Network.Filter = func(frame *sim.Frame) bool {
-			if envelope := new(controlpb.Envelope); frame.Header.Kind == wire.KindControl && proto.Unmarshal(frame.Payload, envelope) == nil {
-				isWestPrimary = isWestPrimary || envelope.Directive.GetTopology().GetPrimarySite() == uint32(simtest.West)
-			}
+			isWestPrimary = isWestPrimary || decodeDirective(frame).GetTopology().GetPrimarySite() == uint32(simtest.West)
 			return !isWestPrimary || !slices.Contains(c.GetSiteNodes(simtest.West), frame.To)
 		}
 		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
@@ -124,12 +130,65 @@ func TestKnownIssuePromotionInSwitchoverRefusesTrueStopTime(t *testing.T) {
 		require.NoError(t, err)
 		c.Network.Filter = nil
 		c.RunFor(2 * time.Second)
-		if _, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true}); err != nil {
-			require.ErrorIs(t, err, proof.ErrEvidenceRefused)
+		require.EqualValues(t, 2, c.GetSiteNodes(simtest.West)[0].GetNode().GetAgent().GetControllerEvidence().StateID)
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.NoError(t, err)
+		require.Empty(t, c.CheckPromotion(report))
+	})
+}
+
+// East's controllers start async in step 1, and only west's controllers hear of it.
+func TestControllerRefutesFalseStopTimeBeforePrimarySiteChanges(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(2 * time.Second)
+		westNodes := c.GetSiteNodes(simtest.West)
+		c.Network.Filter = func(frame *sim.Frame) bool { // Without west's reports, the switchover stays in step 1.
+			return frame.Header.Kind != wire.KindControl || !slices.Contains(westNodes, frame.From)
 		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
-		_, lost := c.Promote(simtest.NoEvidence)
-		require.Empty(t, lost)
+		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
+		c.WaitUntil("east's node set in west", time.Minute, westNodes[0].GetNode().GetAgent().IsOtherSitePromotable)
+		evidence := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return !slices.Contains(westNodes, frame.To) && !slices.Contains(westNodes, frame.From)
+		}
+		writeInAsync(t, c)
+		c.RunFor(time.Second)
+		require.Equal(t, simtest.East, c.GetTopology().PrimarySite)
+		c.DestroySite(simtest.East)
+		c.RunFor(5 * time.Second)
+		c.Network.Filter = nil
+		c.RunFor(2 * time.Second)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+		require.ErrorIs(t, err, proof.ErrEvidenceRefused)
+		require.ErrorContains(t, err, "a controller has told")
+		c.Promote(simtest.NoEvidence)
+	})
+}
+
+// West's storage nodes keep their leases, but miss east's node set for a second, and then the new primary site.
+func TestSwitchoverWaitsUntilNodesStoreOtherSiteSet(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 3}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(2 * time.Second)
+		startedAt := c.GetWallTime()
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			directive := decodeDirective(frame)
+			isDropped := directive.GetOtherSiteSet() != nil && c.GetWallTime().Sub(startedAt) < time.Second ||
+				directive.GetTopology().GetPrimarySite() == uint32(simtest.West)
+			return !isDropped || !slices.Contains(c.GetSiteNodes(simtest.West), frame.To)
+		}
+		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
+		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == simtest.West })
+		evidence := c.DestroySite(simtest.East)
+		coordinator := c.NewCoordinator(nil)
+		coordinator.ConfirmNoPromotion = ""
+		_, err := promotion.FencePrimary(coordinator, evidence)
+		require.ErrorIs(t, err, promotion.ErrPromotionPossible)
+		c.Network.Filter = nil
+		c.Promote(evidence)
 	})
 }
 

@@ -23,8 +23,6 @@ type outage struct {
 	hasWipedDisk bool
 	// lostDisk, unless it is nil, is the primary node whose disk the disaster destroys.
 	lostDisk *sim.Process
-	// lastStateID is that at the disaster.
-	lastStateID base.StateID
 	// diverged may be nil.
 	diverged *divergedAttempt
 }

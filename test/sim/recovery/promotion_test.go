@@ -106,7 +106,6 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	secondaryNodeCount := s.countNodesWithReplicas(o.primarySite.GetOther())
 	s.DestroySite(o.primarySite)
 	stoppedAt := s.GetTime()
-	o.lastStateID = s.GetStateID()
 	s.abandonCalls()
 	s.recordOutdatedStores()
 	knownStores := s.listKnownStores(o.primarySite.GetOther())
@@ -270,7 +269,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 	}
 	for isConsistent := s.DrawChance(0.6); isConsistent; {
 		s.recordLastReplicatedSnapshot()
-		result := o.runPromotion(fence, append(promote, "--consistent"))
+		result := o.runWithFaults(append(promote, "--consistent")...)
 		refusal := findRefusal(result)
 		if refusal != nil {
 			s.CheckRefusal(p.fencedSite.GetOther(), s.commandStartedAt, refusal)
@@ -303,22 +302,8 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 		}
 	}
 	s.recordLastReplicatedSnapshot()
-	s.requireSuccess(o.runPromotion(fence, promote), &p.report)
+	s.requireSuccess(o.runWithFaults(promote...), &p.report)
 	s.counts["plain promotion"]++
-}
-
-// runPromotion fences again without evidence after the refusal of TestKnownIssuePromotionInSwitchoverRefusesTrueStopTime: the surviving
-// controllers have started a state after the time in the evidence, and no storage node knows that their site is the primary.
-func (o *outage) runPromotion(fence, promote []string) commandResult {
-	result := o.runWithFaults(promote...)
-	isRefusedByController := strings.Contains(result.stderr, proof.ErrEvidenceRefused.Error()) && strings.Contains(result.stderr, "a controller has told")
-	if !o.isDuringSwitchover || !isRefusedByController || o.GetStateID() == o.lastStateID || o.getPrimarySite() != o.primarySite {
-		return result
-	}
-	o.counts["refusal: evidence before a state of the surviving controllers"]++
-	fence[slices.IndexFunc(fence, func(flag string) bool { return strings.HasPrefix(flag, "--primary-stopped-at") })] = "--no-evidence"
-	o.requireSuccess(o.runWithSignals(fence...), nil)
-	return o.runWithFaults(promote...)
 }
 
 // findRefusal returns the documented refusal of a consistent promotion that result names, or nil.
