@@ -276,5 +276,16 @@ func (c *Cluster) checkDirective(record *generationRecord, frame *Frame, directi
 	}
 }
 
+// ForgetUnusedState follows the loss of the controllers' disks. A state that no storage node has used has then left no trace, so
+// its next activation is checked as the first.
+func (c *Cluster) ForgetUnusedState() {
+	var usedID base.StateID
+	for _, store := range c.stores { // Order-independent: the loop only takes a maximum.
+		usedID = max(usedID, store.stateID)
+	}
+	record := c.GetGenerationRecord(c.Generation)
+	record.directiveStateID, record.StateID = min(record.directiveStateID, usedID), min(record.StateID, usedID)
+}
+
 // ForgetDirectives lets the next controller announce an earlier state than a lost one has. Only dead processes may know the later state.
 func (c *Cluster) ForgetDirectives() { c.GetGenerationRecord(c.Generation).directiveStateID = 0 }

@@ -361,6 +361,7 @@ func TestRandomFaultsWithLostControllers(t *testing.T) {
 					p.Start()
 				}
 			}
+			c.ForgetUnusedState()
 		})
 		var repeatRequest func()
 		repeatRequest = func() {
