@@ -9,7 +9,7 @@ import (
 
 // minProcessorCount is the lowest default GOMAXPROCS of a storage node. A flush, a compaction and a catch-up read can
 // run together, and Go neither polls the network nor preempts them for 10 ms. With a spare thread the kernel
-// schedules instead, and it prefers the thread that has slept (journal/catch-up-latency.md).
+// schedules instead, and it prefers the thread that has slept (journal/design/catch-up-latency.md).
 const minProcessorCount = 4
 
 // raiseProcessorCount applies minProcessorCount, unless the operator has set GOMAXPROCS.
@@ -20,7 +20,7 @@ func raiseProcessorCount() {
 }
 
 // maxProxyProcessorCount is the highest default GOMAXPROCS of a proxy. A call passes through several goroutines, and
-// with many idle processors each step wakes a thread and misses the cache (journal/proxy.md).
+// with many idle processors each step wakes a thread and misses the cache (journal/design/proxy.md).
 const maxProxyProcessorCount = 4
 
 // limitProcessorCount applies maxProxyProcessorCount, unless the operator has set GOMAXPROCS.

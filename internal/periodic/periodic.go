@@ -1,5 +1,5 @@
 // Package periodic aligns the background tasks of a process, so that they share their wake-ups. Each expiry of a Go timer
-// wakes up to three threads of a lightly loaded process, which costs more than a short task (journal/write-path.md).
+// wakes up to three threads of a lightly loaded process, which costs more than a short task (journal/design/write-path.md).
 package periodic
 
 import (

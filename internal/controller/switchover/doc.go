@@ -16,5 +16,5 @@
 //   - Both sites can be promoted until the new one has the majority of every shard, unless that would prevent sync.
 //
 // In steps 2 and 3, a link cut stops each shard whose majority is not in the site of the controllers' majority.
-// journal/design-switchover.md shows why no order of the steps avoids that.
+// journal/design/switchover.md shows why no order of the steps avoids that.
 package switchover

@@ -15,7 +15,7 @@ import (
 // A restore or a revert removes some writes and brings others back, and the retry of a write must execute again if and
 // only if that write is absent. The record of a request ID has no keys, so neither command can select the records to
 // delete. But a retry has the keys. So a shard stores which prefix was returned to which epoch, and evaluates that
-// when it finds a request ID (journal/rewinds.md).
+// when it finds a request ID (journal/design/rewinds.md).
 
 // rewindRequestIDPrefix starts the request IDs of the commands with which a restore or a revert writes keys.
 const rewindRequestIDPrefix = "twinkv-rewind-"

@@ -12,5 +12,5 @@
 //   - A Claim with IsCondition is not executed after a recovery of any shard that the leader's node knows. Once a shard has
 //     committed such a refusal, none of its later leaders accepts that Token.
 //
-// The package decides without I/O: Gate for a node, and Tracker for a client. See journal/design-token.md.
+// The package decides without I/O: Gate for a node, and Tracker for a client. See journal/design/token.md.
 package recoverytoken

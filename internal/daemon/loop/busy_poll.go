@@ -18,7 +18,7 @@ const (
 var hasProcessorForPolling = min(runtime.GOMAXPROCS(0), runtime.NumCPU()) >= minPollProcessorCount
 
 // pollForInput follows an iteration, and reports whether another must follow. A read passes an event loop three times,
-// and waking its thread takes longer than the work (journal/read-latency.md).
+// and waking its thread takes longer than the work (journal/design/read-latency.md).
 func (l *Loop) pollForInput() (hasInput bool) {
 	if machine, isPoller := l.machine.(env.BusyPoller); !isPoller || !hasProcessorForPolling || !machine.ShouldBusyPoll() {
 		return false

@@ -10,7 +10,7 @@ import (
 
 // pollerSignal is an eventfd in Go's network poller. A send on a channel wakes a second thread for the receiver, which
 // costs more than a short task. The receiver of a pollerSignal runs once the sender's thread is free, or on a thread that
-// is polling already (journal/write-path.md).
+// is polling already (journal/design/write-path.md).
 type pollerSignal struct {
 	file   *os.File
 	poller syscall.RawConn

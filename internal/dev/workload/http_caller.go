@@ -20,7 +20,7 @@ import (
 )
 
 // defaultHTTPConnectionCount bounds the connections to all servers together. Further calls wait for one. Without a
-// bound, one delay makes the caller dial for every waiting call, and the dials prolong the delay (journal/proxy.md).
+// bound, one delay makes the caller dial for every waiting call, and the dials prolong the delay (journal/design/proxy.md).
 const defaultHTTPConnectionCount = 2048
 
 // maxHTTPIdleDuration is below the time after which a server closes a connection that has sent no request.

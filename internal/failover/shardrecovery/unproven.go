@@ -12,7 +12,7 @@ import (
 
 // Without a majority of a shard's voters, an entry above the known commit index is unproven: it may have been acknowledged,
 // or a later leader may have overwritten it and rejected its retry. A recovery keeps such an entry, unless only the store of a
-// removed node has it: leaders do not wait for that store before they call a rejection final (journal/design-token.md).
+// removed node has it: leaders do not wait for that store before they call a rejection final (journal/design/token.md).
 
 // explainRejections returns the sentences, each after a space, on the rejections that the recovery of report can reverse.
 func explainRejections(report *twinkvv1.ShardRecoveryReport) (text string) {

@@ -1,7 +1,7 @@
 // Package poller lets one goroutine, the event loop, serve all sockets and the timer of a server.
 //
 // Go's network poller wakes a thread for each packet, and a second one whenever two descriptors are ready. That costs
-// more than handling most packets (journal/event-loop.md). A Poller therefore has its own epoll set, which Go's poller
+// more than handling most packets (journal/design/event-loop.md). A Poller therefore has its own epoll set, which Go's poller
 // sees as one descriptor. The reader of a Socket is ordinary blocking code, with or without TLS, that the event loop
 // runs as a coroutine.
 package poller

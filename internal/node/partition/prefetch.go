@@ -15,7 +15,7 @@ const (
 // prefetchShards loads the replicas of count shards, at most prefetchCount. The caller must store the result.
 //
 // With thousands of shards, most of an input's time is a chain of cache misses on its replica. Loops that
-// only load the replicas let the processor wait for many misses at once (journal/write-path.md).
+// only load the replicas let the processor wait for many misses at once (journal/design/write-path.md).
 func (p *Partition) prefetchShards(count int, getShard func(index int) base.ShardID) uint64 {
 	var shards [prefetchCount]base.ShardID
 	for i := range count {

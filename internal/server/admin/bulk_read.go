@@ -18,7 +18,7 @@ func ReadThreadTime() time.Duration {
 	return time.Duration(used.Nano())
 }
 
-// yieldToWrites waits for as long as the processor time of the export's thread requires (journal/backup-throughput.md).
+// yieldToWrites waits for as long as the processor time of the export's thread requires (journal/design/backup-throughput.md).
 func (e *shardExport) yieldToWrites() error {
 	workDuration, ctx := e.service.readThreadTime()-e.chargedTime, e.stream.Context()
 	if e.request.Unthrottled || workDuration < minChargedWork {

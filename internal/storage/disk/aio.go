@@ -40,7 +40,7 @@ type aioEvent struct {
 
 // asyncWriter runs one direct write at a time through Linux AIO, and waits for it in Go's network
 // poller. A blocking write would occupy a thread and wake the runtime's monitor thread, which costs more
-// CPU than the write itself; see journal/write-path.md.
+// CPU than the write itself; see journal/design/write-path.md.
 type asyncWriter struct {
 	mutex   sync.Mutex
 	context uintptr

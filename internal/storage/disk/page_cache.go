@@ -8,7 +8,7 @@ import (
 )
 
 // ReadCached uses a system call that cannot block, and of which the Go scheduler is not told. An ordinary one wakes the
-// scheduler's monitor thread, which on a lightly loaded node costs ten times as much as the read (journal/write-buffer.md).
+// scheduler's monitor thread, which on a lightly loaded node costs ten times as much as the read (journal/design/write-buffer.md).
 func (f *directoryFile) ReadCached(buffer []byte, offset int64) bool {
 	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
 	vector.SetLen(len(buffer))

@@ -1,5 +1,5 @@
 // Package engine is the ordered key-value store that holds a node's applied state. It writes a value once, in the
-// write-ahead log, and keeps only its address in the key index (journal/value-log.md).
+// write-ahead log, and keeps only its address in the key index (journal/design/value-log.md).
 //
 // A key starts with one byte for its Kind and four for its shard. Each Kind has its own tree: a list of sorted runs,
 // from the newest to the oldest. A change passes through these files in order:

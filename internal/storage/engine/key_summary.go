@@ -16,7 +16,7 @@ const (
 
 // keySummary is a sorted list of a few prefixes. The part of each key of a table from Kind.SummaryOffset on, its
 // suffix, starts with one of them. A scan of the same suffixes in many shards thus skips the tables that have none
-// (journal/ordered-scans.md). It covers tombstones too, so a scan skips no table that hides one of its keys.
+// (journal/design/ordered-scans.md). It covers tombstones too, so a scan skips no table that hides one of its keys.
 type keySummary [][]byte
 
 // summaryBuilder keeps the distinct suffixes, truncated by as much as their number requires.

@@ -18,7 +18,7 @@ const (
 )
 
 // prefetcher loads the next bodies of a scan concurrently. Consecutive keys have their bodies in different files, so the
-// scan would otherwise wait for the disk once for each (journal/value-reads.md). It runs only after a read has missed the
+// scan would otherwise wait for the disk once for each (journal/design/value-reads.md). It runs only after a read has missed the
 // page cache, and affects no result.
 type prefetcher struct {
 	// records is a second iterator of the scan, if isOpen is set. It has passed leadCount bodies that the scan has not read.

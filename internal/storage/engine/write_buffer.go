@@ -32,7 +32,7 @@ type segment struct {
 }
 
 // writeBuffer holds the committed changes that are not in runs yet. A change is appended, and entered in a hash table.
-// Sorting waits for the flush, or for a scan (journal/write-buffer.md). It is safe for concurrent use.
+// Sorting waits for the flush, or for a scan (journal/design/write-buffer.md). It is safe for concurrent use.
 type writeBuffer struct {
 	// The active segment needs a flush at flushSize. At stallSize, a commit waits until it is sealed.
 	flushSize, stallSize int

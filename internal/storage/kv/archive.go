@@ -12,7 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// The archive has the applied entries that a lagging replica lacks, in runs (see archiveRun, and journal/design-ranges.md).
+// The archive has the applied entries that a lagging replica lacks, in runs (see archiveRun, and journal/design/ranges.md).
 
 // ArchiveLayout says where the archive has the data of entries.
 type ArchiveLayout uint8

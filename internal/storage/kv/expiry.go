@@ -13,7 +13,7 @@ import (
 
 // A key with a ttl has a deadline on its shard's expiryClock. The leader finds the due keys in its expiry index, and
 // lists them in an expiration command. Each replica then deletes those whose deadline is unchanged and has passed
-// (journal/key-expiry.md).
+// (journal/design/key-expiry.md).
 
 // driftDivisor extends each lifetime by a thousandth, which covers a monotonic clock that runs 1,000 ppm fast.
 const driftDivisor = 1000

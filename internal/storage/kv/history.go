@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// The history of a shard has three parts (journal/history-layout.md):
+// The history of a shard has three parts (journal/design/history-layout.md):
 //
 //   - Each current value carries the epoch that wrote it.
 //   - The first change of a key in an epoch keeps the replaced value in a schema.KindUndo record, which shares its body.

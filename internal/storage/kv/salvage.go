@@ -19,7 +19,7 @@ const maxSalvageBatchSize = 4 << 20
 // ErrSalvageRefused reports a SalvagePatch that does not fit the replica or the plan. The shard is unchanged.
 var ErrSalvageRefused = errors.New("the salvage is refused")
 
-// SalvagePlan is an operator's confirmation that a shard may lose the records in Loss (journal/salvage.md).
+// SalvagePlan is an operator's confirmation that a shard may lose the records in Loss (journal/design/salvage.md).
 //
 // Every replica fails at the plan's log entry with ErrCorrupt, so their states hold still while MergeReplicas combines
 // them. Only Replica passes the entry, through SalvageShard, and the others continue from an image of its result.

@@ -15,8 +15,8 @@ import (
 
 // A Reapplication may run weeks after its promotion, and must know three events since then that leave no trace in the
 // keys: a delete, a condition that held, and the rejection of a retry. The history and the request IDs cannot tell, as they
-// expire. So after a promotion, a shard records a tombstone for each such event (journal/reconcile-deletes.md and
-// journal/reconcile-whole-transactions.md).
+// expire. So after a promotion, a shard records a tombstone for each such event (journal/design/reconcile-deletes.md and
+// journal/design/reconcile-whole-transactions.md).
 //
 // Tombstones are schema.KindRequest records of schema.ReapplicationPeriod, and so part of the replicated state:
 //

@@ -1,12 +1,0 @@
-# One full disk refuses the puts of all its shards (open in a site of two nodes)
-
-- **Found by** model-run reviews of this journal and of operations.
-- **Symptom.** Another program fills the disk of one node. Every shard with a replica there refuses puts, although stopping that node restores them.
-- **Cause.** That is the [rule of the reserve](disk-space.md#reserve): a replica that misses puts also misses the deletes that would free its disk.
-- **Attempt.** A node that had been full for 5 s announced itself as failed, while all its neighbors were reachable and had room. The put then succeeded, but all four `TestExhaustedDisk`
-  simulations failed. The node never received the deletes, so it never returned. Its shards stayed one failure from stopping, or from having no copy in the secondary site. It was not kept:
-  it gives up a copy of acknowledged writes without an operator, in order to avoid a refusal that loses nothing.
-- **Not built.** Moving the replicas away keeps every copy. It needs a third node with room in that site and a balancer that knows the free space, and puts fail until each copy ends.
-  An operator gets that result with `node drain`.
-- **Test.** sim: `TestKnownIssueOneFullDiskRefusesPuts`.
-- **Larger sites** now [route around it](design-disk-aware-placement.md).

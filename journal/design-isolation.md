@@ -1,79 +1,0 @@
-# Keeping the foreground apart from the rest
-
-## Problem
-
-On six one-core nodes at half of their peak, write p99 in a catch-up was 4.7 times that of sync. Pacing alone [had failed](bug-catch-up-doubles-latency.md).
-In a profile of a primary node in catch-up, applies took 24% of its time, flushes and merges 18%, visits of leaders 11%, and the garbage collector's marking 1.2%.
-A write waited in one apply queue with the entries of followers, and shared its core with up to eight background threads at each hand-off.
-
-## Method
-
-Six nodes, each pinned to one core, 2,000 shards, `payment-lifecycle`, and one virtual disk for all, on a 32-core machine that ran nothing else. A p99 is the median of one-second values, in ms.
-A temporary build switched each change off. Each figure is one run.
-
-## First series: the processor
-
-Three clusters ran side by side at 30,000 operations/s, with the old archive. That overloaded the disk: no catch-up finished, so only sync and async rank the changes.
-The first run of the first three rows fell into a period in which the host withheld processors.
-
-| Build | p99 in sync | p99 in async |
-|---|---|---|
-| Unchanged | 35, 23 | 163, 61 |
-| No planning or visit for a shard whose member pulls | 34, 20 | 175, 70 |
-| Also an apply queue for led shards | 39, 18 | 116, 48 |
-| Also a gate: background steps wait while the loop or a foreground task runs | 20 | 75 |
-| One `sched_yield` before each step instead of the gate | 18, 17 | 45, 30 |
-| Both | 17, 17 | 69, 42 |
-| Both, with `GOGC=400` | 17 | 37 |
-| Both, without third voters | 17 | 31 |
-| Both, with engine steps of 64 KiB instead of 256 | 16, 15 | 16, 37 |
-| The gate, and `sched_yield` until no thread waits | 16 | 43 |
-| That without the gate | 17 | 21 |
-| **The same with steps of 64 KiB** (chosen) | 15 | 32 |
-
-The gate added nothing, and needed to know the number of usable processors. The kernel knows which threads wait, including the log's and its own. The first change acts only
-in a catch-up, so its gain was not measured alone. The sort of a flush, 50 ms without a step, got steps afterwards.
-
-A shard changes its apply queue only while it has no unfinished operation. A barrier was rejected: at a failover all led shards would wait behind the followers' backlog.
-
-## Second series: the disk
-
-Two clusters ran side by side at 26,900 operations/s, half of the lower peak, with the [new archive](design-ranges.md). A node also counted, for each tick, its late writes and what else was running.
-
-| Build | Sync | Async | Catch-up | Heal to sync, s |
-|---|---|---|---|---|
-| As above | 13, 12, 13 | 21, 16, 17 | 345, 33, 176 | 37, 19, 27 |
-| Rounds 5 ms apart outside sync | 15, 12 | 47, 19 | 355, 321 | 37, 27 |
-| Also pauses that fall linearly with the debt, not with its square | 12, 13 | 14, 12 | 57, 92 | 19, 23 |
-| Also a debt of 0.3 for a checkpoint's flush | 12, 13 | 17, 12 | 310, 66 | 28, 27 |
-| That with `GOGC=400` | 13 | 15 | 219 | 27 |
-| Rounds of 5 ms and that debt | 13 | 15 | 236 | 24 |
-| Rounds of 5 ms, without third voters | 12 | 15 | 85 | 24 |
-
-The nodes used only 0.75 to 0.91 cores in those catch-ups. In the slow ones, half or more of all ticks had a log write above 8 ms, against 1% in sync. The disk was saturated, most of all once the source's
-deadline of 15 s had passed: it then required twice the rate of its log, which with third voters is six times its own writes. A faster source bought no earlier end.
-
-So the linear pauses were kept, and the source's required rate now yields at 1.6 times the usual p99, down to twice its own writes. Fixed rounds were not kept: they would add
-2.5 ms to each write of an idle cluster that runs in one site for weeks, and alone they showed no gain.
-
-## The result, and what is open
-
-One cluster ran alone, alternately with f9047694; [the manual](../docs/using/performance.md#catch-up) has the table. The ratio was 2.65, 2.01 and 1.50, against 9.2, 9.9 and 3.7. The factor of 2 is not kept.
-Alone, the disk is not the limit: a primary node uses 0.70 to 0.77 cores in sync, 0.89 to 0.93 in async, and 0.91 to 0.93 in catch-up. Work that yields then runs into its debt.
-
-**The limit of 1.6 times was probably a wrong choice for that case.** One run without it had a ratio of 1.98, 2.25 in the worst 10 s, and was in sync after 17 s instead of 36 to over 45. Flushes and collections make writes late too,
-and slow the source for nothing. It stays because neither variant was measured near the peak or on a saturated disk against the other. Next steps, in order:
-
-1. Compare both variants three times each, at 50% and 80% of the peak. Taking the baseline from the async period before the heal would count only the catch-up's own effect.
-2. Lower the CPU of async, which leaves no room for a catch-up. At 8,000 operations/s it was 0.39 cores against 0.23 in sync, probably because its rounds are shorter. Longer rounds only on a contended processor were not tried.
-3. Profile 8,000 shards, where async alone had 2.3 times the p99 of sync.
-
-An old backlog and separate machines were not measured.
-
-## Not built
-
-- **Reuse of received frames and requests.** Nearly all their bytes are entries, which the Raft log, the apply queue, the write buffer and catch-up jobs refer to for an unbounded time. One missed reference would
-  replicate wrong data with a valid checksum. `GOGC=400` bounds the gain, and it was within the noise. Socket backlogs and the buffers of new files have a known last use, and are reused: they were a sixth of a source's allocation.
-- **A cheaper protocol for third voters.** With the other changes, async without them was no faster. Their arrival still shows: in the 15 s after the cut, p99 was 12 to 21 ms in ten runs and over 70 ms in the first two, against 13 ms without them.
-  Each 400 ms of arrivals costs a flush. A log record for the log-only image would avoid it.
-- **One pacer for the link too.** Backups, costly reads, snapshot scans, sources and control messages use `maintenance.Pacer`. The puller's limiter stays: it bounds the bytes of every second, including the responses in flight, which a token bucket cannot.

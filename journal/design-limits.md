@@ -1,18 +1,0 @@
-# Which open bugs are limits
-
-A bug becomes a limit only with two histories that the deciding machines cannot tell apart, and that need opposite actions. A model that had not written the arguments
-checked them by reading, and looked for a third action or an earlier decision that avoids both histories. The check is model-labelled.
-
-| Case and argument | Way out that the check tried | Result |
-|---|---|---|
-| [A late call without a token](design-token.md#two-candidates-for-limits) | Refuse all calls without a token for 10 minutes after a recovery | That stops every released program just when it must resume, and a delay has no bound. It holds |
-| [A recovery from a former leader](design-token.md#two-candidates-for-limits) | Drop the unproven entries, or make no rejection final while that leader is down | The first loses acknowledged writes. With the second, one node that never returns ends all final rejections of its shards. It holds, given that conditions must work after a node failure |
-| [Two promotions from one switchover](bug-both-sites-promoted-to-one-generation.md) | Give each site its own residue of state IDs and terms | That avoids equal IDs, but in one order they decrease, and the first promotion's writes are still absent. It holds |
-| [A backup that misses a later raise](bug-backup-misses-later-raise.md) | Derive the versions from the clock alone | A raise has to pass a foreign backup's versions at once, so no rate bounds it. It holds |
-| [Simultaneous restores](bug-simultaneous-restores-repeat-versions.md) | Random bits in the first term | They lower the probability, but not to zero, and cost the order of restores. It holds |
-| [A new request ID in a lost range](limit-new-request-id-after-salvage.md) | Search the retained log for the lost IDs | That helps only while the entry is retained. It holds |
-| [A false client report](bug-false-client-report.md) | Signed state IDs | A released client's true report has no signature, and ignoring it gives a false `no-data-loss`. It holds while released clients may write |
-| [An old primary site that restarts in part](bug-one-node-vouches-for-old-primary.md) | Admit a node only with a peer of each site | That refuses every restart during an outage, and a site that never stopped needs no admission. It holds |
-| [A rolled-back controller without witnesses](bug-controller-forgets-async-state.md) | Wait for the dead machines, or skip the ID | The first stops a cluster after any power loss that destroys them. A skip needs a new async state at every staggered start, which the manual policy forbids. It holds |
-| A third voter's log with a gap. Two histories that differ only in the gap leave the same disks | Apply the later entries without the gap | Their conditions and additions depend on it, so they could give results that no client saw. It holds |
-| A late `apply` of version 3. One small transaction, and the last part of a large one whose first part has expired, leave the same disks | Accept the snapshot | In the second history it has half of a transaction. It holds |

@@ -1,19 +1,0 @@
-# Unfinished work
-
-The README lists the open bugs. These are the unfinished parts and the leads without a test.
-
-| Part | State |
-|---|---|
-| Jobs | Rewinds, superseded ranges and tombstones are still stored among the request IDs. A large shard refuses requests while it installs a change |
-| Random recoveries | No sweep of 3,000 seeds has passed; the longest had about 690, with 3 failures. The check that every command was killed needs 1,000 seeds. The model runs no resolutions |
-| Catch-up | [The source's limit on late writes](design-isolation.md) probably costs more than it gains: one run without it healed in 17 s instead of 36 to over 45. Compare both, also near the peak. The secondary's apply cost comes next |
-| Deltas | The history records none, so an addition that a consistent promotion removed, or that a merged export has, cannot return as one |
-| `apply` | It reaches about 20,000 transactions/s at 20,000 shards, against a target of 50,000. Overlapping its send windows is untried |
-| Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |
-| Layout | `partition.Partition` still has about 230 methods, and `leader.Leader` about 130. Salvage, jobs and replay remain in `storage/kv` |
-| Revocation | The arbiter learns of none. Once, a node that had missed one served that certificate for 3 s after its restart |
-| The role `monitor` | Once, a key command reported `unavailable` instead of `forbidden` |
-| Request IDs | Certificates with different prefixes share them. One run of the promise check flagged two `request-id-applies-once` cases, which were read as errors of the checker but not confirmed |
-| Tests that depend on the random stream | `TestOrdinaryJitterChangesNoRole`, `TestSwitchoverWithoutMajorityInNewSitePermitsPromotion` and `TestPlannedStopOfAllNodesAddsNoThirdVoter` each failed on one commit |
-| Unexplained failures under load | `TestSimultaneousDialsConverge` once counted a third connection, probably because a node saw the losing connection end before it adopted its own. `TestProxyCallsSucceedWhileNodeHangs` failed once |
-| The manual | The results in chaos.md predate the shorter `async_after`. snapshots.md says that a promotion expires all earlier snapshots, although `revert` can return to a time before one |
