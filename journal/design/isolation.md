@@ -61,10 +61,17 @@ So the linear pauses were kept, and the source's required rate now yields at 1.6
 One cluster ran alone, alternately with f9047694; [the manual](../../docs/using/performance.md#catch-up) has the table. The ratio was 2.65, 2.01 and 1.50, against 9.2, 9.9 and 3.7. The factor of 2 is not kept.
 Alone, the disk is not the limit: a primary node uses 0.70 to 0.77 cores in sync, 0.89 to 0.93 in async, and 0.91 to 0.93 in catch-up. Work that yields then runs into its debt.
 
-**The limit of 1.6 times was probably a wrong choice for that case.** One run without it had a ratio of 1.98, 2.25 in the worst 10 s, and was in sync after 17 s instead of 36 to over 45. Flushes and collections make writes late too,
-and slow the source for nothing. It stays because neither variant was measured near the peak or on a saturated disk against the other. Next steps, in order:
+**The limit of 1.6 times trades the time to sync for the ratio.** One run without it had a ratio of 1.98 and was in sync after 17 s, which suggested that it was a mistake. Three alternating runs of
+8005b3b7 at 30,000 operations/s did not confirm that. No operation failed, and async had 0.9 to 1.3 times the p99 of sync.
 
-1. Compare both variants three times each, at 50% and 80% of the peak. Taking the baseline from the async period before the heal would count only the catch-up's own effect.
+| | Ratio in catch-up | In its worst 10 s | Heal to sync |
+|---|---|---|---|
+| With the limit | 1.81; 1.92; 2.22 | 3.4; 3.0; 3.8 | 28.5 s; 26.1 s; stopped at the disk limit after 35.7 s |
+| Without it | 2.88; 2.07; 3.65 | 4.4; 2.5; 4.9 | 17.9 s; 15.7 s; 16.8 s |
+
+It stays, because the factor of 2 comes first. Next steps, in order:
+
+1. Compare both variants at 80% of the peak. Taking the baseline from the async period before the heal would count only the catch-up's own effect.
 2. Lower the CPU of async, which leaves no room for a catch-up. At 8,000 operations/s it was 0.39 cores against 0.23 in sync, probably because its rounds are shorter. Longer rounds only on a contended processor were not tried.
 3. Profile 8,000 shards, where async alone had 2.3 times the p99 of sync.
 

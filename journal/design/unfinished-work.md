@@ -6,7 +6,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 |---|---|
 | Jobs | Rewinds, superseded ranges and tombstones are still stored among the request IDs. A large shard refuses requests while it installs a change |
 | Random recoveries | No sweep of 3,000 seeds has passed; the longest had about 690, with 3 failures. The check that every command was killed needs 1,000 seeds. The model runs no resolutions |
-| Catch-up | [The source's limit on late writes](isolation.md) probably costs more than it gains: one run without it healed in 17 s instead of 36 to over 45. Compare both, also near the peak. The secondary's apply cost comes next |
+| Catch-up | It misses the factor of 2 in some runs, and near the peak in all. [The CPU of async](isolation.md) leaves no room for it, and the secondary's apply cost comes next |
 | Deltas | The history records none, so an addition that a consistent promotion removed, or that a merged export has, cannot return as one |
 | `apply` | It reaches about 20,000 transactions/s at 20,000 shards, against a target of 50,000. Overlapping its send windows is untried |
 | Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |
@@ -17,3 +17,4 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Tests that depend on the random stream | `TestOrdinaryJitterChangesNoRole`, `TestSwitchoverWithoutMajorityInNewSitePermitsPromotion` and `TestPlannedStopOfAllNodesAddsNoThirdVoter` each failed on one commit |
 | Unexplained failures under load | `TestSimultaneousDialsConverge` once counted a third connection, probably because a node saw the losing connection end before it adopted its own. `TestProxyCallsSucceedWhileNodeHangs` failed once |
 | The manual | The results in chaos.md predate the shorter `async_after`. snapshots.md says that a promotion expires all earlier snapshots, although `revert` can return to a time before one |
+| Weaker tests | `ForgetUnusedState` ignores a surviving controller that alone knows the later state. `ForgetDirectives` exempts one test from the check of announced state IDs. No test covers `ChargeBulkRead` on an idle and a loaded node |

@@ -27,6 +27,20 @@ type portReservation struct {
 	nextPort int
 }
 
+// ReserveAddresses returns count loopback addresses for a server of another project, which no cluster and no outgoing
+// connection takes until release. The caller must call release even after an error.
+func ReserveAddresses(count int) (addresses []netip.AddrPort, release func(), err error) {
+	var reservation portReservation
+	for range count {
+		address, err := reservation.reserveFreeAddress()
+		if err != nil {
+			return nil, reservation.releasePorts, fmt.Errorf("reserve a loopback port: %w", err)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, reservation.releasePorts, nil
+}
+
 // assignAddresses reserves a free loopback port for each of addresses.
 func (r *portReservation) assignAddresses(addresses ...*string) error {
 	for _, address := range addresses {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -24,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
 )
 
@@ -52,17 +52,24 @@ func startObjectServer(t *testing.T) *objectServer {
 		"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.config=" + configPath, "-s3.port.iceberg=0",
 		"-master.volumeSizeLimitMB=64", "-volume.max=64", "-volume.minFreeSpace=0", "-master.telemetry=false",
 	}
-	var address string
-	for name := range strings.FieldsSeq("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		address, arguments = listener.Addr().String(), append(arguments, fmt.Sprintf("-%s=%d", name, listener.Addr().(*net.TCPAddr).Port))
-		require.NoError(t, listener.Close())
+	portFlags := strings.Fields("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc")
+	addresses, releaseAddresses, err := devcluster.ReserveAddresses(len(portFlags))
+	t.Cleanup(releaseAddresses)
+	require.NoError(t, err)
+	for index, name := range portFlags {
+		arguments = append(arguments, fmt.Sprintf("-%s=%d", name, addresses[index].Port()))
 	}
+	address := addresses[0].String()
+	var output bytes.Buffer
 	process := exec.CommandContext(t.Context(), devtest.FindProgram(t, "weed"), arguments...)
 	process.Dir, process.SysProcAttr = directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	process.Stderr = &output
 	require.NoError(t, process.Start())
-	t.Cleanup(func() { _ = process.Wait() })
+	t.Cleanup(func() {
+		if err := process.Wait(); t.Failed() {
+			t.Logf("SeaweedFS ended with %v, and its log with:\n%s", err, output.Bytes()[max(output.Len()-4<<10, 0):])
+		}
+	})
 
 	connected, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	require.NoError(t, err)
