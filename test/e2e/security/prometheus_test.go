@@ -2,7 +2,6 @@ package security
 
 import (
 	"encoding/json"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -41,10 +40,10 @@ func TestPrometheusScrapesWithDocumentedConfiguration(t *testing.T) {
 		"HOST:PORT", `"`+strings.Join(targets, `", "`)+`"`, "scrape_interval: 15s", "scrape_interval: 3s",
 	).Replace(regexp.MustCompile("(?s)(rule_files:.*?)```").FindStringSubmatch(string(manual))[1])
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	addresses, releaseAddresses, err := devcluster.ReserveAddresses(1)
+	t.Cleanup(releaseAddresses)
 	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.NoError(t, listener.Close())
+	address := addresses[0].String()
 	process := exec.CommandContext(t.Context(), program, "--config.file=prometheus.yml", "--log.level=error", "--web.listen-address="+address)
 	process.Dir, process.Stderr, process.SysProcAttr = t.TempDir(), t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	process.Args = append(process.Args, "--storage.tsdb.path="+process.Dir)
