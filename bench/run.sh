@@ -7,6 +7,7 @@
 # Environment: TWINKV (bin/twinkv), NODES (60), SHARDS (20000), DEV_FLAGS (more flags for `dev up`),
 # CORES_PER_NODE (pins each storage node to its own cores; pass --gomaxprocs in DEV_FLAGS too),
 # KILLED_NODE (a node that is killed 15 s before the load starts),
+# KILLED_LEADER_TAG (a tag whose shard's leader is killed 10 s after the load starts),
 # GENERATOR (the binary that generates the load; TWINKV),
 # GENERATOR_GOGC (GOGC of the load generator, whose garbage collections count as latency),
 # TIMELINE (a file for the per-second figures). The data goes below TMPDIR, which must be on a real disk.
@@ -26,6 +27,11 @@ if [[ ${CORES_PER_NODE:-} ]]; then
 		taskset --all-tasks --pid --cpu-list "$first_core-$((first_core + CORES_PER_NODE - 1))" "$pid" >/dev/null
 		first_core=$((first_core + CORES_PER_NODE))
 	done
+fi
+if [[ ${KILLED_LEADER_TAG:-} ]]; then
+	shard=$("$twinkv" delete "{$KILLED_LEADER_TAG}" --config "$directory/cluster/client.toml" -o json | jq .shard)
+	leader=$("$twinkv" shard list --config "$directory/cluster/client.toml" -o json | jq -r ".[$shard].current_leader")
+	(sleep 10 && "$twinkv" dev kill --dir "$directory/cluster" "$leader" >/dev/null) &
 fi
 device=$(basename "$(findmnt --noheadings --output SOURCE --target "$directory")")
 
@@ -50,6 +56,8 @@ GOGC=${GENERATOR_GOGC:-${GOGC:-100}} "${GENERATOR:-$twinkv}" bench --config "$di
 jq -c --argjson before "$(<"$directory/before.json")" --argjson after "$(read_counters)" --argjson hertz "$(getconf CLK_TCK)" '
 	def round2: . * 100 | round / 100;
 	([.timeline[] | .write_count + .read_count] | add) as $count
+	| (if .workload == "transfers" then {is_total_conserved: (.transfers != null and .transfers.closing_total == .transfers.opening_total)} else {} end
+	   + if .settlements then {settlements} else {} end) as $transfers
 	| .errors as $errors | .write_p99_ms_by_minute as $write_p99_ms_by_minute
 	| def per_operation(i): ($after[i] - $before[i]) / $count;
 	{writes_per_second, write_p50_ms, write_p99_ms, write_p999_ms, max_stall_ms, sync_fraction, error_count, wrong_answer_count}
@@ -58,5 +66,5 @@ jq -c --argjson before "$(<"$directory/before.json")" --argjson after "$(read_co
 	+ if .reads_per_second == 0 and (.operations | length) > 1 then .operations | map({key: "\(.keys)_p99_ms", value: .p99_ms}) | from_entries else {} end
 	+ {machine_cpu_us: (per_operation(0) * 1e6 / $hertz), server_cpu_us: (per_operation(1) * 1e6 / $hertz),
 	   disk_bytes: per_operation(2), disk_requests: per_operation(3)}
-	| map_values(round2) + if ($write_p99_ms_by_minute | length) > 1 then {$write_p99_ms_by_minute} else {} end
+	| map_values(round2) + $transfers + if ($write_p99_ms_by_minute | length) > 1 then {$write_p99_ms_by_minute} else {} end
 	+ if $errors == {} then {} else {$errors} end' "$directory/report.json"

@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/dev/history"
+	"github.com/puvela/twinkv/internal/dev/transfers"
 	"github.com/puvela/twinkv/internal/dev/workload"
 )
 
@@ -40,6 +41,7 @@ type benchFlags struct {
 	quiet           bool
 	interfaceName   string
 	proxyAddresses  []string
+	transfers       transferFlags
 }
 
 // benchResult is the output of bench.
@@ -51,6 +53,7 @@ type benchResult struct {
 	VerifyLevel     string `json:"verify"`
 	*workload.Verification
 	*workload.Report
+	Transfers *transfers.Audit `json:"transfers,omitempty"`
 }
 
 func newBenchCommand(globals *cmdutil.Globals) *cobra.Command {
@@ -83,6 +86,7 @@ func newBenchCommand(globals *cmdutil.Globals) *cobra.Command {
 	flags.StringVar(&bench.verifyLevel, "verify", verifyFull,
 		"full: linearizability and a read-back of every key; answers: no read-back; values: only the bytes that gets return")
 	flags.BoolVar(&bench.quiet, "quiet", false, "print no progress")
+	bench.transfers.addFlags(command)
 	command.AddCommand(newBenchVerifyCommand(globals))
 	return command
 }
@@ -103,6 +107,9 @@ func (b *benchFlags) prepareOptions(command *cobra.Command) (err error) {
 	}
 	if command.Flags().Changed("ttl") {
 		b.Spec.TTLMilliseconds = b.ttl.Milliseconds()
+	}
+	if err := b.transfers.applyFlags(command, b.Spec); err != nil {
+		return err
 	}
 	if b.Spec.OperationsPerShard > 0 && !command.Flags().Changed("duration") {
 		b.Duration = 0
@@ -152,11 +159,15 @@ func runBench(command *cobra.Command, globals *cmdutil.Globals, bench *benchFlag
 	if historyFile != nil {
 		saveError = errors.Join(recorded.Write(historyFile), historyFile.Sync())
 	}
-	result := benchResult{bench.workloadName, bench.interfaceName, bench.Spec.ValueSize, pool.ConnectionCount, bench.verifyLevel, nil, report}
-	verifyError := verifyBench(command.Context(), &result, reader, recorded, progress)
+	result := benchResult{bench.workloadName, bench.interfaceName, bench.Spec.ValueSize, pool.ConnectionCount, bench.verifyLevel, nil, report, nil}
+	// The interrupt that ended the load must not end the read-back.
+	ctx, stop := signal.NotifyContext(context.WithoutCancel(command.Context()), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	verifyError := errors.Join(verifyBench(ctx, &result, reader, recorded, progress), auditTransfers(ctx, &result, run, reader))
 	return errors.Join(saveError, verifyError, globals.PrintResult(command, result, func(output *cmdutil.Table) {
 		addReportRows(output, report)
 		addVerificationRows(output, result.Verification)
+		addTransferRows(output, result.Transfers, report.Settlements)
 	}))
 }
 
@@ -171,9 +182,6 @@ func verifyBench(ctx context.Context, result *benchResult, reader workload.Clien
 		if result.VerifyLevel == verifyAnswers {
 			reader = nil
 		}
-		// The interrupt that ended the load must not end the read-back.
-		ctx, stop := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt, syscall.SIGTERM)
-		defer stop()
 		result.Verification = workload.Verify(ctx, reader, recorded, workload.VerifyOptions{OnProgress: makeReadBackPrinter(progress)})
 		if err := result.GetError(); err != nil {
 			return err

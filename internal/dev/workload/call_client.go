@@ -87,6 +87,9 @@ func cloneTransaction(original *client.Transaction) *client.Transaction {
 	for index := range clone.Writes {
 		write := &clone.Writes[index]
 		write.Key, write.Value = bytes.Clone(write.Key), bytes.Clone(write.Value)
+		if write.Add != nil {
+			write.Add = new(*write.Add)
+		}
 	}
 	return &clone
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/history"
+	"github.com/puvela/twinkv/internal/dev/transfers"
 )
 
 // keySpace is the state that the generators of one run share.
@@ -119,6 +120,7 @@ type generator struct {
 	// The request under construction. The client copies it, so the buffers are reused.
 	transaction client.Transaction
 	buffer      []byte
+	payments    transfers.Builder
 }
 
 func newGenerator(space *keySpace, random *rand.Rand) *generator {

@@ -62,7 +62,7 @@ func decodeStatus(err error) error {
 		if failure, isError := detail.(*twinkvv1.Error); isError {
 			return &client.Error{
 				Code: client.Code(failure.Code), Outcome: client.Outcome(failure.Outcome), Message: failure.Message,
-				CurrentVersion: failure.CurrentVersion, CurrentValue: failure.CurrentValue,
+				CurrentVersion: failure.CurrentVersion, CurrentValue: failure.CurrentValue, FailedWrite: int(failure.FailedWrite),
 			}
 		}
 	}

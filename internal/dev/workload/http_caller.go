@@ -79,13 +79,13 @@ func (c *httpCaller) sendRequest(ctx context.Context, method, path string, heade
 	if body = bytes.Clone(response.Body()); response.StatusCode() == http.StatusOK {
 		return body, string(response.Header.Peek("ETag")), nil
 	}
-	document := jsonapi.Error{CurrentVersion: new(uint64), CurrentValue: new(int64)}
+	document := jsonapi.Error{CurrentVersion: new(uint64), CurrentValue: new(int64), FailedWrite: new(int)}
 	if err := json.Unmarshal(body, &document); err != nil {
 		return nil, "", fmt.Errorf("decode a response with status=%d: %w", response.StatusCode(), err)
 	}
 	return nil, "", &client.Error{
 		Code: document.Code, Outcome: document.Outcome, Message: document.Message,
-		CurrentVersion: *document.CurrentVersion, CurrentValue: *document.CurrentValue,
+		CurrentVersion: *document.CurrentVersion, CurrentValue: *document.CurrentValue, FailedWrite: *document.FailedWrite,
 	}
 }
 

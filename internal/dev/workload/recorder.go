@@ -87,7 +87,7 @@ func newRecorder(options *Options, space *keySpace) *recorder {
 func (r *recorder) recordRequest(request *request) {
 	record, failure := &request.records[len(request.records)-1], request.failure
 	latency := record.Return - request.scheduled
-	if r.history != nil {
+	if r.history != nil && !request.isTransfer() {
 		for _, record := range request.records {
 			r.history.Append(record)
 		}

@@ -77,6 +77,8 @@ type Report struct {
 	SendDelayP99 Milliseconds `json:"send_delay_p99_ms"`
 	ClientCPU    float64      `json:"client_cpu_us_per_operation"`
 
+	Settlements *SettlementSummary `json:"settlements,omitempty"`
+
 	Operations []OperationSummary `json:"operations"`
 	Timeline   []Interval         `json:"timeline"`
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/history"
+	"github.com/puvela/twinkv/internal/dev/transfers"
 )
 
 // Client is the part of client.Client that generates load.
@@ -30,6 +31,10 @@ type request struct {
 	scheduled      time.Duration
 	records        []history.Record
 	failure        error
+	// answer is the error of a write, also if it is no failure.
+	answer error
+	// transferID is valid in a KindTransfer.
+	transferID transfers.PaymentID
 	// expiresAt is that of the item which a get returned.
 	expiresAt time.Time
 	onGet     func(client.Item, error)
@@ -53,8 +58,12 @@ func (r *Run) submitOperation(l *lane, g *generator, sequence uint64, scheduled 
 	next.run, next.lane, next.scheduled, next.operationIndex = r, l, scheduled, g.chooseOperation()
 	next.client = r.clients[sequence%uint64(len(r.clients))]
 	operation := &g.spec.Operations[next.operationIndex]
-	next.records = g.appendRecords(next.records[:0], operation, history.WriteID(r.firstWriteID+sequence), scheduled)
 	l.inFlight.Add(1)
+	if operation.Kind == KindTransfer {
+		next.submitTransfer(g, sequence)
+		return
+	}
+	next.records = g.appendRecords(next.records[:0], operation, history.WriteID(r.firstWriteID+sequence), scheduled)
 	if first := &next.records[0]; first.Kind == history.KindGet {
 		g.buffer = g.dataset.AppendKey(g.buffer[:0], first.Key)
 		first.Call = r.GetElapsed()
@@ -65,6 +74,10 @@ func (r *Run) submitOperation(l *lane, g *generator, sequence uint64, scheduled 
 		first.Call = r.GetElapsed()
 		next.client.SubmitTransaction(transaction, r.options.Timeout, next.onWrite)
 	}
+}
+
+func (q *request) isTransfer() bool {
+	return q.run.options.Spec.Operations[q.operationIndex].Kind == KindTransfer
 }
 
 // fillGetResult completes the record of a get, and returns err unless it only means that the key is absent.
@@ -103,6 +116,7 @@ func (q *request) finishWrite(result client.WriteResult, err error) {
 		}
 	}
 	conditional := &q.records[len(q.records)-1]
+	q.answer = err
 	if len(result.Counters) > 0 {
 		conditional.SetCounter(result.Counters[0])
 	}
@@ -145,11 +159,14 @@ func (r *Run) recordFinishedRequests() {
 func (r *Run) recordRequests(requests []*request) {
 	for _, finished := range requests {
 		r.recorder.recordRequest(finished)
+		if finished.isTransfer() {
+			r.payments.recordAnswer(finished.transferID, finished.answer)
+		}
 		if !finished.expiresAt.IsZero() {
 			delay := MakeMilliseconds(r.start.Add(finished.records[0].Call).Sub(finished.expiresAt))
 			r.recorder.report.MaxExpiryDelay, finished.expiresAt = max(r.recorder.report.MaxExpiryDelay, delay), time.Time{}
 		}
-		finished.run, finished.lane, finished.client, finished.failure = nil, nil, nil, nil
+		finished.run, finished.lane, finished.client, finished.failure, finished.answer = nil, nil, nil, nil, nil
 		requestPool.Put(finished)
 	}
 }

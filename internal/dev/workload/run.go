@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/puvela/twinkv/internal/dev/history"
+	"github.com/puvela/twinkv/internal/dev/transfers"
 )
 
 const (
@@ -89,6 +90,8 @@ type Run struct {
 	cancel   context.CancelFunc
 	done     chan struct{}
 	report   *Report
+	// payments is nil without a KindTransfer.
+	payments *paymentState
 	// Operation n, from 0 up to but excluding operationLimit, has the write ID firstWriteID + n.
 	firstWriteID, operationLimit uint64
 }
@@ -102,6 +105,12 @@ func Start(ctx context.Context, clients []Client, options Options) (*Run, error)
 		return nil, errors.New("at least one client is required")
 	}
 	run := newRun(clients, options)
+	if options.Spec.HasTransfers() {
+		run.payments = &paymentState{plan: transfers.NewPlan(options.Spec.Transfers, run.space.dataset, options.Seed)}
+		if err := run.payments.plan.OpenAccounts(ctx, clients[0]); err != nil {
+			return nil, err
+		}
+	}
 	if options.PreloadCount > 0 {
 		run.preloadRecords(ctx)
 	}
@@ -145,13 +154,14 @@ func (r *Run) Wait() (*Report, *history.History) {
 
 func (r *Run) superviseLoad(ctx context.Context) {
 	defer close(r.done)
-	defer r.cancel()
 	startCPU := readProcessCPU()
-	drained := make(chan struct{})
+	drained, settlements := make(chan struct{}), make(chan *SettlementSummary)
 	go func() {
 		r.runGenerators(ctx)
+		r.cancel()
 		close(drained)
 	}()
+	go func() { settlements <- r.runSettlements(ctx) }()
 	recordingTicks, intervalTicks := time.Tick(recordingInterval), time.Tick(time.Second)
 	for {
 		select {
@@ -166,6 +176,7 @@ func (r *Run) superviseLoad(ctx context.Context) {
 		case <-drained:
 			r.recordFinishedRequests()
 			r.report = r.recorder.buildReport(r.start, r.GetElapsed(), readProcessCPU()-startCPU)
+			r.report.Settlements = <-settlements
 			return
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/history"
+	"github.com/puvela/twinkv/internal/dev/transfers"
 )
 
 // Kind is the type of a generated operation.
@@ -35,6 +36,8 @@ const (
 	KindTransaction Kind = "transaction"
 	// KindAdd debits a counter unless that takes it below zero, and sometimes credits it.
 	KindAdd Kind = "add"
+	// KindTransfer moves an amount between two of KeysPositions, and creates a record.
+	KindTransfer Kind = "transfer"
 )
 
 // KeySet selects the keys of an operation.
@@ -56,12 +59,14 @@ const (
 	KeysRecords KeySet = "records"
 	// KeysBalance is a single counter.
 	KeysBalance KeySet = "balance"
+	// KeysPositions are the counters of Spec.Transfers, each with its own tag.
+	KeysPositions KeySet = "positions"
 )
 
 var (
 	allKeySets    = []KeySet{KeysPayments, KeysAccounts, KeysHot, KeysShards, KeysRecords}
 	keySetsByKind = map[Kind][]KeySet{
-		KindGet: append(slices.Clone(allKeySets), KeysBalance), KindAdd: {KeysBalance},
+		KindGet: append(slices.Clone(allKeySets), KeysBalance), KindAdd: {KeysBalance}, KindTransfer: {KeysPositions},
 		KindPut: allKeySets, KindPutIfAbsent: allKeySets, KindDelete: allKeySets,
 		KindCompareAndSwap: {KeysAccounts, KeysRecords}, KindTransaction: {KeysAccounts},
 	}
@@ -93,8 +98,14 @@ type Spec struct {
 	// MaxPaymentID, unless zero, is the payment ID after which the sequence starts again, to bound the data.
 	MaxPaymentID uint32 `toml:"max_payment_id"`
 	// OperationsPerShard, unless zero, ends the run after that many operations times the shard count.
-	OperationsPerShard uint32      `toml:"operations_per_shard"`
-	Operations         []Operation `toml:"operation"`
+	OperationsPerShard uint32         `toml:"operations_per_shard"`
+	Operations         []Operation    `toml:"operation"`
+	Transfers          transfers.Spec `toml:"transfers"`
+}
+
+// HasTransfers reports whether an operation has KindTransfer.
+func (s *Spec) HasTransfers() bool {
+	return slices.ContainsFunc(s.Operations, func(o Operation) bool { return o.Kind == KindTransfer })
 }
 
 //go:embed builtin/*.toml
@@ -128,7 +139,7 @@ func LoadSpec(nameOrPath string) (*Spec, error) {
 }
 
 func parseSpec(text []byte) (*Spec, error) {
-	spec := &Spec{ValueSize: 700, AccountCount: 1_000_000, ZipfExponent: 1.01, UpdateDelayMilliseconds: 3000}
+	spec := &Spec{ValueSize: 700, AccountCount: 1_000_000, ZipfExponent: 1.01, UpdateDelayMilliseconds: 3000, Transfers: transfers.MakeDefaultSpec()}
 	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))).DisallowUnknownFields().Decode(spec)
 	if unknown, found := errors.AsType[*toml.StrictMissingError](err); found {
 		return nil, fmt.Errorf("unknown key:\n%s", unknown.String())
@@ -161,11 +172,14 @@ func (s *Spec) Validate() error {
 	check(len(s.Operations) > 0, "at least one [[operation]] is required")
 	for index, operation := range s.Operations {
 		keySets, isKnown := keySetsByKind[operation.Kind]
-		check(isKnown, "operation %d: kind=%q: must be get, put, delete, put-if-absent, compare-and-swap, transaction or add",
+		check(isKnown, "operation %d: kind=%q: must be get, put, delete, put-if-absent, compare-and-swap, transaction, add or transfer",
 			index+1, operation.Kind)
 		check(!isKnown || slices.Contains(keySets, operation.Keys),
 			"operation %d: keys=%q: must be one of %q for kind=%q", index+1, operation.Keys, keySets, operation.Kind)
 		check(operation.Weight > 0, "operation %d: weight=0: must be at least 1", index+1)
+	}
+	if s.HasTransfers() {
+		problems = append(problems, s.Transfers.Validate())
 	}
 	return errors.Join(problems...)
 }
