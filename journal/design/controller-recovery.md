@@ -23,7 +23,8 @@ leases from their own start. The command therefore needs no fence.
 
 A jump to unused IDs is wrong behind a cut link: a promotion computes the missing states from the secondary's knowledge, and would not name the new one. IDs follow
 a fixed sequence, so continuing it is safe unless the group is behind. A silent node can be ahead by the next async state, so the group passes through that.
-Until the leases have expired, its directives name the earlier state, which no node adopts. A node that is further ahead stops the leader, and a second run adopts its state.
+Until the leases have expired, its directives name the earlier state, which no node adopts. The status named it too, and so said `sync` for up to
+`async_after` while two nodes acknowledged async writes. It now shows the required state. A stale status would hide the reason, and advise another recovery. A node that is further ahead stops the leader, and a second run adopts its state.
 
 A change that reached only silent nodes is lost. To prevent that, every change would have to wait for a majority of the nodes, including the switch to async.
 

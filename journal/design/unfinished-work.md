@@ -16,7 +16,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Request IDs | Certificates with different prefixes share them. One run of the promise check flagged two `request-id-applies-once` cases, which were read as errors of the checker but not confirmed |
 | Tests that depend on the random stream | `TestOrdinaryJitterChangesNoRole`, `TestSwitchoverWithoutMajorityInNewSitePermitsPromotion` and `TestPlannedStopOfAllNodesAddsNoThirdVoter` each failed on one commit |
 | A replay after a revert | `TestRetriesFollowRevertsIntoBackupsAndPromotions` failed once on 9efd4da1, in its last retries: after `revert --all-keys` and a promotion, the payment `inside` was replayed instead of executed. Whether its keys were reverted is unknown |
-| No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile |
+| No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile. 800 simulations with slow disks and a late activation did not repeat it, nor did 40 real runs with both nodes forced to be slow |
 | Unexplained failures under load | `TestSimultaneousDialsConverge` once counted a third connection, probably because a node saw the losing connection end before it adopted its own. `TestProxyCallsSucceedWhileNodeHangs` failed once |
 | The manual | The results in chaos.md predate the shorter `async_after`. snapshots.md says that a promotion expires all earlier snapshots, although `revert` can return to a time before one |
 | Weaker tests | `ForgetUnusedState` ignores a surviving controller that alone knows the later state. `ForgetDirectives` exempts one test from the check of announced state IDs. No test covers `ChargeBulkRead` on an idle and a loaded node |

@@ -182,7 +182,7 @@ func (m *Machine) IsAsyncBlocked() bool { return m.isAsyncBlocked }
 func (m *Machine) IsSyncProvable(input *Input, isArbiterUp bool) bool {
 	state := &input.State
 	nextID := state.ActiveID.GetNextAsync()
-	if state.GetVisibleID().GetMode() != base.ModeSync || state.ForcedID == nextID {
+	if state.getConfirmedActiveID().GetMode() != base.ModeSync || state.ForcedID == nextID {
 		return false
 	}
 	if m.preparedID == nextID || m.isAnnounced(input, nextID) || !state.HasMajorities(m.makeSetVersionTest(state)) {

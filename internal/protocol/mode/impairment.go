@@ -12,8 +12,7 @@ func (m *Machine) findImpairment(input *Input) string {
 	if cause := findOperatorCause(&input.State); cause != "" {
 		return cause
 	}
-	// With the manual policy, only a state that an operator has requested can have started.
-	if state := &input.State; state.RequiredAsyncID == state.ActiveID.GetNextAsync() && !state.Guard.IsManual {
+	if input.State.mayHaveLeftActiveState() {
 		return "the lost controllers may have started this state on a node that did not answer"
 	}
 	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < timing.ReportTimeout

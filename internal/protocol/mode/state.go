@@ -93,8 +93,22 @@ type State struct {
 	CompleteBarrierID base.StateID
 }
 
-// GetVisibleID returns the state that status shows: a sync state only once it is confirmed.
+// mayHaveLeftActiveState reports whether a node may be in RequiredAsyncID already. With the manual policy, only a state that
+// an operator has requested can have started.
+func (s *State) mayHaveLeftActiveState() bool {
+	return s.RequiredAsyncID == s.ActiveID.GetNextAsync() && !s.Guard.IsManual
+}
+
+// GetVisibleID returns the state that status shows: a sync state only once it is confirmed, and while no node can have left it.
 func (s *State) GetVisibleID() base.StateID {
+	if s.mayHaveLeftActiveState() && s.ActiveID.GetMode() != base.ModeAsync {
+		return s.RequiredAsyncID
+	}
+	return s.getConfirmedActiveID()
+}
+
+// getConfirmedActiveID returns ActiveID, or the state before it while ActiveID is an unconfirmed sync state.
+func (s *State) getConfirmedActiveID() base.StateID {
 	if s.ActiveID.GetMode() == base.ModeSync && s.ConfirmedID != s.ActiveID {
 		return s.ActiveID - 1
 	}

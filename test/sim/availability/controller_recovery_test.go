@@ -167,8 +167,13 @@ func TestRecoveredControllersGrantNoLeaseBeforeUnseenAsyncState(t *testing.T) {
 		c.Network.Filter = nil
 		c.ForgetDirectives()
 		requireRecovery(t, c, simtest.East)
-		c.RunFor(6 * time.Second)
-		require.Greater(t, fetchStatus(c).StateId, uint64(base.InitialStateID))
+		for range 24 {
+			if status := fetchStatus(c); !status.Stale {
+				require.Greater(t, status.StateId, uint64(base.InitialStateID), "the status shows the sync state that two nodes have left")
+			}
+			c.RunFor(250 * time.Millisecond)
+		}
+		require.Greater(t, c.GetSiteNodes(simtest.West)[0].GetNode().GetIdentity().StateID, base.InitialStateID)
 		for _, p := range layout[:topology.SlotSecondaryVoter] {
 			simtest.Release(p)
 		}
