@@ -118,6 +118,11 @@ func DecodeCommand(data []byte, command *Command) error {
 	case restorationFormat:
 		command.Imports, command.IsRestoration = readRecords(&reader, true), true
 		return reader.Finish()
+	case stepsFormat, expiringStepsFormat:
+		if command.Steps = reader.ReadFixed(reader.GetRemaining()); len(command.Steps) == 0 {
+			reader.Fail()
+		}
+		return reader.Finish()
 	case jobFormat:
 		command.Job = readJobCommand(&reader)
 		return reader.Finish()
@@ -165,6 +170,9 @@ func DecodeCommand(data []byte, command *Command) error {
 	return reader.Finish()
 }
 
+// minStepKeySize estimates the size of a key with its write, in an entry with Steps.
+const minStepKeySize = 32
+
 // ReachesKeyCount reports whether the encoded command in data may name at least count keys.
 func ReachesKeyCount(data []byte, count int) bool {
 	_, data = cutStamp(data)
@@ -172,6 +180,9 @@ func ReachesKeyCount(data []byte, count int) bool {
 	if reader.ReadUint8() == expirationFormat {
 		readStamp(&reader)
 		return reader.ReadCount() >= count
+	}
+	if HasSteps(data) {
+		return len(data) >= count*minStepKeySize
 	}
 	if !IsClientCommand(data) {
 		return GetJobOperation(data).MayRunStep() || isLongRemoval(data)

@@ -49,6 +49,9 @@ type Command struct {
 	StartsProgress bool
 	// ReplayOnly, unless it is nil, wraps the command of a client, and the other fields are empty.
 	ReplayOnly *ReplayOnly
+	// Steps, unless it is empty, has the encoded steps of transactions across shards (package transaction). All other fields but
+	// Stamp are empty.
+	Steps []byte
 	// Stamp is set in a log entry with an Expiry or with IsExpiration.
 	Stamp Stamp
 	// IsExpiration advances the shard's expiry clock and removes DueKeys. All other fields but Stamp are empty.
@@ -148,6 +151,9 @@ const (
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64
+	// StatusKeyLocked means that a transaction across shards has locked a key or the request ID. The entry had no effect, and
+	// the leader appends it again. No Response to a client has this status.
+	StatusKeyLocked Status = 65
 )
 
 // Result is what applying a Command returns.
@@ -155,12 +161,19 @@ type Result struct {
 	Status Status
 	// Replayed is set when an earlier Command with the same RequestID produced this Result.
 	Replayed bool
+	// HasAbortedAttempt is set in the rejection of a multi-tag transaction if an earlier attempt may have had all votes. A
+	// promotion could drop the abort, and commit that attempt.
+	HasAbortedAttempt bool
 	// FailedCondition is the index of the first Condition that did not hold, or of the Write whose Addition failed.
 	FailedCondition int
 	// Version is that of the written keys, or the current version of the failed Condition's key.
 	Version base.Version
 	// Counters has the sum of each Addition, or with StatusOutOfBounds and StatusOverflow the value that it read.
 	Counters Counters
+	// Parts replaces Version and Counters if a multi-tag transaction was applied; see MakeCommitResult.
+	Parts Parts
+	// Steps is set only for an entry with Command.Steps.
+	Steps StepResults
 }
 
 // QueryKind selects a read operation.

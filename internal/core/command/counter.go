@@ -124,18 +124,26 @@ func (s Status) IsAdditionFailure() bool {
 	return s == StatusOutOfBounds || s == StatusOverflow || s == StatusNotInteger
 }
 
-// HasCounterOutcome reports whether an Addition was evaluated for r.
-func (r *Result) HasCounterOutcome() bool { return r.Counters != "" || r.Status.IsAdditionFailure() }
+// HasCounterOutcome reports whether an Addition was evaluated for r, or r has the Parts that replace its Counters.
+func (r *Result) HasCounterOutcome() bool {
+	return r.Counters != "" || r.Parts != "" || r.Status.IsAdditionFailure()
+}
 
 // AppendCounterOutcome appends the Status and the Counters of a Result that HasCounterOutcome.
 func (r *Result) AppendCounterOutcome(buffer []byte) []byte {
-	return codec.AppendBytes(append(buffer, byte(r.Status)), r.Counters)
+	if buffer = codec.AppendBytes(append(buffer, byte(r.Status)), r.Counters); r.Parts != "" {
+		return codec.AppendBytes(buffer, r.Parts)
+	}
+	return buffer
 }
 
 // ReadCounterOutcome is the inverse of AppendCounterOutcome.
 func (r *Result) ReadCounterOutcome(reader *codec.Reader) {
 	r.Status, r.Counters = Status(reader.ReadUint8()), ReadCounters(reader)
-	isApplied := r.Status == StatusApplied && r.Counters != ""
+	if r.Status == StatusApplied && r.Counters == "" {
+		r.Parts = ReadParts(reader)
+	}
+	isApplied := r.Status == StatusApplied && r.HasCounterOutcome()
 	if !isApplied && !r.Status.IsAdditionFailure() {
 		reader.Fail()
 	}

@@ -180,7 +180,9 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 }
 
 // GetSize returns the bytes of the fields of r that have a variable size.
-func (r *RequestRecord) GetSize() int { return len(r.RequestID) + len(r.Result.Counters) }
+func (r *RequestRecord) GetSize() int {
+	return len(r.RequestID) + len(r.Result.Counters) + len(r.Result.Parts)
+}
 
 // AppendImport appends the encoding of a Command whose Imports are records.
 func AppendImport(buffer []byte, records []RequestRecord) []byte {

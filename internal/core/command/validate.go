@@ -1,7 +1,6 @@
 package command
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -20,38 +19,52 @@ var (
 	ErrLimitExceeded = errors.New("limit exceeded")
 )
 
-// ValidateCommand checks the limits of command and that its keys share a tag, and returns their shard.
+// ValidateCommand is ValidateTransaction for a command whose keys must share a tag.
 func ValidateCommand(command *Command, shardCount int) (base.ShardID, error) {
+	shard, err := ValidateTransaction(command, shardCount)
+	if err == nil && command.IsMultiTag() {
+		return 0, fmt.Errorf("%w: key=%.64q and another key have different tags: the keys of a transaction must share a {tag}",
+			ErrInvalid, command.Writes[0].Key)
+	}
+	return shard, err
+}
+
+// ValidateTransaction checks the limits of command, whose keys may have any tags. It returns the shard of the first write.
+func ValidateTransaction(command *Command, shardCount int) (base.ShardID, error) {
 	if len(command.Writes) == 0 {
 		return 0, fmt.Errorf("%w: write count=0, expected at least 1", ErrInvalid)
 	}
 	err := errors.Join(
 		CheckLimit("write count", len(command.Writes), MaxOperationCount),
 		CheckLimit("condition count", len(command.Conditions), MaxOperationCount),
-		CheckLimit("addition count", command.CountAdditions(), MaxAdditionCount),
 		CheckLimit("request ID size", len(command.RequestID), MaxRequestIDSize))
 	if err != nil {
 		return 0, err
 	}
-	firstKey := command.Writes[0].Key
+	isMultiTag := command.IsMultiTag()
+	if err := CheckLimit("addition count", command.CountAdditions(), MaxAdditionCount); err != nil && !isMultiTag {
+		return 0, err
+	}
 	for index := range command.Writes {
-		if err := validateWrite(&command.Writes[index], index, firstKey); err != nil {
+		if err := validateWrite(&command.Writes[index], index, isMultiTag); err != nil {
 			return 0, err
 		}
 	}
 	for _, condition := range command.Conditions {
-		if err := validateTransactionKey(condition.Key, firstKey); err != nil {
+		if err := validateKey(condition.Key); err != nil {
 			return 0, err
 		}
 	}
-	shard := topology.ComputeShard(firstKey, shardCount)
+	shard := topology.ComputeShard(command.Writes[0].Key, shardCount)
 	return shard, CheckLimit("request size", ComputeEncodedSize(command), MaxRequestSize)
 }
 
-func validateWrite(write *Write, index int, firstKey []byte) error {
-	switch err := cmp.Or(validateTransactionKey(write.Key, firstKey), validateExpiry(write, index)); {
+func validateWrite(write *Write, index int, isMultiTag bool) error {
+	switch err := cmp.Or(validateKey(write.Key), validateExpiry(write, index)); {
 	case err != nil:
 		return err
+	case write.Add != nil && write.Expiry.IsSet() && isMultiTag:
+		return fmt.Errorf("%w: write index=%d has add together with a ttl, which needs keys with one {tag}", ErrInvalid, index)
 	case write.Add != nil:
 		return validateAddition(write, index)
 	case write.Delete && len(write.Value) > 0:
@@ -59,18 +72,6 @@ func validateWrite(write *Write, index int, firstKey []byte) error {
 	default:
 		return CheckLimit("value size", len(write.Value), MaxValueSize)
 	}
-}
-
-// validateTransactionKey compares tags and not shards, so that the result does not depend on the shard count.
-func validateTransactionKey(key, firstKey []byte) error {
-	if err := validateKey(key); err != nil || bytes.Equal(key, firstKey) {
-		return err
-	}
-	if !bytes.Equal(topology.GetRoutingKey(key), topology.GetRoutingKey(firstKey)) {
-		return fmt.Errorf("%w: key=%.64q and key=%.64q: the keys of a transaction must share a {tag}",
-			ErrInvalid, firstKey, key)
-	}
-	return nil
 }
 
 // ValidateQuery checks the kind and the limits of query.
