@@ -180,8 +180,8 @@ func TestImportRoundTripsAndIsRefusedFromClients(t *testing.T) {
 	require.ErrorIs(t, ValidateRequest(&Request{Command: encoded}, 1, &decoded), ErrInvalid)
 }
 
-func TestServerRefusesDifferentTagsInOneShard(t *testing.T) {
-	for keys, isValid := range map[[2]string]bool{
+func TestServerDetectsDifferentTagsInOneShard(t *testing.T) {
+	for keys, isSingleTag := range map[[2]string]bool{
 		{"x{a}", "{a}y"}: true, {"a", "a"}: true, {"a", "{a}b"}: true,
 		{"{a}", "{b}"}: false, {"a", "b"}: false, {"{}a", "{}b"}: false, {"{a}", "{b}{a}"}: false,
 	} {
@@ -189,8 +189,9 @@ func TestServerRefusesDifferentTagsInOneShard(t *testing.T) {
 		for _, update := range []Command{
 			{Writes: []Write{{Key: first}, {Key: second}}}, {Writes: []Write{{Key: first}}, Conditions: []Condition{{Key: second}}},
 		} {
-			err := ValidateRequest(&Request{Command: AppendCommand(nil, &update)}, 1, &Command{})
-			require.Equal(t, isValid, err == nil, keys)
+			request := Request{Command: AppendCommand(nil, &update)}
+			require.NoError(t, ValidateRequest(&request, 1, &Command{}))
+			require.Equal(t, isSingleTag, !request.IsMultiTag, keys)
 		}
 	}
 }

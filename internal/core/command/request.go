@@ -15,6 +15,8 @@ type Request struct {
 	// of a log entry, so the caller must not modify it afterwards.
 	Command []byte
 	Query   Query
+	// IsMultiTag is the result of Command.IsMultiTag. Shard is then the home. No frame has this field: ValidateRequest sets it.
+	IsMultiTag bool
 	// RequireBothSites withholds the Response until each promotion would keep every entry that it reflects.
 	RequireBothSites bool
 	// AllowsDeferral lets a Query with RequireBothSites return a Response.Deferral instead of waiting for the floor.

@@ -91,8 +91,8 @@ func ValidateQuery(query *Query) error {
 	}
 }
 
-// ValidateRequest checks a Request from an untrusted source: its encoding, its limits, and that all of
-// its keys belong to request.Shard. It decodes request.Command into scratch.
+// ValidateRequest checks a Request from an untrusted source: its encoding, its limits, and that its first
+// key belongs to request.Shard. It decodes request.Command into scratch, and sets request.IsMultiTag.
 func ValidateRequest(request *Request, shardCount int, scratch *Command) error {
 	if int(request.Shard) >= shardCount {
 		return fmt.Errorf("%w: shard=%d, expected below shardCount=%d", ErrInvalid, request.Shard, shardCount)
@@ -112,7 +112,8 @@ func ValidateRequest(request *Request, shardCount int, scratch *Command) error {
 	if !IsClientCommand(request.Command) {
 		return fmt.Errorf("%w: command format=%d is not that of a client", ErrInvalid, request.Command[0])
 	}
-	shard, err := ValidateCommand(scratch, shardCount)
+	request.IsMultiTag = scratch.IsMultiTag()
+	shard, err := ValidateTransaction(scratch, shardCount)
 	if err == nil && shard != request.Shard {
 		return fmt.Errorf("%w: keys belong to shard=%d, expected shard=%d", ErrInvalid, shard, request.Shard)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -144,6 +145,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	switch code := p.checkLeader(r); {
 	case code != command.CodeOK:
 		return code
+	case request.IsMultiTag && (!p.options.EnableMultiTag || p.topology.ClusterVersion < version.V5):
+		return command.CodeInvalid
 	case r.leadership.removal.IsLocked():
 		return command.CodeNotServing
 	case r.areWritesHeld() && command.IsClientCommand(request.Command):
