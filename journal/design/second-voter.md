@@ -26,13 +26,16 @@ was cut at once. All shards served in async, and 4 s of load at 1,000 requests/s
 - With only two voters, the loss of either needs another recovery. That is the price of a second disk for each write.
 - A node that resumes a shard by itself has no coordinator. Its leader adds a log-only member instead, and refuses writes until that votes, for at most 5 s.
 
-## Open: a salvaged import without a free host
+## No free host
 
-`admitVoter` refuses a node that has a replica with data. An intact import makes that replica the second voter instead, but it cannot follow a salvaged image
-(`TestKnownIssueSalvagedImportWithoutFreeHostHasNoSecondVoter`). These options come from reading the code, and none was tried.
+`admitVoter` refuses a node that has a replica with data. An intact import makes that replica the second voter instead, but it cannot follow a salvaged image.
+Such a shard acknowledged writes from one disk although another primary node ran.
 
-| Option | Obstacle |
+| Option | Result |
 |---|---|
-| Always import on the node with the replica, and put the voter on the other | An intact import would then have one copy of the data instead of two |
-| Swap the two nodes once the store proves corrupt | The first target may already be installing chunks, and `admitVoter` then refuses it. It does not help if both nodes have a replica |
-| Create the log-only voter beside the old replica, which is detached | It covers every case. `admitVoter` must then detach a replica that the salvage still reads, and that must serve again if the import is interrupted |
+| Always import on the node with the replica, and put the voter on the other | Not built. An intact import would have one copy of the data instead of two |
+| Create the log-only voter beside the old replica | Not built. A store has one log for each shard, and deleting the replica before the image is durable could lose its readable records |
+| Swap the two nodes once the store proves corrupt | Chosen. It equals a rerun with another target, and writes resume at once. Staged chunks are no obstacle, because the new voter discards them. It costs one more recovery number |
+| Force the sole voter with `NeedsPartner`, as the salvage of a running shard does | Chosen if both nodes have a replica. Writes are refused until the other node has copied the shard |
+
+`dr recover` needs neither: a replica that an ordinary change has removed can be its partner, and a leader releases an omitted one as soon as both run.

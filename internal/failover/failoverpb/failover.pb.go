@@ -591,9 +591,11 @@ type ImportChunk struct {
 	// A running replica that stays a member, or zero.
 	Learner uint64 `protobuf:"fixed64,7,opt,name=learner,proto3" json:"learner,omitempty"`
 	// A result of SecondVoters, or zero.
-	SecondVoter   uint64 `protobuf:"fixed64,210,opt,name=second_voter,json=secondVoter,proto3" json:"second_voter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SecondVoter uint64 `protobuf:"fixed64,210,opt,name=second_voter,json=secondVoter,proto3" json:"second_voter,omitempty"`
+	// As lineage.ImportedShard.HasOccupiedHost.
+	HasOccupiedHost bool `protobuf:"varint,212,opt,name=has_occupied_host,json=hasOccupiedHost,proto3" json:"has_occupied_host,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImportChunk) Reset() {
@@ -680,6 +682,13 @@ func (x *ImportChunk) GetSecondVoter() uint64 {
 		return x.SecondVoter
 	}
 	return 0
+}
+
+func (x *ImportChunk) GetHasOccupiedHost() bool {
+	if x != nil {
+		return x.HasOccupiedHost
+	}
+	return false
 }
 
 type Read struct {
@@ -2698,7 +2707,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\x129\n" +
 	"\n" +
 	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\x12%\n" +
-	"\x0efence_revision\x18F \x01(\rR\rfenceRevision\"\xe8\x01\n" +
+	"\x0efence_revision\x18F \x01(\rR\rfenceRevision\"\x95\x02\n" +
 	"\vImportChunk\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
@@ -2707,7 +2716,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x13min_recovery_number\x18\x05 \x01(\rR\x11minRecoveryNumber\x12\x1b\n" +
 	"\tmin_epoch\x18\x06 \x01(\x04R\bminEpoch\x12\x18\n" +
 	"\alearner\x18\a \x01(\x06R\alearner\x12\"\n" +
-	"\fsecond_voter\x18\xd2\x01 \x01(\x06R\vsecondVoter\"U\n" +
+	"\fsecond_voter\x18\xd2\x01 \x01(\x06R\vsecondVoter\x12+\n" +
+	"\x11has_occupied_host\x18\xd4\x01 \x01(\bR\x0fhasOccupiedHost\"U\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\bR\bproposal\x12\x1d\n" +

@@ -35,6 +35,7 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 		p.installers[log.Shard] = p.host.BeginImport(lineage.ImportedShard{
 			Shard: log.Shard, Log: log, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*lineage.SerialGap,
 			MinEpoch: base.Epoch(chunk.MinEpoch), Learner: base.ReplicaID(chunk.Learner), SecondVoter: base.ReplicaID(chunk.SecondVoter),
+			HasOccupiedHost: chunk.HasOccupiedHost,
 		})
 	}
 	installer := p.installers[log.Shard]

@@ -1,7 +1,6 @@
 package shardrecovery
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -246,15 +245,12 @@ func executeImport(c *failover.Coordinator, view *failover.ClusterView, plan *im
 	if err := retireDeadNodes(c, options.RecoverOptions, plan.report.DeadNodes, describeReason(c, plan.report)); err != nil {
 		return err
 	}
-	recoveryNumbers := map[base.ShardID]uint32{}
-	for _, logs := range lineage.SplitLogs(plan.logs) {
-		response, err := options.PlaceShards(plan.makePlacement(logs...))
-		if err != nil {
-			return fmt.Errorf("place the shards; none is imported yet: %w", err)
-		}
-		for index, log := range logs {
-			recoveryNumbers[log.Shard] = response.RecoveryEpochs[index]
-		}
+	sender := &importSender{
+		coordinator: c, view: view, plan: plan, options: options,
+		recoveryNumbers: map[base.ShardID]uint32{}, secondVoters: map[base.ShardID]base.ReplicaID{},
+	}
+	if err := sender.placeShards(plan.logs...); err != nil {
+		return fmt.Errorf("place the shards; none is imported yet: %w", err)
 	}
 	announceResumedLogs(c, view, plan.logs)
 	// No returning node starts to import these shards any more, but one may have finished since the survey.
@@ -268,24 +264,13 @@ func executeImport(c *failover.Coordinator, view *failover.ClusterView, plan *im
 				affected.Shard)
 		}
 	}
-	minEpoch, err := readForcedEpoch(c, view)
-	if err != nil {
+	if sender.minEpoch, err = readForcedEpoch(c, view); err != nil {
 		return err
 	}
-	secondVoters := createImportVoters(c, view, plan, recoveryNumbers)
-	send := func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
-		chunk.SecondVoter = cmp.Or(uint64(secondVoters[shard]), chunk.SecondVoter)
-		chunk.MinRecoveryNumber, chunk.MinEpoch = recoveryNumbers[shard], uint64(minEpoch)
-		_, err := c.RunStep(view, []failover.NodeResponse{plan.targets[shard]},
-			&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
-		return err
-	}
-	salvage := &importSalvage{coordinator: c, view: view, plan: plan, options: options, send: send}
+	sender.createSecondVoters(plan.logs...)
+	salvage := &importSalvage{importSender: sender}
 	for index, shards := range plan.shardsByStore {
-		corruptShards, err := options.Stores[index].SendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
-			chunk.Learner, chunk.SecondVoter = uint64(plan.copies[shard].learner), uint64(plan.copies[shard].spareMember)
-			return send(shard, chunk)
-		})
+		corruptShards, err := options.Stores[index].SendShards(shards, sender.sendIntactChunk)
 		if err != nil && len(corruptShards) == 0 {
 			return fmt.Errorf("some shards are not imported yet: %w", err)
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -65,12 +64,8 @@ func listCopies(ranked []lineage.ReplicaLog, storeIndexes map[base.StoreID]int) 
 
 // importSalvage imports the shards whose best replica is corrupt, from the records that any replica can read.
 type importSalvage struct {
-	coordinator *failover.Coordinator
-	view        *failover.ClusterView
-	plan        *importPlan
-	options     ImportOptions
-	send        ChunkSender
-	shards      []base.ShardID
+	*importSender
+	shards []base.ShardID
 	// openStores is parallel to options.Stores. Only those of one shard are open at a time, which bounds the memory.
 	openStores []OpenStore
 }
@@ -116,9 +111,12 @@ func (s *importSalvage) recordLoss(shard base.ShardID, loss recordloss.Loss) err
 }
 
 func (s *importSalvage) sendImage(shard base.ShardID, image *kv.MergedImage) error {
+	if err := s.prepareSalvage(shard); err != nil {
+		return err
+	}
 	log := lineage.EncodeLogs(s.plan.copies[shard].best)
 	return image.SendChunks(ImportChunkSize, func(data []byte, isFirst, isLast bool) error {
-		return s.send(shard, &failoverpb.ImportChunk{Log: log, Data: data, First: isFirst, Last: isLast})
+		return s.sendChunk(shard, &failoverpb.ImportChunk{Log: log, Data: data, First: isFirst, Last: isLast})
 	})
 }
 

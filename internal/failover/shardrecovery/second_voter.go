@@ -53,6 +53,13 @@ func listHosts(view *failover.ClusterView) []failover.NodeResponse {
 	return slices.DeleteFunc(view.ListIntact(view.PrimarySite), func(node failover.NodeResponse) bool { return node.Node.State != topology.NodeActive })
 }
 
+// listOccupiedHosts returns the hosts other than firstNode that are among dataNodes, which have a replica with data.
+func listOccupiedHosts(view *failover.ClusterView, dataNodes []base.NodeID, firstNode base.NodeID) []failover.NodeResponse {
+	return slices.DeleteFunc(listHosts(view), func(host failover.NodeResponse) bool {
+		return host.ID == firstNode || !slices.Contains(dataNodes, host.ID)
+	})
+}
+
 // createSecondVoters returns the durable replica of each of needs for which a node is available. A node that fails, or exceeds
 // timing.PromotionStepTimeout, is not asked again.
 func createSecondVoters(c *failover.Coordinator, view *failover.ClusterView, needs []*secondVoterNeed) map[base.ShardID]base.ReplicaID {
@@ -124,18 +131,4 @@ func addSecondVoters(c *failover.Coordinator, view *failover.ClusterView, choice
 			choice.SecondVoter = choice.SpareMember // Its node hosts no log-only replica beside it.
 		}
 	}
-}
-
-// createImportVoters returns the second voters of the shards of plan.
-func createImportVoters(
-	c *failover.Coordinator, view *failover.ClusterView, plan *importPlan, recoveryNumbers map[base.ShardID]uint32,
-) map[base.ShardID]base.ReplicaID {
-	var needs []*secondVoterNeed
-	for index := range plan.logs {
-		log := &plan.logs[index]
-		if term, err := lineage.ComputeImportTerm(log, view.Generation, recoveryNumbers[log.Shard]); err == nil { // The target reports the error.
-			needs = append(needs, &secondVoterNeed{log, term, plan.targets[log.Shard].ID, plan.copies[log.Shard].excludedHosts})
-		}
-	}
-	return createSecondVoters(c, view, needs)
 }

@@ -23,7 +23,7 @@ type Member struct {
 	Suspended bool
 	// LogOnly marks a member that may have no data; see log_only.go. It can be set only on a new member.
 	LogOnly bool
-	// NeedsPartner marks the voter that DemoteLaggingPartner has left alone. The next change of voters clears it.
+	// NeedsPartner is set by Config.RequirePartner. The next change of voters clears it.
 	NeedsPartner bool
 }
 

@@ -29,12 +29,20 @@ func (g *Group) DemoteLaggingPartner() {
 		}
 	}
 	if demotedCount == 1 {
-		config.FindMember(g.id).NeedsPartner = true
+		config.RequirePartner()
 		g.appendConfig(&config)
 	}
 }
 
-// NeedsPartner reports whether c has one voter because of DemoteLaggingPartner. An entry then commits on one disk, so
+// RequirePartner makes NeedsPartner true until the next change of voters, if c has exactly one voter.
+func (c *Config) RequirePartner() {
+	isVoter := func(member Member) bool { return member.Voter }
+	if index := slices.IndexFunc(c.Members, isVoter); index >= 0 && !slices.ContainsFunc(c.Members[index+1:], isVoter) {
+		c.Members[index].NeedsPartner = true
+	}
+}
+
+// NeedsPartner reports whether c has one voter although a second one is expected. An entry then commits on one disk, so
 // the host must acknowledge no write.
 func (c *Config) NeedsPartner() bool {
 	return slices.ContainsFunc(c.Members, func(member Member) bool { return member.NeedsPartner })

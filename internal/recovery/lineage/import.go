@@ -17,6 +17,9 @@ type ImportedShard struct {
 	Term base.Term
 	// Learner and SecondVoter are the other members of that configuration, or zero.
 	Learner, SecondVoter base.ReplicaID
+	// HasOccupiedHost is set if another running primary node has a replica that cannot follow the image. That node hosts
+	// no second voter, but it copies the shard at once. A sole voter refuses writes until then.
+	HasOccupiedHost bool
 	// MinSerial exceeds the serial number of every earlier member.
 	MinSerial uint32
 	// MinEpoch is a lower bound for the forced configuration.
@@ -33,6 +36,9 @@ func (s *ImportedShard) MakeConfig(id base.ReplicaID, cluster *topology.Topology
 		config.Members = append(config.Members, raft.Member{ID: s.Learner, Site: node.Site})
 	}
 	appendSecondVoter(config, s.SecondVoter, s.Meta.Config, cluster)
+	if s.HasOccupiedHost {
+		config.RequirePartner()
+	}
 	s.Log.RecordRecovery(config, raft.RecoveryImport, s.Term, cluster)
 	return config
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -13,7 +12,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -163,7 +161,7 @@ func TestPrimaryReplicaBecomesSecondVoterOfImport(t *testing.T) {
 }
 
 // As above, but no replica can read one key of the imported shard. The running primary replica cannot follow the salvaged image.
-func TestKnownIssueSalvagedImportWithoutFreeHostHasNoSecondVoter(t *testing.T) {
+func TestSalvagedImportWithoutFreeHostHasSecondVoter(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 6}, func(c *sim.Cluster) {
 		c.AllowsRebuilds, c.HasChangedNodes = true, true
@@ -187,8 +185,58 @@ func TestKnownIssueSalvagedImportWithoutFreeHostHasNoSecondVoter(t *testing.T) {
 		c.RunOperations(20*time.Second, put)
 		entry := put.Attempts[len(put.Attempts)-1].Entry
 		holders := slices.DeleteFunc(c.GetSiteNodes(simtest.East), func(p *sim.Process) bool { return !p.IsRunning() || !p.HoldsEntry(shard, entry) })
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Len(t, holders, 2) })
+		require.Len(t, holders, 2)
 	})
+}
+
+// Both running primary nodes have a replica with data, and one of those is no member any more. Its node hosts no log-only voter.
+func TestSoleVoterWaitsForCopyOfOccupiedHost(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.AllowsRebuilds, c.HasChangedNodes = true, true
+		c.WaitUntilSettled()
+		simtest.RunPuts(c, 1)
+		stale := c.GetLayout(0)[topology.SlotPrimaryVoter]
+		replaceAbsentReplica(c, stale)
+		blockPrimaryCopies(c)
+		importSalvageBesideStaleReplica(c, t, c.GetLayout(0), stale)
+		c.Network.CutLink()
+		c.RunFor(20 * time.Second)
+		var code command.Code
+		c.FindLeader(0).SubmitRequest(c.NewPut(0, 1).Request, func(response *command.Response) { code = response.Code })
+		c.RunFor(time.Second)
+		require.Equal(t, command.CodeNoMajority, code)
+		c.Network.Filter = nil
+		requireWriteOnTwoPrimaryDisks(c, t)
+	})
+}
+
+// replaceAbsentReplica keeps absent down until another node has taken its part in shard 0.
+func replaceAbsentReplica(c *sim.Cluster, absent *sim.Process) {
+	absent.HoldDown()
+	c.WaitUntil("the repair of shard 0", time.Hour, func() bool {
+		layout, leader := c.GetLayout(0), c.FindLeader(0)
+		return !slices.Contains(layout[:], absent) && leader != nil && leader.GetGroup(0).GetCommittedConfig().FindNode(absent.Spec.ID) == nil
+	})
+	c.RunFor(10 * time.Second)
+}
+
+// importSalvageBesideStaleReplica loses all nodes of layout but the primary voter, and starts stale. No replica can read one key.
+func importSalvageBesideStaleReplica(c *sim.Cluster, t *testing.T, layout simtest.ShardLayout, stale *sim.Process) {
+	c.RunOperations(time.Second, c.NewPut(0, 0))
+	c.RunFor(time.Second)
+	for _, p := range layout {
+		p.DamageValue(0, 0)
+	}
+	options := simtest.MakeImportOptionsWithout(c, layout[topology.SlotLeader], layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner])
+	simtest.Release(stale)
+	options.DeadNodes = slices.DeleteFunc(options.DeadNodes, func(name string) bool { return name == stale.Spec.Name })
+	c.RunFor(2 * time.Second)
+	_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+	var unconfirmed *shardrecovery.UnconfirmedLossError
+	require.ErrorAs(t, err, &unconfirmed)
+	_, err = c.ConfirmImportLoss(unconfirmed)
+	require.NoError(t, err)
 }
 
 // No other primary node is left, so the survivor must be the only voter.
