@@ -16,7 +16,8 @@ import (
 // A node that answers a promotion has a disk of one of three kinds:
 //
 //   - Current: it holds every write that the node acknowledged. Only such a disk supports no-data-loss.
-//   - Rolled back: a peer or a controller has seen a write that it lacks.
+//   - Rolled back: a peer or a controller has seen a write that it lacks. Or a new disk has replaced it, and the refill is
+//     incomplete; see topology.Node.PromotableSerial.
 //   - Unverified: the node has restarted, and neither is proven. A witness is always somewhat older than the last
 //     write, so it can expose a rollback but cannot rule one out. An operator can attest that the disk is intact.
 //
@@ -73,7 +74,9 @@ func (v *ClusterView) ListSiteSurvivors(site base.SiteID) []NodeResponse {
 	survivors := v.ListIntact(site)
 	for _, node := range v.ListNodes() {
 		found := NodeResponse{Node: node, State: v.RolledBack[node.ID]}
-		if node.Site == site && v.hasNewestStore(found) {
+		if node.Site == site && v.hasPromotableEarlierStore(node.ID) {
+			survivors = append(survivors, NodeResponse{Node: node, State: v.FindState(node.ID)})
+		} else if node.Site == site && v.hasNewestStore(found) {
 			survivors = append(survivors, found)
 		}
 	}
@@ -85,7 +88,16 @@ func (v *ClusterView) hasNewestStore(node NodeResponse) bool {
 	return node.State.GetGeneration() == uint32(v.Generation) && node.GetStore().GetStoreSerial() >= node.StoreSerial
 }
 
-func (v *ClusterView) IsRolledBack(node NodeResponse) bool { return v.RolledBack[node.ID] != nil }
+// hasPromotableEarlierStore reports whether the node id answered in the newest generation, from a replaced store that is promotable.
+func (v *ClusterView) hasPromotableEarlierStore(id base.NodeID) bool {
+	node, state := v.FindNode(id), v.FindState(id)
+	return node != nil && state.GetGeneration() == uint32(v.Generation) && node.IsPromotableEarlierStore(base.StoreID(state.Store))
+}
+
+// IsRolledBack reports whether the disk of node is known to lack what that node has acknowledged or promised.
+func (v *ClusterView) IsRolledBack(node NodeResponse) bool {
+	return v.RolledBack[node.ID] != nil || v.hasPromotableEarlierStore(node.ID)
+}
 
 func (v *ClusterView) IsDiskCurrent(node NodeResponse) bool {
 	return !v.IsRolledBack(node) && (node.State.DiskCurrent || v.AreDisksAttested)

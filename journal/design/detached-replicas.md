@@ -32,20 +32,23 @@ Likewise, a recovery keeps voters in both sites only if the other logs show that
 - The simulation checks each deletion and removal, and scripted tests catch the removal of either rule. Random schedules rarely reach them: 100 seeds of forced recoveries
   passed with immediate deletion, and 150 seeds of operator errors without the test of `node remove`.
 
-## Open: an empty directory retires a site's last copy
+## An empty directory that replaces a site's last copy
 
-This analysis is model-labelled. `TestKnownIssueEmptyDirectoryRetiresLastSecondaryCopy` shows the bug. In async, both secondary nodes of a shard start on empty directories.
+This analysis is model-labelled. In async, both secondary nodes of a shard start on empty directories, or one does while the other is down.
 
 1. In one history their disks are destroyed. Only an admission lets them hold a copy again, and the runbook promises that without a confirmation.
 2. In the other their volumes are not mounted. The primary site is lost before the refill, and the promotion needs the earlier disks.
 
-The controllers receive the same reports in both. It is still no limit, because only the retirement harms the second history, and an admission need not include it.
+The controllers receive the same reports in both. They used to retire the earlier store, so a promotion ignored its sync writes. If a lagging learner took part, the shard continued from that, and `dr import` skipped it.
 
 | Action | Result |
 |---|---|
-| Always wait, as `node remove` does | Tried on `test/sim/disks` with `-short`. The known-issue test then shows no bug, but `TestWipedSecondaryPairRefillsAfterForcedAsync` and `TestTransferFinishesAfterItsImageIsRevoked` fail. A destroyed site would need a new confirmation |
-| Wait while the site's other replica is down, or while another of its nodes can take a copy | Not built. It covers the test, but not a site that starts without any volume |
-| Admit the directory, and let a promotion read the earlier store until the site has another copy of each shard | Not built. It serves both histories. The promotion must accept two stores of one node, and `ConfirmedRetiredStore` must wait for those copies, or a verdict could rely on the earlier store |
+| Always wait, as `node remove` does | Tried on `test/sim/disks` with `-short`. `TestWipedSecondaryPairRefillsAfterForcedAsync` and `TestTransferFinishesAfterItsImageIsRevoked` fail. A destroyed site would need a new confirmation |
+| Wait while the site's other replica is down, or while another of its nodes can take a copy | Not built. It does not cover a site that starts without any volume |
+| Let a promotion read every replaced store | Not built. A store that was replaced months ago would hide that a shard has no replica |
+| Admit the directory, and keep the earlier store promotable until the next sync state | Chosen. It serves both histories, and needs one field in the node table |
 
-The workaround is incomplete. In a simulation whose promotion left the shard without a replica, `dr import --confirm-data-loss` restored it from the earlier disk of the stopped node.
-When the lagging learner took part in the promotion, the shard continued from it, and `dr import` skipped the shard. Both promotions listed the sync state as possibly missing.
+The earlier store takes part like a rolled-back disk: its logs enter the plan, but it supports no verdict and is no part of a majority. The confirmation of its retirement therefore need not wait.
+A node that answers with the new disk makes the fence and the promotion refuse, unless each shard's best log shows that the earlier store cannot be ahead.
+
+A node answers with one store. If each of its two has the only copy of some shard, those of the other one return through `dr import`, which reads any store.

@@ -168,7 +168,11 @@ func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.Fence
 		if isOutdated && outdatedCount == 0 || err == nil && min(outdatedCount, c.CountOutdatedShards(site)) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have only replaced replicas", name, err, outdatedCount)
 		}
-		if isRefused && !isOutdated && uncoveredCount == 0 || err == nil && c.CountUncoveredShards(site) > 0 {
+		needsEarlierDisk := errors.Is(err, promotion.ErrEarlierDisksNeeded)
+		if needsEarlierDisk && !slices.ContainsFunc(c.GetSiteNodes(site), (*Process).hasReplacedStore) {
+			c.Failf("I11: %s returned error=%v, but no running node has had an earlier store", name, err)
+		}
+		if isRefused && !isOutdated && !needsEarlierDisk && uncoveredCount == 0 || err == nil && c.CountUncoveredShards(site) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have no replica", name, err, uncoveredCount)
 		}
 		if isRefused {
@@ -191,6 +195,10 @@ func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.Fence
 		c.Failf("I11: site %s was promoted, expected %s", report.PromotedSite, SiteNames[site])
 	}
 	return report
+}
+
+func (p *Process) hasReplacedStore() bool {
+	return p.IsRunning() && p.GetNode().GetIdentity().Store.GetStoreSerial() > 1
 }
 
 // CountOutdatedShards counts the shards that the running nodes of site hold only outside the newest layout that one of them

@@ -30,9 +30,10 @@ func newCoverageCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		current, _, _ := globals.FetchStatus(command.Context()) // Without a status, no fence is offered.
 		return printResultAndSteps(globals, command, coverages, listStepsAfterCoverage(command, current, coverages), func(t *cmdutil.Table) {
-			t.AddRow("SITE", "PROMOTION TARGET", "SHARDS WITH A REPLICA", "OUTDATED", "MISSING NODES")
+			t.AddRow("SITE", "PROMOTION TARGET", "SHARDS WITH A REPLICA", "OUTDATED", "MISSING NODES", "NEEDS EARLIER DISK OF")
 			for _, site := range coverages {
-				t.AddRow(site.Site, site.IsPromotionTarget, fmt.Sprintf("%d of %d", site.CoveredCount, site.ShardCount), site.OutdatedCount, cmdutil.FormatList(site.MissingNodes))
+				t.AddRow(site.Site, site.IsPromotionTarget, fmt.Sprintf("%d of %d", site.CoveredCount, site.ShardCount), site.OutdatedCount,
+					cmdutil.FormatList(site.MissingNodes), cmdutil.FormatList(site.EarlierDiskNodes))
 			}
 		})
 	}

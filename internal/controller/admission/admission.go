@@ -141,7 +141,7 @@ func (g *Gate) admitProcess(
 	case storeSerial != 0:
 		next.Node.StoreSerial = uint32(storeSerial) // After a promotion, a survivor can be ahead of the node table.
 	case diskID != record.DiskId && !record.StoreSerialUnused:
-		g.RetireStore(next)
+		g.replaceStore(next)
 	}
 	if diskID != record.DiskId && storeSerial == 0 && next.Node.StoreSerial > 1 {
 		g.audit.AddNewStore(change, next, keepsDisk)

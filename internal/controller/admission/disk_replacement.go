@@ -10,7 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// The admission of a new disk retires the node's earlier one for good. But an empty directory may only be a volume
+// The admission of a new disk ends the part of the node's earlier one in Raft. But an empty directory may only be a volume
 // that is not mounted. So a new disk waits until each shard has a leader that can commit without it: every
 // committed entry is then elsewhere. The wait keeps no shard unavailable, because one that cannot commit could not add
 // the new disk either.

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -8,12 +10,43 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
-// A promotion ignores a retired store if any survivor knows of the retirement. A retirement is confirmed once every majority
-// of the store's site has such a node. No verdict can then rely on that store's log; see raft.Group.SetRetiredStores.
+// A promotion takes no proof from a retired store if any survivor knows of the retirement. A retirement is confirmed once every
+// majority of the store's site has such a node. No verdict can then rely on that store's log; see raft.Group.SetRetiredStores.
 
-// RetireStore replaces the store of record, which must be a copy.
+// replaceStore retires the store of record for a new disk, without an operator's confirmation. In sync the survey has shown
+// another copy in the site. In other modes only the new disk may be able to provide one, so the store stays promotable.
+func (g *Gate) replaceStore(record *controlpb.NodeRecord) {
+	promotableSerial := record.Node.PromotableSerial
+	if record.DiskId != 0 && g.state.Mode.ActiveID.GetMode() != base.ModeSync {
+		promotableSerial = cmp.Or(promotableSerial, record.Node.StoreSerial)
+	}
+	g.RetireStore(record)
+	record.Node.PromotableSerial = promotableSerial
+}
+
+// DecideRefills ends the promotability of all earlier stores in sync, when each site has every shard without them (I7).
+func (g *Gate) DecideRefills() *controlpb.Change {
+	if g.state.Mode.ActiveID.GetMode() != base.ModeSync {
+		return nil
+	}
+	var records []*controlpb.NodeRecord
+	for _, record := range g.state.Stored.Nodes {
+		if record.Node.PromotableSerial != 0 {
+			record = proto.CloneOf(record)
+			record.Node.PromotableSerial = 0
+			records = append(records, record)
+		}
+	}
+	if len(records) == 0 {
+		return nil
+	}
+	return &controlpb.Change{Nodes: records}
+}
+
+// RetireStore retires all stores of record, which must be a copy.
 func (g *Gate) RetireStore(record *controlpb.NodeRecord) {
 	record.Node.StoreSerial++
+	record.Node.PromotableSerial = 0
 	record.UnconfirmedRetirementId = uint64(g.state.Mode.ActiveID)
 }
 

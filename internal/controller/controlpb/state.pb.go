@@ -449,13 +449,14 @@ func (x *Change) GetLosses() *lossespb.Ledger {
 }
 
 type Node struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Spec           *v1.NodeSpec           `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	StoreSerial    uint32                 `protobuf:"varint,2,opt,name=store_serial,json=storeSerial,proto3" json:"store_serial,omitempty"`
-	State          uint32                 `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
-	RemovedStateId uint64                 `protobuf:"varint,70,opt,name=removed_state_id,json=removedStateId,proto3" json:"removed_state_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Spec             *v1.NodeSpec           `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	StoreSerial      uint32                 `protobuf:"varint,2,opt,name=store_serial,json=storeSerial,proto3" json:"store_serial,omitempty"`
+	State            uint32                 `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
+	RemovedStateId   uint64                 `protobuf:"varint,70,opt,name=removed_state_id,json=removedStateId,proto3" json:"removed_state_id,omitempty"`
+	PromotableSerial uint32                 `protobuf:"varint,71,opt,name=promotable_serial,json=promotableSerial,proto3" json:"promotable_serial,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -512,6 +513,13 @@ func (x *Node) GetState() uint32 {
 func (x *Node) GetRemovedStateId() uint64 {
 	if x != nil {
 		return x.RemovedStateId
+	}
+	return 0
+}
+
+func (x *Node) GetPromotableSerial() uint32 {
+	if x != nil {
+		return x.PromotableSerial
 	}
 	return 0
 }
@@ -1522,12 +1530,13 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12<\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
 	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12-\n" +
-	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"\x92\x01\n" +
+	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"\xbf\x01\n" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +
 	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12(\n" +
-	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\"\x98\x04\n" +
+	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\x12+\n" +
+	"\x11promotable_serial\x18G \x01(\rR\x10promotableSerial\"\x98\x04\n" +
 	"\n" +
 	"NodeRecord\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.twinkv.control.NodeR\x04node\x12\x17\n" +

@@ -187,7 +187,7 @@ func (l *Leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
 		l.decideFence, l.decideMode, l.decideLosses, l.decidePromotionRecord, l.decideImports,
 		l.decideOperation, l.decideFencedMembership, l.gate.DecideAdmissions, l.decideRelocations, l.decideRemovedStates, l.gate.DecideRetirements,
-		func() *controlpb.Change { return l.switchover.Decide(l.readyAt) }, l.decideMoves, l.gate.DecideWitnesses,
+		l.gate.DecideRefills, func() *controlpb.Change { return l.switchover.Decide(l.readyAt) }, l.decideMoves, l.gate.DecideWitnesses,
 	}
 	if l.state.IsFenced() {
 		deciders = []func() *controlpb.Change{l.decideOperation}

@@ -35,7 +35,9 @@ func (s *State) buildCopy() *controlpb.ClusterState {
 	for _, record := range stored.Nodes {
 		if record.Node.Spec.Role == controlpb.RoleStorage {
 			next.Nodes = append(next.Nodes, &controlpb.NodeRecord{
-				Node:   &controlpb.Node{Spec: &twinkvv1.NodeSpec{Id: record.Node.Spec.Id}, StoreSerial: record.Node.StoreSerial},
+				Node: &controlpb.Node{
+					Spec: &twinkvv1.NodeSpec{Id: record.Node.Spec.Id}, StoreSerial: record.Node.StoreSerial, PromotableSerial: record.Node.PromotableSerial,
+				},
 				DiskId: record.DiskId, StoreSerialUnused: record.StoreSerialUnused, Retired: record.Retired, ReservedEpoch: record.ReservedEpoch,
 				UnconfirmedRetirementId: record.UnconfirmedRetirementId, ConfirmedRetiredStore: record.ConfirmedRetiredStore,
 			})

@@ -96,6 +96,9 @@ func (s *Sources) buildPromotion() *controlpb.PromotionState {
 func (s *Sources) buildRecord(node *topology.Node, recoveryNumber uint32) *controlpb.NodeRecord {
 	record := &controlpb.NodeRecord{}
 	if copied := findRecord(s.controlCopy, node.ID); copied.GetNode().GetStoreSerial() >= uint32(node.StoreSerial) {
+		if copied.Node.StoreSerial > uint32(node.StoreSerial) {
+			node.PromotableSerial = base.StoreSerial(copied.Node.PromotableSerial)
+		}
 		record, node.StoreSerial = proto.CloneOf(copied), base.StoreSerial(copied.Node.StoreSerial)
 	}
 	record.Node = controlpb.EncodeNode(node)

@@ -56,6 +56,15 @@ type Node struct {
 	Addresses   Addresses
 	// RemovedStateID is the last state in which a removed storage node can have held a replica. It is zero until that is known.
 	RemovedStateID base.StateID
+	// PromotableSerial is zero, or the serial of the first store that was replaced since the last sync state without an
+	// operator's confirmation. That store and the later ones may hold the site's only copy of a write.
+	PromotableSerial base.StoreSerial
+}
+
+// IsPromotableEarlierStore reports whether store was replaced by a later one of the node, and a promotion still reads it.
+func (n *Node) IsPromotableEarlierStore(store base.StoreID) bool {
+	serial := store.GetStoreSerial()
+	return store.GetNode() == n.ID && n.PromotableSerial != 0 && n.PromotableSerial <= serial && serial < n.StoreSerial
 }
 
 // GetStore returns the node's current store.

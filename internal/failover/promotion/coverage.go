@@ -31,6 +31,8 @@ type SiteCoverage struct {
 	OutdatedCount int `json:"outdated_shard_count"`
 	// MissingNodes did not answer with an intact disk.
 	MissingNodes []string `json:"missing_nodes"`
+	// EarlierDiskNodes answered with a new disk, and their earlier one may have a better log of some shard than any that answered.
+	EarlierDiskNodes []string `json:"earlier_disk_nodes"`
 }
 
 func (s SiteCoverage) String() string {
@@ -84,14 +86,22 @@ func computeCoverage(view *failover.ClusterView, site base.SiteID, nodes []failo
 		}
 	}
 	coverage.OutdatedCount = len(findMissingSuccessors(view, site, nodes, logsByShard))
+	coverage.EarlierDiskNodes = findNeededEarlierStores(view, nodes, logsByShard)
 	return coverage, err
 }
 
-// checkCoverage fails unless every shard is covered, or confirmation is the cluster's name.
+// checkCoverage fails unless every shard is covered and needs no earlier disk, or confirmation is the cluster's name.
 func checkCoverage(view *failover.ClusterView, coverage SiteCoverage, confirmation string) error {
 	isConfirmed, err := view.ParseConfirmation(confirmation)
-	if err != nil || isConfirmed || coverage.CoveredCount-coverage.OutdatedCount == coverage.ShardCount {
+	if err != nil || isConfirmed {
 		return err
+	}
+	return errors.Join(checkReplicaCounts(coverage), checkEarlierDisks(coverage))
+}
+
+func checkReplicaCounts(coverage SiteCoverage) error {
+	if coverage.CoveredCount-coverage.OutdatedCount == coverage.ShardCount {
+		return nil
 	}
 	if coverage.OutdatedCount > 0 {
 		return fmt.Errorf("%w: %s; %d of those have moved to the missing nodes and would lose every write since, and %d shards would become unavailable",

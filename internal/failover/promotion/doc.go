@@ -15,4 +15,5 @@
 //   - State IDs and key versions of the old generation are never reused.
 //   - Only a confirmation of data loss lets a fence or a promotion leave a shard without a replica (coverage.go).
 //     Such a shard never becomes empty. It is unavailable until it is imported from a stopped store.
+//   - It also takes that confirmation to proceed without a replaced store that may be ahead of a shard's best log (earlier_stores.go).
 package promotion

@@ -47,6 +47,7 @@ func buildPlan(
 	for i := range next.Nodes {
 		if node := &next.Nodes[i]; node.Role == topology.RoleStorage {
 			node.StoreSerial += base.StoreSerialGap
+			node.PromotableSerial = 0
 		}
 	}
 	report := assessment.ComputeVerdict(findMissingSuccessors(view, site, survivors, logsByShard))

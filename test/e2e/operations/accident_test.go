@@ -1,6 +1,9 @@
 package operations
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -57,5 +60,37 @@ func TestRebootWaitsForUnmountedDiskButNotForQuarantinedOne(t *testing.T) {
 	rebootAfter(func() error { return f.Cluster.RestoreDisk(f.Context, name) })
 	f.WaitForNode(name, func(node *twinkvv1.NodeStatus) bool { return node.Health == "up" && node.DiskEpoch == 2 })
 	f.WaitUntilSettled()
+	require.Contains(t, f.RunCommand("get", "key"), "value")
+}
+
+// The volume returns while the controllers run, so its node quarantines the store that the empty directory has replaced.
+func TestPromotionReadsQuarantinedStoreOfUnmountedDisk(t *testing.T) {
+	const name = "west-1"
+	f := e2e.Start(t, devcluster.Options{NodeCount: 4})
+	restartAfter := func(changeDisk func(context.Context, string) error, storeSerial uint32) {
+		require.NoError(t, changeDisk(f.Context, name))
+		require.NoError(t, f.Cluster.StartProcesses(f.Context, name))
+		f.WaitForNode(name, func(node *twinkvv1.NodeStatus) bool { return node.Health == "up" && node.DiskEpoch == storeSerial })
+	}
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-2"))
+	f.RunCommand("put", "key", "value")
+	f.RunCommand("maintenance", "start")
+	f.WaitForMode("async")
+	restartAfter(f.Cluster.UnmountDisk, 2)
+	restartAfter(f.Cluster.MountDisk, 3)
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east", name))
+
+	process, err := f.Cluster.FindServer(name)
+	require.NoError(t, err)
+	quarantinedPaths, err := filepath.Glob(filepath.Join(process.DataDirectory, "quarantine-*"))
+	require.NoError(t, err)
+	require.Len(t, quarantinedPaths, 1)
+	storePath := filepath.Join(process.DataDirectory, "store")
+	require.NoError(t, os.Rename(storePath, storePath+".aside"))
+	require.NoError(t, os.Rename(quarantinedPaths[0], storePath))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, name, "west-2"))
+
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", "dev", "--no-evidence")
+	require.Contains(t, f.TryCommand("dr", "promote").Stdout, "possible-data-loss")
 	require.Contains(t, f.RunCommand("get", "key"), "value")
 }

@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
@@ -236,32 +235,105 @@ func TestPowerLossDuringReplacementKeepsCopy(t *testing.T) {
 }
 
 // unmountOnlyHolder restarts the secondary voter without its volume in async, after a sync write that the learner has missed.
-// It reports whether the controllers then retire the voter's disk.
-func unmountOnlyHolder(c *sim.Cluster, layout simtest.ShardLayout) (isRetired func() bool) {
+// isReplaced reports whether the controllers have admitted the empty directory.
+func unmountOnlyHolder(c *sim.Cluster, layout simtest.ShardLayout) (isReplaced func() bool, mount func()) {
 	voter := layout[topology.SlotSecondaryVoter]
 	store := voter.GetNode().GetIdentity().Store
 	simtest.RunPuts(c, 1)
 	c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
 	simtest.WaitForState(c, 2)
-	voter.UnmountDisk()
+	mount = voter.UnmountDisk()
 	voter.Start()
-	return func() bool { return c.GetTopology().FindNode(voter.Spec.ID).GetStore() != store }
+	return func() bool { return c.GetTopology().FindNode(voter.Spec.ID).GetStore() != store }, mount
 }
 
 func TestEmptyDirectoryWaitsForOtherCopyInItsSite(t *testing.T) {
 	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
 		simtest.DropReplicationTo(c, layout[topology.SlotLearner])
-		isRetired := unmountOnlyHolder(c, layout)
-		require.False(t, c.RunUntil(5*time.Second, isRetired))
+		isReplaced, _ := unmountOnlyHolder(c, layout)
+		require.False(t, c.RunUntil(5*time.Second, isReplaced))
 		c.Network.Filter = nil
-		c.PollUntil("the admission", time.Minute, isRetired)
+		c.PollUntil("the admission", time.Minute, isReplaced)
 	})
 }
 
-func TestKnownIssueEmptyDirectoryRetiresLastSecondaryCopy(t *testing.T) {
+// replaceOnlyHolder admits the empty directory of unmountOnlyHolder while the learner is down, and blocks the refill.
+func replaceOnlyHolder(c *sim.Cluster, layout simtest.ShardLayout) (mount func()) {
+	layout[topology.SlotLearner].HoldDown()
+	blockImageTransfers(c)
+	isReplaced, mount := unmountOnlyHolder(c, layout)
+	c.PollUntil("the admission", time.Minute, isReplaced)
+	c.RunFor(5 * time.Second)
+	return mount
+}
+
+func TestPromotionReadsReplacedStoreBeforeRefill(t *testing.T) {
+	for _, isLearnerRunning := range []bool{false, true} {
+		t.Run(fmt.Sprintf("learner=%t", isLearnerRunning), func(t *testing.T) {
+			simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+				voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+				mount := replaceOnlyHolder(c, layout)
+				evidence := c.DestroySite(simtest.East)
+				c.Network.Filter = nil
+				if isLearnerRunning {
+					learner.IsHeldDown = false
+					learner.Start()
+					c.RunFor(3 * time.Second)
+				}
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+				require.ErrorIs(t, err, promotion.ErrEarlierDisksNeeded)
+				require.ErrorContains(t, err, voter.Spec.Name+" started on an empty data directory")
+
+				mount()
+				voter.Start()
+				c.RunFor(3 * time.Second)
+				if !isLearnerRunning { // A replaced store may lack a promised ballot, so it is no part of a majority.
+					evidence.DeadNodes, evidence.ConfirmDataLoss = []string{learner.Spec.Name}, sim.ClusterName
+				}
+				report, lost := c.Promote(evidence)
+				require.Empty(t, lost)
+				require.Equal(t, []string{voter.Spec.Name}, report.RolledBackNodes)
+				require.Equal(t, verdict.PossibleDataLoss, report.Verdict, "the replaced store proves nothing")
+				learner.IsHeldDown = false
+				c.Rejoin(simtest.East)
+				c.Converge()
+			})
+		})
+	}
+}
+
+func TestImportReadsReplacedStoreAfterConfirmedPromotion(t *testing.T) {
 	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
-		layout[topology.SlotLearner].HoldDown()
-		isRetired := c.RunUntil(5*time.Second, unmountOnlyHolder(c, layout))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isRetired) })
+		index := c.FindLeader(0).GetGroup(0).GetCommitIndex() + 1 // The sync write of unmountOnlyHolder.
+		mount := replaceOnlyHolder(c, layout)
+		evidence := c.DestroySite(simtest.East)
+		c.Network.Filter = nil
+		require.NotZero(t, c.PromoteAfterRefusal(simtest.West, evidence).UnavailableShardCount)
+		mount()
+		options := simtest.MakeImportOptionsWithout(c, layout[topology.SlotSecondaryVoter:]...)
+		options.ConfirmDataLoss = sim.ClusterName
+		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+		require.NoError(t, err)
+		c.PollUntil("the imported sync write", time.Minute, func() bool { return hasSecondaryCopy(c, index) })
+	})
+}
+
+func TestRefillEndsPromotabilityOfReplacedStore(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		voter := layout[topology.SlotSecondaryVoter]
+		mount := replaceOnlyHolder(c, layout)
+		c.Network.Filter = nil
+		layout[topology.SlotLearner].IsHeldDown = false
+		layout[topology.SlotLearner].Start()
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+		c.PollUntil("sync", 5*time.Minute, c.IsSettled)
+		c.RunFor(time.Second)
+		evidence := c.DestroySite(simtest.East)
+		mount()
+		voter.Start()
+		c.RunFor(3 * time.Second)
+		report, lost := c.Promote(evidence)
+		require.Empty(t, lost)
+		require.Equal(t, []string{voter.Spec.Name}, report.MissingNodes)
 	})
 }
