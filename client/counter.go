@@ -37,11 +37,14 @@ func convertAddition(addition *Addition) *command.Addition {
 // convertAdditionFailure describes a result whose Status.IsAdditionFailure.
 func convertAdditionFailure(result command.Result) *Error {
 	failure := newError(CodeNotInteger, "the value of its key is not a decimal 64-bit integer")
-	if values := result.Counters.ListValues(); len(values) > 0 {
+	if result.Status != command.StatusNotInteger {
 		failure = newError(CodeOutOfBounds, "the sum is outside its bounds")
 		if result.Status == command.StatusOverflow {
 			failure = newError(CodeOverflow, "the sum does not fit in a signed 64-bit integer")
 		}
+		failure.IsCurrentValueUnknown = result.Counters == ""
+	}
+	if values := result.Counters.ListValues(); len(values) > 0 {
 		failure.CurrentValue = values[0]
 		failure.Message += fmt.Sprintf(": current value=%d", values[0])
 	}

@@ -89,6 +89,9 @@ type Error struct {
 	FailedWrite int
 	// CurrentValue is the value to which it would have added, with [CodeOutOfBounds] and [CodeOverflow].
 	CurrentValue int64
+	// IsCurrentValueUnknown replaces CurrentValue if other multi-tag transactions were adding to the key. The [Addition] would
+	// have failed whichever of them commit.
+	IsCurrentValueUnknown bool
 	// StateID is that of the node's final answer, or zero if there was none.
 	StateID uint64
 	// Replayed is set if an earlier attempt with the same request ID produced this rejection.

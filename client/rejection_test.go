@@ -93,3 +93,18 @@ func TestCallWithGeneratedIDNamesGenerationOfEachAttempt(t *testing.T) {
 	require.True(t, hasRefusedGeneration.Load())
 	require.True(t, hasRefusedRecovery.Load())
 }
+
+func TestRejectionWithoutCurrentValueKeepsItsCode(t *testing.T) {
+	cluster, connected := startCluster(t, client.Options{})
+	for status, code := range map[command.Status]client.Code{
+		command.StatusOutOfBounds: client.CodeOutOfBounds, command.StatusOverflow: client.CodeOverflow, command.StatusNotInteger: client.CodeNotInteger,
+	} {
+		cluster.Nodes[0].Intercept(func(*command.Request, executeFunc) *command.Response {
+			return &command.Response{Result: command.Result{Status: status, FailedCondition: 2}}
+		})
+		var failure *client.Error
+		require.ErrorAs(t, <-submitPut(connected, 0), &failure)
+		require.Equal(t, []any{code, 2, code != client.CodeNotInteger}, []any{failure.Code, failure.FailedWrite, failure.IsCurrentValueUnknown})
+		require.NotContains(t, failure.Message, "current value")
+	}
+}

@@ -27,8 +27,11 @@ const (
 	ModeSyncRecover Mode = "sync-recover"
 )
 
-// Transaction applies all Writes atomically, in order, if all Conditions hold. Its keys must have the
-// same {tag}.
+// Transaction applies all Writes atomically, in order, if all Conditions hold.
+//
+// From cluster version 5 on, its keys may have different {tag}s. Such a multi-tag transaction costs more, its result has
+// [WriteResult.Parts] instead of a version and counters, and its additions take no TTL. The shard of the first write
+// coordinates it, and stores the request ID.
 type Transaction struct {
 	Conditions []Condition
 	Writes     []Write
@@ -74,15 +77,38 @@ type WriteResult struct {
 	Mode    Mode
 	// BothSites is set if a replica in each site holds the write.
 	BothSites bool
-	Shard     uint32
-	// Version is the new version of every written key.
+	// Shard is that of the first write.
+	Shard uint32
+	// Version is the new version of every written key. It is zero for a multi-tag transaction.
 	Version uint64
 	// Replayed is set if an earlier attempt with the same request ID produced this result.
 	Replayed bool
-	// Counters has the new value for each write with an [Addition], in their order.
+	// Counters has the new value for each write with an [Addition], in their order. It is empty for a multi-tag transaction.
 	Counters []int64
+	// Parts has each shard of a multi-tag transaction, unless there are more than [MaxPartCount].
+	Parts []Part
 	// RecoveryToken lets a later write depend on this one: see [IfRecoveryToken]. It is zero below cluster version 5.
 	RecoveryToken uint64
+}
+
+// MaxPartCount bounds [WriteResult.Parts].
+const MaxPartCount = command.MaxReportedPartCount
+
+// Part is the position of a multi-tag transaction in the log of one shard. The keys that it writes there get a later version.
+type Part struct {
+	Shard   uint32 `json:"shard"`
+	Version uint64 `json:"version"`
+}
+
+func convertParts(parts command.Parts) (converted []Part) {
+	if parts == "" {
+		return nil
+	}
+	converted = make([]Part, 0, 3)
+	for part := range parts.IterateParts() {
+		converted = append(converted, Part{uint32(part.Shard), uint64(part.Version)})
+	}
+	return converted
 }
 
 // WriteOption modifies a put or a delete.
@@ -198,7 +224,7 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 			Expiry: command.MakeExpiry(write.TTL, write.ExpiresAt),
 		})
 	}
-	shard, err := command.ValidateCommand(scratch, c.GetShardCount())
+	shard, err := command.ValidateTransaction(scratch, c.GetShardCount())
 	if err != nil {
 		callback(WriteResult{}, wrapError(err))
 		return nil
@@ -219,7 +245,8 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 			c.callback(WriteResult{
 				StateID: uint64(response.StateID), Mode: Mode(response.StateID.GetMode().String()), BothSites: response.BothSites,
 				Shard: uint32(c.Request.Shard), Version: uint64(response.Result.Version), Replayed: response.Result.Replayed,
-				Counters: response.Result.Counters.ListValues(), RecoveryToken: uint64(response.RecoveryToken),
+				Counters: response.Result.Counters.ListValues(), Parts: convertParts(response.Result.Parts),
+				RecoveryToken: uint64(response.RecoveryToken),
 			}, nil)
 			return
 		}
@@ -238,13 +265,24 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 	var sent command.Command
 	_ = command.DecodeCommand(c.Request.Command, &sent) // newWriteCall encoded it.
 	failure.RequestID = bytes.Clone(sent.RequestID)
-	if failure.Code == CodeInvalid && sent.HasExpiry() { // newWriteCall has made every other check of the leader.
-		failure.Message = "a ttl needs cluster version 3: " + version.UpgradeAdvice
-	}
-	if failure.Code == CodeInvalid && c.Request.Claim.IsCondition {
-		failure.Message = "if_recovery_token needs cluster version 5: " + version.UpgradeAdvice
+	if requirement := describeVersionRequirement(&sent, c.Request.Claim); failure.Code == CodeInvalid && requirement != "" {
+		failure.Message = requirement + ": " + version.UpgradeAdvice // newWriteCall has made every other check of the leader.
 	}
 	c.callback(WriteResult{}, failure)
+}
+
+// describeVersionRequirement names the feature of a write that needs the highest cluster version, if it has one.
+func describeVersionRequirement(sent *command.Command, claim recoverytoken.Claim) string {
+	switch {
+	case sent.IsMultiTag():
+		return "below cluster version 5, the keys of a transaction must share a {tag}"
+	case claim.IsCondition:
+		return "if_recovery_token needs cluster version 5"
+	case sent.HasExpiry():
+		return "a ttl needs cluster version 3"
+	default:
+		return ""
+	}
 }
 
 // convertRejection describes a Command that committed and wrote nothing.

@@ -232,10 +232,14 @@ func encodeGetResponse(item client.Item, err error) (*twinkvv1.GetResponse, erro
 }
 
 func encodeWriteResponse(result client.WriteResult) *twinkvv1.WriteResponse {
-	return &twinkvv1.WriteResponse{
+	response := &twinkvv1.WriteResponse{
 		StateId: result.StateID, Mode: string(result.Mode), BothSites: result.BothSites, RecoveryToken: result.RecoveryToken,
 		Shard: result.Shard, Version: result.Version, Replayed: result.Replayed, Counters: result.Counters,
 	}
+	for _, part := range result.Parts {
+		response.Parts = append(response.Parts, &twinkvv1.Part{Shard: part.Shard, Version: part.Version})
+	}
+	return response
 }
 
 func encodeOperationResult(operation client.Operation, result client.OperationResult) *twinkvv1.OperationResult {
@@ -255,6 +259,6 @@ func encodeError(failure *client.Error) *twinkvv1.Error {
 		Code: string(failure.Code), Outcome: string(failure.Outcome), Message: strings.ToValidUTF8(failure.Message, "?"),
 		RequestId: failure.RequestID, FailedCondition: uint32(failure.FailedCondition), CurrentVersion: failure.CurrentVersion,
 		FailedWrite: uint32(failure.FailedWrite), CurrentValue: failure.CurrentValue, Replayed: failure.Replayed,
-		RecoveryToken: failure.RecoveryToken, StateId: failure.StateID, BothSites: failure.BothSites,
+		RecoveryToken: failure.RecoveryToken, StateId: failure.StateID, BothSites: failure.BothSites, CurrentValueUnknown: failure.IsCurrentValueUnknown,
 	}
 }

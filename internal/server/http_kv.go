@@ -228,7 +228,9 @@ func (e *exchange) commitTransaction(transaction *client.Transaction) error {
 	if err != nil {
 		return err
 	}
-	e.writer.Header().Set("ETag", formatETag(result.Version))
+	if result.Version != 0 { // A multi-tag transaction has none.
+		e.writer.Header().Set("ETag", formatETag(result.Version))
+	}
 	writeJSON(e.writer, http.StatusOK, jsonapi.WriteResult(result))
 	return nil
 }

@@ -595,15 +595,19 @@ type WriteResponse struct {
 	StateId uint64 `protobuf:"varint,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	Mode    string `protobuf:"bytes,2,opt,name=mode,proto3" json:"mode,omitempty"`
 	// Set if a replica in each site holds the write.
-	BothSites bool   `protobuf:"varint,3,opt,name=both_sites,json=bothSites,proto3" json:"both_sites,omitempty"`
-	Shard     uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
-	Version   uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	BothSites bool `protobuf:"varint,3,opt,name=both_sites,json=bothSites,proto3" json:"both_sites,omitempty"`
+	// The shard of the first write.
+	Shard uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The new version of every written key. A transaction with keys of several tags has parts instead, and no counters.
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// Set if an earlier attempt with the same request ID produced this result.
 	Replayed bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// The new value for each write with add, in their order.
 	Counters []int64 `protobuf:"zigzag64,7,rep,packed,name=counters,proto3" json:"counters,omitempty"`
 	// Rises at each promotion or forced recovery. It is zero below cluster version 5.
 	RecoveryToken uint64 `protobuf:"varint,8,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
+	// The shards of a transaction with keys of several tags, unless there are more than 64.
+	Parts         []*Part `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +698,66 @@ func (x *WriteResponse) GetRecoveryToken() uint64 {
 	return 0
 }
 
+func (x *WriteResponse) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// Part is the position of a transaction in the log of one shard. The keys that it writes there get a later version.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Part) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Part) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type BatchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -708,7 +772,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +784,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +797,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BatchRequest) GetOperations() []*Operation {
@@ -779,7 +843,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +855,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +868,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -888,7 +952,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +964,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +977,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BatchResponse) GetResults() []*OperationResult {
@@ -937,7 +1001,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1013,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1026,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OperationResult) GetKind() isOperationResult_Kind {
@@ -1045,7 +1109,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1121,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1134,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanRequest) GetPrefix() []byte {
@@ -1149,7 +1213,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1225,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1238,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanResponse) GetItems() []*Item {
@@ -1206,7 +1270,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1282,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1295,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 type CreateSnapshotResponse struct {
@@ -1246,7 +1310,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1322,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1335,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateSnapshotResponse) GetSnapshot() string {
@@ -1301,7 +1365,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1377,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1390,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1378,13 +1442,15 @@ type Error struct {
 	RecoveryToken uint64 `protobuf:"varint,10,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
 	StateId       uint64 `protobuf:"varint,11,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	BothSites     bool   `protobuf:"varint,12,opt,name=both_sites,json=bothSites,proto3" json:"both_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Replaces current_value if other transactions with keys of several tags were adding to the key.
+	CurrentValueUnknown bool `protobuf:"varint,13,opt,name=current_value_unknown,json=currentValueUnknown,proto3" json:"current_value_unknown,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1462,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1475,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Error) GetCode() string {
@@ -1496,6 +1562,13 @@ func (x *Error) GetBothSites() bool {
 	return false
 }
 
+func (x *Error) GetCurrentValueUnknown() bool {
+	if x != nil {
+		return x.CurrentValueUnknown
+	}
+	return false
+}
+
 // GetShardMapRequest names the map that the caller holds, if any.
 type GetShardMapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1509,7 +1582,7 @@ type GetShardMapRequest struct {
 
 func (x *GetShardMapRequest) Reset() {
 	*x = GetShardMapRequest{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1594,7 @@ func (x *GetShardMapRequest) String() string {
 func (*GetShardMapRequest) ProtoMessage() {}
 
 func (x *GetShardMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1607,7 @@ func (x *GetShardMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardMapRequest.ProtoReflect.Descriptor instead.
 func (*GetShardMapRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetShardMapRequest) GetClusterId() uint64 {
@@ -1581,7 +1654,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1666,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1679,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardMap) GetClusterId() uint64 {
@@ -1685,7 +1758,7 @@ type ShardMapNode struct {
 
 func (x *ShardMapNode) Reset() {
 	*x = ShardMapNode{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1770,7 @@ func (x *ShardMapNode) String() string {
 func (*ShardMapNode) ProtoMessage() {}
 
 func (x *ShardMapNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1783,7 @@ func (x *ShardMapNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMapNode.ProtoReflect.Descriptor instead.
 func (*ShardMapNode) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardMapNode) GetId() uint32 {
@@ -1811,7 +1884,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x03ttl\x18\a \x01(\tR\x03ttlB\x06\n" +
 	"\x04_addB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xec\x01\n" +
+	"\x04_max\"\x93\x02\n" +
 	"\rWriteResponse\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x1d\n" +
@@ -1821,7 +1894,11 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breplayed\x18\x06 \x01(\bR\breplayed\x12\x1a\n" +
 	"\bcounters\x18\a \x03(\x12R\bcounters\x12%\n" +
-	"\x0erecovery_token\x18\b \x01(\x04R\rrecoveryToken\"\xa3\x01\n" +
+	"\x0erecovery_token\x18\b \x01(\x04R\rrecoveryToken\x12%\n" +
+	"\x05parts\x18\t \x03(\v2\x0f.twinkv.v1.PartR\x05parts\"6\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa3\x01\n" +
 	"\fBatchRequest\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.twinkv.v1.OperationR\n" +
@@ -1865,7 +1942,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\x87\x03\n" +
+	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\xbb\x03\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x18\n" +
@@ -1881,7 +1958,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	" \x01(\x04R\rrecoveryToken\x12\x19\n" +
 	"\bstate_id\x18\v \x01(\x04R\astateId\x12\x1d\n" +
 	"\n" +
-	"both_sites\x18\f \x01(\bR\tbothSites\"m\n" +
+	"both_sites\x18\f \x01(\bR\tbothSites\x122\n" +
+	"\x15current_value_unknown\x18\r \x01(\bR\x13currentValueUnknown\"m\n" +
 	"\x12GetShardMapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1931,7 +2009,7 @@ func file_api_twinkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_kv_proto_rawDescData
 }
 
-var file_api_twinkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_twinkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_twinkv_v1_kv_proto_goTypes = []any{
 	(*GetRequest)(nil),             // 0: twinkv.v1.GetRequest
 	(*GetResponse)(nil),            // 1: twinkv.v1.GetResponse
@@ -1941,55 +2019,57 @@ var file_api_twinkv_v1_kv_proto_goTypes = []any{
 	(*Condition)(nil),              // 5: twinkv.v1.Condition
 	(*Write)(nil),                  // 6: twinkv.v1.Write
 	(*WriteResponse)(nil),          // 7: twinkv.v1.WriteResponse
-	(*BatchRequest)(nil),           // 8: twinkv.v1.BatchRequest
-	(*Operation)(nil),              // 9: twinkv.v1.Operation
-	(*BatchResponse)(nil),          // 10: twinkv.v1.BatchResponse
-	(*OperationResult)(nil),        // 11: twinkv.v1.OperationResult
-	(*ScanRequest)(nil),            // 12: twinkv.v1.ScanRequest
-	(*ScanResponse)(nil),           // 13: twinkv.v1.ScanResponse
-	(*CreateSnapshotRequest)(nil),  // 14: twinkv.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil), // 15: twinkv.v1.CreateSnapshotResponse
-	(*Item)(nil),                   // 16: twinkv.v1.Item
-	(*Error)(nil),                  // 17: twinkv.v1.Error
-	(*GetShardMapRequest)(nil),     // 18: twinkv.v1.GetShardMapRequest
-	(*ShardMap)(nil),               // 19: twinkv.v1.ShardMap
-	(*ShardMapNode)(nil),           // 20: twinkv.v1.ShardMapNode
+	(*Part)(nil),                   // 8: twinkv.v1.Part
+	(*BatchRequest)(nil),           // 9: twinkv.v1.BatchRequest
+	(*Operation)(nil),              // 10: twinkv.v1.Operation
+	(*BatchResponse)(nil),          // 11: twinkv.v1.BatchResponse
+	(*OperationResult)(nil),        // 12: twinkv.v1.OperationResult
+	(*ScanRequest)(nil),            // 13: twinkv.v1.ScanRequest
+	(*ScanResponse)(nil),           // 14: twinkv.v1.ScanResponse
+	(*CreateSnapshotRequest)(nil),  // 15: twinkv.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil), // 16: twinkv.v1.CreateSnapshotResponse
+	(*Item)(nil),                   // 17: twinkv.v1.Item
+	(*Error)(nil),                  // 18: twinkv.v1.Error
+	(*GetShardMapRequest)(nil),     // 19: twinkv.v1.GetShardMapRequest
+	(*ShardMap)(nil),               // 20: twinkv.v1.ShardMap
+	(*ShardMapNode)(nil),           // 21: twinkv.v1.ShardMapNode
 }
 var file_api_twinkv_v1_kv_proto_depIdxs = []int32{
 	5,  // 0: twinkv.v1.Transaction.conditions:type_name -> twinkv.v1.Condition
 	6,  // 1: twinkv.v1.Transaction.writes:type_name -> twinkv.v1.Write
-	9,  // 2: twinkv.v1.BatchRequest.operations:type_name -> twinkv.v1.Operation
-	0,  // 3: twinkv.v1.Operation.get:type_name -> twinkv.v1.GetRequest
-	2,  // 4: twinkv.v1.Operation.put:type_name -> twinkv.v1.PutRequest
-	3,  // 5: twinkv.v1.Operation.delete:type_name -> twinkv.v1.DeleteRequest
-	4,  // 6: twinkv.v1.Operation.transaction:type_name -> twinkv.v1.Transaction
-	11, // 7: twinkv.v1.BatchResponse.results:type_name -> twinkv.v1.OperationResult
-	1,  // 8: twinkv.v1.OperationResult.get:type_name -> twinkv.v1.GetResponse
-	7,  // 9: twinkv.v1.OperationResult.write:type_name -> twinkv.v1.WriteResponse
-	17, // 10: twinkv.v1.OperationResult.error:type_name -> twinkv.v1.Error
-	16, // 11: twinkv.v1.ScanResponse.items:type_name -> twinkv.v1.Item
-	20, // 12: twinkv.v1.ShardMap.nodes:type_name -> twinkv.v1.ShardMapNode
-	0,  // 13: twinkv.v1.KV.Get:input_type -> twinkv.v1.GetRequest
-	2,  // 14: twinkv.v1.KV.Put:input_type -> twinkv.v1.PutRequest
-	3,  // 15: twinkv.v1.KV.Delete:input_type -> twinkv.v1.DeleteRequest
-	4,  // 16: twinkv.v1.KV.Commit:input_type -> twinkv.v1.Transaction
-	8,  // 17: twinkv.v1.KV.Batch:input_type -> twinkv.v1.BatchRequest
-	12, // 18: twinkv.v1.KV.Scan:input_type -> twinkv.v1.ScanRequest
-	14, // 19: twinkv.v1.KV.CreateSnapshot:input_type -> twinkv.v1.CreateSnapshotRequest
-	18, // 20: twinkv.v1.KV.GetShardMap:input_type -> twinkv.v1.GetShardMapRequest
-	1,  // 21: twinkv.v1.KV.Get:output_type -> twinkv.v1.GetResponse
-	7,  // 22: twinkv.v1.KV.Put:output_type -> twinkv.v1.WriteResponse
-	7,  // 23: twinkv.v1.KV.Delete:output_type -> twinkv.v1.WriteResponse
-	7,  // 24: twinkv.v1.KV.Commit:output_type -> twinkv.v1.WriteResponse
-	10, // 25: twinkv.v1.KV.Batch:output_type -> twinkv.v1.BatchResponse
-	13, // 26: twinkv.v1.KV.Scan:output_type -> twinkv.v1.ScanResponse
-	15, // 27: twinkv.v1.KV.CreateSnapshot:output_type -> twinkv.v1.CreateSnapshotResponse
-	19, // 28: twinkv.v1.KV.GetShardMap:output_type -> twinkv.v1.ShardMap
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 2: twinkv.v1.WriteResponse.parts:type_name -> twinkv.v1.Part
+	10, // 3: twinkv.v1.BatchRequest.operations:type_name -> twinkv.v1.Operation
+	0,  // 4: twinkv.v1.Operation.get:type_name -> twinkv.v1.GetRequest
+	2,  // 5: twinkv.v1.Operation.put:type_name -> twinkv.v1.PutRequest
+	3,  // 6: twinkv.v1.Operation.delete:type_name -> twinkv.v1.DeleteRequest
+	4,  // 7: twinkv.v1.Operation.transaction:type_name -> twinkv.v1.Transaction
+	12, // 8: twinkv.v1.BatchResponse.results:type_name -> twinkv.v1.OperationResult
+	1,  // 9: twinkv.v1.OperationResult.get:type_name -> twinkv.v1.GetResponse
+	7,  // 10: twinkv.v1.OperationResult.write:type_name -> twinkv.v1.WriteResponse
+	18, // 11: twinkv.v1.OperationResult.error:type_name -> twinkv.v1.Error
+	17, // 12: twinkv.v1.ScanResponse.items:type_name -> twinkv.v1.Item
+	21, // 13: twinkv.v1.ShardMap.nodes:type_name -> twinkv.v1.ShardMapNode
+	0,  // 14: twinkv.v1.KV.Get:input_type -> twinkv.v1.GetRequest
+	2,  // 15: twinkv.v1.KV.Put:input_type -> twinkv.v1.PutRequest
+	3,  // 16: twinkv.v1.KV.Delete:input_type -> twinkv.v1.DeleteRequest
+	4,  // 17: twinkv.v1.KV.Commit:input_type -> twinkv.v1.Transaction
+	9,  // 18: twinkv.v1.KV.Batch:input_type -> twinkv.v1.BatchRequest
+	13, // 19: twinkv.v1.KV.Scan:input_type -> twinkv.v1.ScanRequest
+	15, // 20: twinkv.v1.KV.CreateSnapshot:input_type -> twinkv.v1.CreateSnapshotRequest
+	19, // 21: twinkv.v1.KV.GetShardMap:input_type -> twinkv.v1.GetShardMapRequest
+	1,  // 22: twinkv.v1.KV.Get:output_type -> twinkv.v1.GetResponse
+	7,  // 23: twinkv.v1.KV.Put:output_type -> twinkv.v1.WriteResponse
+	7,  // 24: twinkv.v1.KV.Delete:output_type -> twinkv.v1.WriteResponse
+	7,  // 25: twinkv.v1.KV.Commit:output_type -> twinkv.v1.WriteResponse
+	11, // 26: twinkv.v1.KV.Batch:output_type -> twinkv.v1.BatchResponse
+	14, // 27: twinkv.v1.KV.Scan:output_type -> twinkv.v1.ScanResponse
+	16, // 28: twinkv.v1.KV.CreateSnapshot:output_type -> twinkv.v1.CreateSnapshotResponse
+	20, // 29: twinkv.v1.KV.GetShardMap:output_type -> twinkv.v1.ShardMap
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_kv_proto_init() }
@@ -2000,13 +2080,13 @@ func file_api_twinkv_v1_kv_proto_init() {
 	file_api_twinkv_v1_kv_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_twinkv_v1_kv_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_twinkv_v1_kv_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_twinkv_v1_kv_proto_msgTypes[9].OneofWrappers = []any{
+	file_api_twinkv_v1_kv_proto_msgTypes[10].OneofWrappers = []any{
 		(*Operation_Get)(nil),
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 		(*Operation_Transaction)(nil),
 	}
-	file_api_twinkv_v1_kv_proto_msgTypes[11].OneofWrappers = []any{
+	file_api_twinkv_v1_kv_proto_msgTypes[12].OneofWrappers = []any{
 		(*OperationResult_Get)(nil),
 		(*OperationResult_Write)(nil),
 		(*OperationResult_Error)(nil),
@@ -2017,7 +2097,7 @@ func file_api_twinkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_kv_proto_rawDesc), len(file_api_twinkv_v1_kv_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

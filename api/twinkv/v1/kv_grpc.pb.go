@@ -41,7 +41,7 @@ type KVClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Commit applies a transaction atomically. All of its keys must share a {tag}.
+	// Commit applies a transaction atomically. Below cluster version 5, all of its keys must share a {tag}.
 	Commit(ctx context.Context, in *Transaction, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Batch runs independent operations concurrently, on any shards.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
@@ -152,7 +152,7 @@ type KVServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
-	// Commit applies a transaction atomically. All of its keys must share a {tag}.
+	// Commit applies a transaction atomically. Below cluster version 5, all of its keys must share a {tag}.
 	Commit(context.Context, *Transaction) (*WriteResponse, error)
 	// Batch runs independent operations concurrently, on any shards.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)

@@ -211,7 +211,7 @@ class Client:
         transaction._requires_token = True  # A repetition after a recovery must not execute it again.
         self._record_response(result)
         return WriteResult(
-            result["version"], result["state_id"], result["mode"], result["both_sites"], result["recovery_token"], result.get("counters", []))
+            result.get("version", 0), result["state_id"], result["mode"], result["both_sites"], result["recovery_token"], result.get("counters", []))
 
     def _run_with_retries(self, attempt: Callable[[], _Result], transaction: Transaction | None = None) -> _Result:
         deadline, delay = time.monotonic() + self._retry_timeout, 0.02

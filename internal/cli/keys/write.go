@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,14 +65,34 @@ func (s *writeSession) commitTransaction(transaction *client.Transaction) error 
 		}
 		return s.PrintResult(s.command, jsonapi.WriteResult(result), func(rows *cmdutil.Table) {
 			columns := []any{"VERSION", "SHARD", "STATE ID", "MODE", "BOTH SITES"}
-			cells := []any{result.Version, result.Shard, result.StateID, result.Mode, result.BothSites}
+			cells := []any{formatVersion(result), result.Shard, result.StateID, result.Mode, result.BothSites}
 			if len(result.Counters) > 0 {
 				columns, cells = append(columns, "COUNTERS"), append(cells, fmt.Sprint(result.Counters))
+			}
+			if len(result.Parts) > 0 {
+				columns, cells = append(columns, "PARTS"), append(cells, formatParts(result.Parts))
 			}
 			rows.AddRow(columns...)
 			rows.AddRow(cells...)
 		})
 	})
+}
+
+// formatVersion returns a dash for a multi-tag transaction.
+func formatVersion(result client.WriteResult) string {
+	if result.Version == 0 {
+		return "-"
+	}
+	return strconv.FormatUint(result.Version, 10)
+}
+
+// formatParts returns SHARD:VERSION for each part.
+func formatParts(parts []client.Part) string {
+	texts := make([]string, len(parts))
+	for index, part := range parts {
+		texts[index] = fmt.Sprintf("%d:%d", part.Shard, part.Version)
+	}
+	return strings.Join(texts, ",")
 }
 
 func newPutCommand(globals *cmdutil.Globals) *cobra.Command {
@@ -193,7 +215,10 @@ func addBatchRows(rows *cmdutil.Table, operations []client.Operation, results []
 			if len(result.Write.Counters) > 0 {
 				detail += fmt.Sprintf(" counters=%d", result.Write.Counters)
 			}
-			rows.AddRow(index, "written", result.Write.Version, detail)
+			if len(result.Write.Parts) > 0 {
+				detail += " parts=" + formatParts(result.Write.Parts)
+			}
+			rows.AddRow(index, "written", formatVersion(result.Write), detail)
 		default:
 			rows.AddRow(index, "found", result.Item.Version, string(result.Item.Value))
 		}

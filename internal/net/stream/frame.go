@@ -261,11 +261,15 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 	}
 	// The remaining fields are optional. No request of the first release's client leads to them.
 	hasExpiry := slices.ContainsFunc(response.Page.Items, func(item command.Item) bool { return item.Expiry.IsSet() })
+	hasExpiry = hasExpiry || response.Result.Parts != "" // Each optional field needs all earlier ones.
 	if hasExpiry || response.Result.Counters != "" || len(response.Page.RefusedShards) > 0 {
 		buffer = appendShards(codec.AppendBytes(buffer, response.Result.Counters), response.Page.RefusedShards)
 	}
 	for index := 0; hasExpiry && index < len(response.Page.Items); index++ {
 		buffer = response.Page.Items[index].Expiry.AppendTo(buffer)
+	}
+	if response.Result.Parts != "" {
+		buffer = codec.AppendBytes(buffer, response.Result.Parts)
 	}
 	return setPayloadSize(buffer, start)
 }
@@ -309,6 +313,9 @@ func decodeResponse(payload []byte, response *command.Response) error {
 		for index := range response.Page.Items {
 			response.Page.Items[index].Expiry = command.ReadExpiry(&reader)
 		}
+	}
+	if reader.GetRemaining() > 0 {
+		response.Result.Parts = command.ReadParts(&reader)
 	}
 	return reader.Finish()
 }

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -44,7 +45,11 @@ func TestRequestRoundTrip(t *testing.T) {
 
 func TestResponseRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		expected := rapid.Make[command.Response]().Draw(t, "response")
+		// Steps and HasAbortedAttempt stay in the node.
+		expected := rapid.MakeCustom[command.Response](rapid.MakeConfig{Fields: map[reflect.Type]map[string]*rapid.Generator[any]{
+			reflect.TypeFor[command.Result](): {"Steps": rapid.Just[any](nil), "HasAbortedAttempt": rapid.Just[any](false)},
+		}}).Draw(t, "response")
+		expected.Result.Parts = command.MakeParts(rapid.SliceOfN(rapid.Make[command.Part](), 0, 3).Draw(t, "parts")...)
 		if expected.Deferral != nil {
 			expected.BothSites, expected.Deferral.Epoch = false, expected.Deferral.Epoch%base.MaxEpoch
 		}
@@ -59,7 +64,7 @@ func TestResponseRoundTrip(t *testing.T) {
 		if len(expected.Page.RefusedShards) == 0 {
 			expected.Page.RefusedShards = nil
 		}
-		if expected.Page.Items == nil && expected.Page.RefusedShards == nil && expected.Result.Counters == "" {
+		if expected.Page.Items == nil && expected.Page.RefusedShards == nil && expected.Result.Counters == "" && expected.Result.Parts == "" {
 			require.LessOrEqual(t, len(appendResponse(nil, 0, &expected))-headerSize, maxPlainResponseSize)
 		}
 		items := expected.Page.Items

@@ -26,11 +26,12 @@ type WriteResult struct {
 	Mode      client.Mode `json:"mode"`
 	BothSites bool        `json:"both_sites"`
 	Shard     uint32      `json:"shard"`
-	Version   uint64      `json:"version"`
+	Version   uint64      `json:"version,omitzero"`
 	// Replayed is left out, so that a retry returns the same document as the first attempt.
-	Replayed      bool    `json:"-"`
-	Counters      []int64 `json:"counters,omitempty"`
-	RecoveryToken uint64  `json:"recovery_token,omitzero"`
+	Replayed      bool          `json:"-"`
+	Counters      []int64       `json:"counters,omitempty"`
+	Parts         []client.Part `json:"parts,omitempty"`
+	RecoveryToken uint64        `json:"recovery_token,omitzero"`
 }
 
 // Error is a client.Error.
@@ -116,7 +117,9 @@ func MakeError(failure *client.Error) Error {
 	case client.CodeConditionFailed:
 		result.FailedCondition, result.CurrentVersion = &failure.FailedCondition, &failure.CurrentVersion
 	case client.CodeOutOfBounds, client.CodeOverflow:
-		result.FailedWrite, result.CurrentValue = &failure.FailedWrite, &failure.CurrentValue
+		if result.FailedWrite = &failure.FailedWrite; !failure.IsCurrentValueUnknown {
+			result.CurrentValue = &failure.CurrentValue
+		}
 	case client.CodeNotInteger:
 		result.FailedWrite = &failure.FailedWrite
 	default:

@@ -112,14 +112,15 @@ func (d itemDocument) convert() client.Item {
 }
 
 type writeDocument struct {
-	StateID       uint64      `json:"state_id"`
-	Mode          client.Mode `json:"mode"`
-	BothSites     bool        `json:"both_sites"`
-	Shard         uint32      `json:"shard"`
-	Version       uint64      `json:"version"`
-	Replayed      bool        `json:"-"`
-	Counters      []int64     `json:"counters"`
-	RecoveryToken uint64      `json:"recovery_token"`
+	StateID       uint64        `json:"state_id"`
+	Mode          client.Mode   `json:"mode"`
+	BothSites     bool          `json:"both_sites"`
+	Shard         uint32        `json:"shard"`
+	Version       uint64        `json:"version"`
+	Replayed      bool          `json:"-"`
+	Counters      []int64       `json:"counters"`
+	Parts         []client.Part `json:"parts"`
+	RecoveryToken uint64        `json:"recovery_token"`
 }
 
 type errorDocument struct {

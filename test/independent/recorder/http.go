@@ -52,14 +52,15 @@ func (i jsonItem) convertItem() client.Item {
 }
 
 type jsonWriteResult struct {
-	StateID       uint64      `json:"state_id"`
-	Mode          client.Mode `json:"mode"`
-	BothSites     bool        `json:"both_sites"`
-	Shard         uint32      `json:"shard"`
-	Version       uint64      `json:"version"`
-	Replayed      bool        `json:"replayed"`
-	Counters      []int64     `json:"counters"`
-	RecoveryToken uint64      `json:"recovery_token"`
+	StateID       uint64        `json:"state_id"`
+	Mode          client.Mode   `json:"mode"`
+	BothSites     bool          `json:"both_sites"`
+	Shard         uint32        `json:"shard"`
+	Version       uint64        `json:"version"`
+	Replayed      bool          `json:"replayed"`
+	Counters      []int64       `json:"counters"`
+	Parts         []client.Part `json:"parts"`
+	RecoveryToken uint64        `json:"recovery_token"`
 }
 
 type jsonError struct {
