@@ -76,21 +76,21 @@ func (a *Attempt) submit() {
 	if a.Response != nil {
 		a.CheckRefusal()
 	} else {
-		a.scheduleDeadline(a.run.cluster.Options.Settings.MaxWriteStall)
+		a.run.scheduleDeadline(a.run.cluster.Options.Settings.MaxWriteStall, func() bool { return a.Response != nil }, a.Operation)
 	}
 }
 
-// scheduleDeadline extends the deadline by the time for which the process is paused.
-func (a *Attempt) scheduleDeadline(delay time.Duration) {
+// scheduleDeadline requires a response to request after delay, or later if the process is paused meanwhile.
+func (r *run) scheduleDeadline(delay time.Duration, hasResponse func() bool, request fmt.Stringer) {
 	const resumeTime = 100 * time.Millisecond
-	r, pausedDuration := a.run, a.run.pausedDuration
+	pausedDuration := r.pausedDuration
 	r.cluster.Schedule(delay, func() {
 		switch {
-		case a.Response != nil || r.isStopped:
+		case hasResponse() || r.isStopped:
 		case r.IsPaused || r.pausedDuration != pausedDuration:
-			a.scheduleDeadline(resumeTime)
+			r.scheduleDeadline(resumeTime, hasResponse, request)
 		default:
-			r.cluster.Failf("I10: %s did not answer within MaxWriteStall: %s", a.Process, a.Operation)
+			r.cluster.Failf("I10: %s did not answer within MaxWriteStall: %s", r.process, request)
 		}
 	})
 }
@@ -116,13 +116,18 @@ func (a *Attempt) Respond(_ uint64, response *command.Response) {
 			a.checkBothSitesRead()
 		}
 		a.checkEpochOrder()
-		c.observeResponse(a)
-		c.checkNodeState(a.Process, a.Process.GetNode().GetIdentity().Store, response.StateID)
-		c.checkParticipation(a.Process)
+		c.checkResponder(a.Process, response)
 	}
 	if a.onResponse != nil {
 		a.onResponse()
 	}
+}
+
+// checkResponder verifies that p may send the successful response.
+func (c *Cluster) checkResponder(p *Process, response *command.Response) {
+	c.observeResponse(response)
+	c.checkNodeState(p, p.GetNode().GetIdentity().Store, response.StateID)
+	c.checkParticipation(p)
 }
 
 func (a *Attempt) CheckRefusal() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -55,9 +56,9 @@ func (c *Cluster) GetPointRecord(generation base.Generation) *pointRecord {
 }
 
 // observeResponse records a successful response.
-func (c *Cluster) observeResponse(a *Attempt) {
-	if record := c.GetPointRecord(a.Response.Generation); record.firstResponses[a.Response.StateID] == 0 {
-		record.firstResponses[a.Response.StateID] = c.now
+func (c *Cluster) observeResponse(response *command.Response) {
+	if record := c.GetPointRecord(response.Generation); record.firstResponses[response.StateID] == 0 {
+		record.firstResponses[response.StateID] = c.now
 	}
 }
 

@@ -65,6 +65,7 @@ func (c *Cluster) StopClients() {
 		}
 	}
 	c.Clients = nil
+	c.Bank.StopWorkload()
 }
 
 func (w *client) scheduleOperation(interval time.Duration) {

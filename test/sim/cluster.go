@@ -60,6 +60,8 @@ type Cluster struct {
 	Arbiter   *ArbiterHost
 	// Operations holds everything that clients have started, in order.
 	Operations []*Operation
+	// Bank runs the transactions across tags.
+	Bank *Bank
 	// confirmedLosses are those of the salvages since the clients' history began.
 	confirmedLosses []confirmedLoss
 	// earlierLosses precede confirmedLosses.
@@ -147,7 +149,7 @@ func newCluster(options Options) *Cluster {
 		generations: map[base.Generation]*generationRecord{}, Commits: map[commitScope]*commitRecord{}, lastCopies: makeLastCopyChecker(), stores: map[base.StoreID]*storeRecord{},
 	}
 	c.snapshots = map[base.Generation]*snapshotRecord{}
-	c.Network = Network{cluster: c}
+	c.Network, c.Bank = Network{cluster: c}, newBank(c)
 	c.Arbiter, c.forcedStateIDs = newArbiterHost(c), map[base.StateID]bool{}
 	for _, role := range []topology.Role{topology.RoleStorage, topology.RoleController} {
 		count := options.NodeCount

@@ -132,6 +132,7 @@ func (c *Cluster) Converge() {
 		c.RunOperations(time.Minute, c.NewPut(shard, 0))
 	}
 	c.CheckHistory(c.Operations)
+	c.Bank.CheckConvergence()
 	// An abandoned transfer keeps the files of its image until its session expires.
 	c.PollUntil("the replacement of every damaged file", convergenceTimeout+timing.ImageSessionTimeout, func() bool {
 		return !slices.ContainsFunc(c.GetNodes(), (*Process).servesFromDamagedFile)

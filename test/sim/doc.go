@@ -16,6 +16,8 @@
 //	I9   an empty or rolled-back disk takes no part under its former identity        check_state.go
 //	I10  each request ends once, in time, and a refused one is in no log             attempt.go
 //
+// A Bank adds transactions across tags, which package bank checks (check_bank.go).
+//
 // The scenarios are in the packages below this one, by topic.
 //
 // A task runs atomically at one instant, so data races between a task and its machine are out of scope.

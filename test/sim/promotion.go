@@ -137,7 +137,7 @@ func (c *Cluster) RestoreSite(site base.SiteID) {
 // MakeClientEvidence returns the highest state ID that any client has received as fencing evidence.
 func (c *Cluster) MakeClientEvidence() promotion.FenceOptions {
 	c.RunFor(5 * time.Millisecond) // Responses are still on their way.
-	evidence := promotion.FenceOptions{ClusterName: ClusterName, HighestAckedStateID: base.InitialStateID}
+	evidence := promotion.FenceOptions{ClusterName: ClusterName, HighestAckedStateID: max(base.InitialStateID, c.Bank.highestStateID)}
 	for _, operation := range c.Operations {
 		if operation.Response != nil {
 			evidence.HighestAckedStateID = max(evidence.HighestAckedStateID, operation.Response.StateID)

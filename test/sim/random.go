@@ -94,6 +94,9 @@ func (c *Cluster) InjectFaults(candidates []fault, duration time.Duration) {
 	}
 	maxGap, deadline := c.DrawDuration(time.Second, 6*time.Second), c.now+duration
 	for c.now < deadline {
+		if c.transitionProcess == nil {
+			c.Bank.RunIntoBurst()
+		}
 		end := DrawItem(c, enabled)(c)
 		limit := DrawItem(c, []time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second, 15 * time.Second})
 		c.Schedule(min(c.DrawDuration(0, limit), deadline-c.now), end)
@@ -122,6 +125,7 @@ const (
 func (c *Cluster) observeTransition(kind transition, p *Process) {
 	if kind == c.awaitedTransition && c.transitionProcess == nil {
 		c.transitionProcess = p
+		c.Bank.StartBurst()
 	}
 }
 

@@ -268,6 +268,7 @@ func (c *Cluster) runDisaster() bool {
 	if haveClientsReported {
 		c.ReportState(primary.GetOther(), c.Generation, highestAcked)
 	}
+	promotedAt := c.now
 	report := c.promoteUnderFaults(primary.GetOther(), input)
 	if report == nil {
 		c.Counts["promotion without a majority"]++
@@ -280,7 +281,8 @@ func (c *Cluster) runDisaster() bool {
 	c.Counts["promotion with a rolled-back node"] += min(1, len(report.RolledBackNodes))
 	report = c.amendByClients(report, highestAcked, input.mayBeFalse && !haveClientsReported)
 	report = c.amendByFencedDisks(report, primary, input.mayBeFalse)
-	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.IsDamaged }) {
+	hasUnavailableShard := report.UnavailableShardCount > 0
+	if hasUnavailableShard && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.IsDamaged }) {
 		report = c.restoreShards(primary.GetOther())
 	}
 	hasSalvaged := c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther()) || len(c.confirmedLosses) > 0
@@ -289,6 +291,7 @@ func (c *Cluster) runDisaster() bool {
 		c.Counts["promotion with an unavailable shard"]++
 		return false
 	}
+	c.Bank.CheckPromotion(report, promotedAt, hasUnavailableShard)
 	if hasSalvaged {
 		c.CheckSalvagedShards(primary.GetOther())
 		c.RestartHistory()
@@ -309,7 +312,9 @@ func (c *Cluster) scheduleDisaster(duration time.Duration, destroy func()) {
 	var poll func()
 	poll = func() {
 		if c.now >= deadline || c.GetStateID() >= stateID {
-			c.Schedule(c.DrawDuration(0, DrawItem(c, []time.Duration{time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond})), destroy)
+			delay := c.DrawDuration(0, DrawItem(c, []time.Duration{time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond}))
+			c.Bank.ScheduleBurstBefore(delay)
+			c.Schedule(delay, destroy)
 		} else {
 			c.Schedule(2*time.Millisecond, poll)
 		}

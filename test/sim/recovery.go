@@ -230,6 +230,7 @@ func (c *Cluster) ConfirmImportLoss(unconfirmed *shardrecovery.UnconfirmedLossEr
 	}
 	c.StopClients()
 	c.RunFor(AttemptTimeout)
+	c.Bank.AbandonLedgers()
 	for _, shard := range shards {
 		c.RecordFault("salvage by an import", []any{shard, unconfirmed.Losses[shard].DescribeRanges()})
 		c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard: shard, Loss: unconfirmed.Losses[shard]})

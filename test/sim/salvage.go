@@ -32,6 +32,7 @@ func (p *Process) FindLosses() []salvage.ShardLoss {
 func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 	c, group := p.Cluster, p.GetGroup(loss.Shard)
 	c.RecordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
+	c.Bank.AbandonLedgers()
 	lossIndex := len(c.confirmedLosses)
 	c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard: loss.Shard, Loss: loss.Plan.Loss})
 	state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
