@@ -108,3 +108,13 @@ func TestRejectionWithoutCurrentValueKeepsItsCode(t *testing.T) {
 		require.NotContains(t, failure.Message, "current value")
 	}
 }
+
+func TestRejectionAfterAbortedAttemptIsFinalOnlyInBothSites(t *testing.T) {
+	cluster, connected := startCluster(t, client.Options{})
+	for isInBothSites, expected := range map[bool]client.Outcome{false: client.OutcomeUnknown, true: client.OutcomeNotApplied} {
+		cluster.Nodes[0].Intercept(func(*command.Request, executeFunc) *command.Response {
+			return &command.Response{BothSites: isInBothSites, Result: command.Result{Status: command.StatusConditionFailed, HasAbortedAttempt: true}}
+		})
+		requireFailure(t, <-submitPut(connected, 0), client.CodeConditionFailed, expected)
+	}
+}

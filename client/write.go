@@ -253,7 +253,8 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 		failure = convertRejection(response)
 		// A committed rejection settles earlier attempts too, unless a promotion can drop it and revive one.
 		// A generated request ID has no attempts but those of this call.
-		mayBeApplied = mayBeApplied && !response.BothSites || response.MayBeRevived && !c.HasGeneratedID
+		// The coordinator of a multi-tag transaction makes attempts of its own.
+		mayBeApplied = (mayBeApplied || response.Result.HasAbortedAttempt) && !response.BothSites || response.MayBeRevived && !c.HasGeneratedID
 		// No leader of this generation has accepted an earlier one's token, and `dr reconcile apply` honors the rejection.
 		if failure.Code == CodeRecoveryTokenChanged && c.Request.Claim.Token.GetGeneration() < response.Generation {
 			mayBeApplied = false

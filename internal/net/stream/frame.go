@@ -83,6 +83,22 @@ const (
 	conditionFlag
 )
 
+// The flags that follow the Status of a response. No request of a client of cluster version 4 leads to the second.
+const (
+	replayedFlag = 1 << iota
+	abortedAttemptFlag
+)
+
+func encodeResultFlags(result *command.Result) (flags byte) {
+	if result.Replayed {
+		flags |= replayedFlag
+	}
+	if result.HasAbortedAttempt {
+		flags |= abortedAttemptFlag
+	}
+	return flags
+}
+
 type frameHeader struct {
 	payloadSize int
 	kind        frameKind
@@ -251,7 +267,7 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 	} else {
 		buffer = codec.AppendBool(buffer, response.BothSites)
 	}
-	buffer = codec.AppendBool(append(buffer, byte(response.Result.Status)), response.Result.Replayed)
+	buffer = append(buffer, byte(response.Result.Status), encodeResultFlags(&response.Result))
 	buffer = codec.AppendUvarint(buffer, response.Result.FailedCondition)
 	buffer = codec.AppendUvarint(buffer, response.Result.Version)
 	// A refusal has no page, so IsEarlyExpiry uses the byte of HasMore.
@@ -292,11 +308,13 @@ func decodeResponse(payload []byte, response *command.Response) error {
 	} else {
 		response.BothSites, response.MayBeRevived = flag == 1, flag == revivalFlag
 	}
+	status, flags := command.Status(reader.ReadUint8()), reader.ReadBounded(replayedFlag|abortedAttemptFlag)
 	response.Result = command.Result{
-		Status:          command.Status(reader.ReadUint8()),
-		Replayed:        reader.ReadBool(),
-		FailedCondition: int(reader.ReadBounded(command.MaxOperationCount)),
-		Version:         base.Version(reader.ReadUvarint()),
+		Status:            status,
+		Replayed:          flags&replayedFlag != 0,
+		HasAbortedAttempt: flags&abortedAttemptFlag != 0,
+		FailedCondition:   int(reader.ReadBounded(command.MaxOperationCount)),
+		Version:           base.Version(reader.ReadUvarint()),
 	}
 	response.Page = command.Page{HasMore: reader.ReadBool(), Items: items}
 	if response.Code == command.CodeSnapshotExpired {

@@ -45,9 +45,9 @@ func TestRequestRoundTrip(t *testing.T) {
 
 func TestResponseRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		// Steps and HasAbortedAttempt stay in the node.
+		// Steps stay in the node.
 		expected := rapid.MakeCustom[command.Response](rapid.MakeConfig{Fields: map[reflect.Type]map[string]*rapid.Generator[any]{
-			reflect.TypeFor[command.Result](): {"Steps": rapid.Just[any](nil), "HasAbortedAttempt": rapid.Just[any](false)},
+			reflect.TypeFor[command.Result](): {"Steps": rapid.Just[any](nil)},
 		}}).Draw(t, "response")
 		expected.Result.Parts = command.MakeParts(rapid.SliceOfN(rapid.Make[command.Part](), 0, 3).Draw(t, "parts")...)
 		if expected.Deferral != nil {
