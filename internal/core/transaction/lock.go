@@ -94,10 +94,12 @@ func (l *Lock) getUpperBound() int64 { return l.Max + max(l.Delta, 0) }
 
 // KeyLocks are the locks of all intents on one key.
 type KeyLocks struct {
-	// Holders are in the order in which the Table received them. They all share the key, or there is only one.
+	// Holders are in the order in which the Table received them. Except during an undo, they all share the key, or
+	// there is only one.
 	Holders []*Intent
-	// IsShared and IsWritten are those of each holder's Lock.
-	IsShared, IsWritten bool
+	// IsShared is set if the Lock of each holder has it, and IsWritten if that of any.
+	IsShared, IsWritten      bool
+	sharedCount, writerCount int
 	// debitSum and creditSum add the negative and the positive deltas. They may wrap, but their sums with the value do not.
 	debitSum, creditSum      int64
 	lowerBounds, upperBounds multiset[int64]
@@ -137,12 +139,23 @@ func (k *KeyLocks) AdmitAddition(lock *Lock, value int64) (_ Admission, failingV
 }
 
 func (k *KeyLocks) addHolder(intent *Intent, lock *Lock) {
-	k.Holders, k.IsShared, k.IsWritten = append(k.Holders, intent), lock.IsShared, lock.IsWritten
+	k.Holders = append(k.Holders, intent)
+	k.countHolder(lock, 1)
 	if lock.IsShared {
 		k.debitSum, k.creditSum = k.debitSum+min(lock.Delta, 0), k.creditSum+max(lock.Delta, 0)
 		k.lowerBounds.addValue(lock.getLowerBound())
 		k.upperBounds.addValue(lock.getUpperBound())
 	}
+}
+
+func (k *KeyLocks) countHolder(lock *Lock, change int) {
+	if lock.IsShared {
+		k.sharedCount += change
+	}
+	if lock.IsWritten {
+		k.writerCount += change
+	}
+	k.IsShared, k.IsWritten = k.sharedCount == len(k.Holders), k.writerCount > 0
 }
 
 // removeHolder moves only the older holders, because intents mostly end in the order of their prepares.
@@ -153,6 +166,7 @@ func (k *KeyLocks) removeHolder(intent *Intent, lock *Lock) {
 		copy(k.Holders[1:], k.Holders[:slices.Index(k.Holders, intent)])
 		k.Holders[0], k.Holders = nil, k.Holders[1:]
 	}
+	k.countHolder(lock, -1)
 	if lock.IsShared {
 		k.debitSum, k.creditSum = k.debitSum-min(lock.Delta, 0), k.creditSum-max(lock.Delta, 0)
 		k.lowerBounds.removeValue(lock.getLowerBound())

@@ -46,6 +46,17 @@ func DecodeRecordEpoch(value []byte) (base.Epoch, error) {
 	return epoch, reader.GetError()
 }
 
+// Record is an Intent, a Decision or a VoteRecord.
+type Record interface {
+	// GetEpoch returns the epoch of the entry that stored the record.
+	GetEpoch() base.Epoch
+	// AppendTo appends the stored value.
+	AppendTo(buffer []byte) []byte
+}
+
+// AppendAbort appends the value of a RecordAbort that an entry of epoch stores.
+func AppendAbort(buffer []byte, epoch base.Epoch) []byte { return codec.AppendUvarint(buffer, epoch) }
+
 // Intent is a prepared Part.
 type Intent struct {
 	Attempt AttemptID
@@ -85,6 +96,12 @@ func (i *Intent) AppendHeader(buffer []byte) []byte {
 	return i.appendHeader(buffer)
 }
 
+// AppendTo implements Record.
+func (i *Intent) AppendTo(buffer []byte) []byte { return append(i.AppendHeader(buffer), i.Part...) }
+
+// GetEpoch implements Record.
+func (i *Intent) GetEpoch() base.Epoch { return i.Epoch }
+
 // DecodeIntent decodes the value of a RecordIntent. The result does not alias value.
 func DecodeIntent(attempt AttemptID, value []byte) (*Intent, error) {
 	reader := codec.MakeReader(value)
@@ -114,7 +131,10 @@ type Decision struct {
 	Votes       command.Parts
 }
 
-// AppendTo appends the value of the RecordDecision.
+// GetEpoch implements Record.
+func (d *Decision) GetEpoch() base.Epoch { return d.Epoch }
+
+// AppendTo implements Record.
 func (d *Decision) AppendTo(buffer []byte) []byte {
 	return codec.AppendBytes(codec.AppendUvarint(codec.AppendUvarint(buffer, d.Epoch), d.CommitEpoch), d.Votes)
 }
@@ -135,7 +155,10 @@ type VoteRecord struct {
 	Vote  Vote
 }
 
-// AppendTo appends the value of the RecordVote.
+// GetEpoch implements Record.
+func (r *VoteRecord) GetEpoch() base.Epoch { return r.Epoch }
+
+// AppendTo implements Record.
 func (r *VoteRecord) AppendTo(buffer []byte) []byte {
 	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Epoch), r.Vote.Version), r.Vote.Epoch)
 }

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -115,32 +116,61 @@ func (t *Table) ApplyResult(result *StepResult) {
 
 // LoadRecord adds a stored record that t lacks. It retains neither argument.
 func (t *Table) LoadRecord(key, value []byte) error {
-	keyReader := codec.MakeReader(key)
-	kind := RecordKind(keyReader.ReadUint8())
-	if kind == RecordFence {
-		home, reader := readShard(&keyReader), codec.MakeReader(value)
-		base.ReadEpoch(&reader)
-		setElement(&t.fenceTerms, home, base.Term(reader.ReadUvarint()))
-		if err := keyReader.Finish(); err != nil {
+	if len(value) == 0 {
+		return codec.ErrMalformed
+	}
+	keyReader, reader := codec.MakeReader(key), codec.MakeReader(value)
+	if RecordKind(keyReader.ReadUint8()) != RecordFence {
+		return t.ReplaceRecord(key, value)
+	}
+	base.ReadEpoch(&reader)
+	setElement(&t.fenceTerms, readShard(&keyReader), base.Term(reader.ReadUvarint()))
+	return cmp.Or(keyReader.Finish(), reader.Finish())
+}
+
+// ReplaceRecord gives the Record with key the stored value, or deletes it if that is empty. An error changes nothing.
+func (t *Table) ReplaceRecord(key, value []byte) (err error) {
+	reader := codec.MakeReader(key)
+	kind, attempt := RecordKind(reader.ReadUint8()), ReadAttemptID(&reader)
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	switch kind {
+	case RecordIntent:
+		return t.replaceIntent(attempt, value)
+	case RecordDecision:
+		return replaceElement(&t.decisions, attempt, value, DecodeDecision)
+	case RecordVote:
+		return replaceElement(&t.voteRecords, attempt, value, DecodeVoteRecord)
+	default:
+		return codec.ErrMalformed
+	}
+}
+
+func (t *Table) replaceIntent(attempt AttemptID, value []byte) (err error) {
+	var intent *Intent
+	if len(value) > 0 {
+		if intent, err = DecodeIntent(attempt, value); err != nil {
 			return err
 		}
-		return reader.Finish()
 	}
-	result := StepResult{Attempt: ReadAttemptID(&keyReader)}
-	err := keyReader.Finish()
-	switch {
-	case err != nil:
-	case kind == RecordIntent:
-		result.Added, err = DecodeIntent(result.Attempt, value)
-	case kind == RecordDecision:
-		result.Decision, err = DecodeDecision(result.Attempt, value)
-	case kind == RecordVote:
-		result.VoteRecord, err = DecodeVoteRecord(result.Attempt, value)
-	default:
-		err = codec.ErrMalformed
+	if t.intents[attempt] != nil {
+		t.removeIntent(attempt)
 	}
+	if intent != nil {
+		t.addIntent(intent)
+	}
+	return nil
+}
+
+func replaceElement[V any](records *map[AttemptID]V, attempt AttemptID, value []byte, decode func(AttemptID, []byte) (V, error)) error {
+	if len(value) == 0 {
+		delete(*records, attempt)
+		return nil
+	}
+	record, err := decode(attempt, value)
 	if err == nil {
-		t.ApplyResult(&result)
+		setElement(records, attempt, record)
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
@@ -34,6 +35,7 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		return err
 	}
 	b.markChanged(handle)
+	b.needsResults = len(results) > 0
 	for index := range entries {
 		entry := &entries[index]
 		if entry.Index != handle.Applied.Index+1 {
@@ -104,6 +106,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		}
 		handle.clock.expiry = handle.clock.expiry.advanceTo(entry.Term, b.command.Stamp.Monotonic)
 	}
+	if hasIntent, err := b.isBulkCommandLocked(handle); hasIntent || err != nil {
+		return command.Result{Status: command.StatusShardLocked}, err
+	}
 	if b.command.Job != nil {
 		return b.applyJobCommand(handle, b.command.Job)
 	}
@@ -112,6 +117,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	}
 	if isLocked && b.command.UndoTo == 0 && !b.command.IsPromotionMarker {
 		return command.Result{Status: command.StatusShardLocked}, nil
+	}
+	if len(b.command.Steps) > 0 {
+		return b.applySteps(handle, version)
 	}
 	if b.command.IsExpiration {
 		return command.Result{Status: command.StatusApplied, Version: version}, b.applyExpiration(handle, version)
@@ -129,6 +137,10 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		b.applyPromotionMarker(handle, entry.Term)
 		return command.Result{Status: command.StatusApplied, Version: version}, nil
 	}
+	return b.applyClientCommand(handle, entry, version)
+}
+
+func (b *Batch) applyClientCommand(handle *shardHandle, entry *raft.Entry, version base.Version) (command.Result, error) {
 	if isHeld, err := b.startClientCommand(handle, entry); isHeld || err != nil {
 		return command.Result{Status: command.StatusWritesHeld}, err
 	}
@@ -136,11 +148,17 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if err != nil {
 		return command.Result{}, err
 	}
+	if hasIntent, err := b.isCommandLocked(handle); hasIntent || err != nil {
+		return command.Result{Status: command.StatusKeyLocked}, err
+	}
 	if len(b.command.RequestID) == 0 {
 		return b.executeCommand(handle, version)
 	}
 	fingerprint := command.ComputeFingerprint(data)
 	result, err := b.executeRequest(handle, fingerprint, version)
+	if err == nil && b.command.ReplayOnly != nil && b.command.IsMultiTag() {
+		result, err = intents.CompleteResult(b.openTransactionShard(handle), b.command.RequestID, result)
+	}
 	if err == nil && result.Status == command.StatusPartlyReverted {
 		if isExempt, err := b.isCommandExempt(handle); isExempt || err != nil {
 			return result, err

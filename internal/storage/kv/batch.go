@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
@@ -24,6 +25,8 @@ type Batch struct {
 	// entry is the command that is being applied, and epoch is its epoch.
 	entry raft.Entry
 	epoch base.Epoch
+	// needsResults is set if the caller of Apply receives the result of entry.
+	needsResults bool
 	// reappliedRewinds are the dropped restores and reverts that entry has completed so far. They lack their Commit.
 	reappliedRewinds []staging.Job
 
@@ -38,6 +41,9 @@ type Batch struct {
 	record     engine.Record
 	prefetch   prefetchState
 	run        archiveRun
+
+	machine          intents.Machine
+	transactionShard transactionShard
 }
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.

@@ -135,6 +135,7 @@ func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 	if clock.recordCounts[oldest] > 0 {
 		schema.DeletePrefix(b.writes, schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, clock.period-oldest))
 	}
+	b.expireAbortRecords(handle, clock.period-oldest)
 	handle.filters[oldest].release(&b.store.filterBudget)
 	copy(handle.filters[1:], handle.filters[:])
 	copy(clock.recordCounts[1:], clock.recordCounts[:])
@@ -232,8 +233,10 @@ func (b *Batch) findRequest(handle *shardHandle, requestID []byte, requestHash u
 }
 
 // resetFilters follows a restart, or a replacement of the shard's contents. The filters are then rebuilt
-// a step at a time by lookups, so neither startup nor any one command waits for all records.
+// a step at a time by lookups, so neither startup nor any one command waits for all records. The table of
+// transactions is loaded again too.
 func (h *shardHandle) resetFilters(budget *filterBudget) {
+	h.transactions = nil
 	for distance, count := range h.clock.recordCounts {
 		h.filters[distance].release(budget)
 		h.filters[distance] = requestFilter{expectedCount: count}

@@ -67,6 +67,9 @@ func (c expiryClock) describeExpiry(stored schema.Expiry) command.Expiry {
 // applyExpiration executes b.command, after the expiry clock has advanced to its stamp.
 func (b *Batch) applyExpiration(handle *shardHandle, version base.Version) error {
 	handle.clock.lost = handle.clock.lost.advanceTo(handle.clock.expiry, b.store.windowSeconds)
+	if err := b.omitLockedKeys(handle); err != nil {
+		return err
+	}
 	now, deletes := handle.clock.expiry.now, b.command.Writes
 	b.beforeWait.Call()
 	p := &b.prefetch

@@ -3,6 +3,7 @@ package kv
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/removal"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -17,6 +18,8 @@ type extensions struct {
 	// reapplyState is nil until a promotion or a command.Reapplication.
 	reapplyState *reapply.State
 	removals     removal.State
+	// transactionSummary describes the records of schema.NamespaceTransaction.
+	transactionSummary transaction.Summary
 }
 
 // Each field that is set is encoded after its tag, so the zero value has no bytes. The encoding precedes that of
@@ -25,6 +28,7 @@ const (
 	jobsTag = 3*uint64(base.MaxEpoch) + iota
 	salvageIndexTag
 	reapplyStateTag
+	transactionSummaryTag
 )
 
 func (e *extensions) appendExtensions(buffer []byte) []byte {
@@ -36,6 +40,9 @@ func (e *extensions) appendExtensions(buffer []byte) []byte {
 	}
 	if e.reapplyState != nil {
 		buffer = e.reapplyState.AppendTo(codec.AppendUvarint(buffer, reapplyStateTag))
+	}
+	if e.transactionSummary.IsUsed {
+		buffer = e.transactionSummary.AppendTo(codec.AppendUvarint(buffer, transactionSummaryTag))
 	}
 	return e.removals.AppendTo(buffer)
 }
@@ -49,6 +56,9 @@ func readExtensions(reader *codec.Reader) (e extensions) {
 	}
 	if skipTag(reader, reapplyStateTag) {
 		e.reapplyState = new(reapply.ReadState(reader))
+	}
+	if skipTag(reader, transactionSummaryTag) {
+		e.transactionSummary = transaction.ReadSummary(reader)
 	}
 	e.removals = removal.ReadState(reader)
 	return e

@@ -203,6 +203,7 @@ func (m *merger) listPossibleRecords() recordloss.Loss {
 
 func (m *merger) adoptRecord(source *SalvageSource) {
 	m.handle.shardRecord = shardRecord{exists: true, clock: source.record.clock, extensions: source.record.extensions}
+	m.handle.transactions = nil
 	m.handle.Applied, m.handle.HistoryBounds = source.record.Applied, source.record.HistoryBounds
 	m.handle.HistoryStart, m.handle.preUndoStart = base.MaxEpoch, 0 // A write then needs no earlier value.
 }

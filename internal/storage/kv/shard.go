@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
@@ -83,6 +84,8 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 type shardHandle struct {
 	shardRecord
 	filters [periodCount]requestFilter // indexed like clock.recordCounts
+	// transactions is nil until loadTransactions.
+	transactions *transaction.Table
 	// batch holds uncommitted changes to the shard, if it is not nil.
 	batch *Batch
 	// uncommittedOffsets are those of the archived entries in batch.

@@ -55,6 +55,8 @@ const (
 	NamespaceJobScratch
 	// NamespaceWorkList has the conflicts of `dr reconcile apply`. Package reapply defines the records.
 	NamespaceWorkList
+	// NamespaceTransaction is followed by a transaction.RecordKind, which defines the record.
+	NamespaceTransaction
 )
 
 const (

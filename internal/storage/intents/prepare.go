@@ -1,0 +1,199 @@
+package intents
+
+import (
+	"bytes"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
+)
+
+func (m *Machine) loadPrepareInputs(candidate *transaction.Intent) error {
+	if _, _, err := m.findResult(candidate.RequestID, candidate.Fingerprint, candidate.Writes); err != nil {
+		return err
+	}
+	for _, condition := range candidate.Conditions {
+		if _, err := m.shard.ReadVersion(condition.Key); err != nil {
+			return err
+		}
+	}
+	for index := range candidate.Writes {
+		if write := &candidate.Writes[index]; write.Add != nil {
+			if _, _, err := m.shard.ReadCounter(write.Key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Machine) applyPrepare(index int, result *transaction.StepResult) error {
+	step, candidate := &m.steps[index], m.candidates[index]
+	if intent := m.table.FindIntent(step.Attempt); intent != nil {
+		result.Status, result.Vote = transaction.StatusPrepared, intent.Vote
+		return nil
+	}
+	if m.table.FindVoteRecord(step.Attempt) != nil || m.table.IsFenced(step.Attempt) {
+		result.Status = transaction.StatusRefused
+		return nil
+	}
+	if err := m.checkRequest(candidate, result); err != nil || result.Status != transaction.StatusDone {
+		return err
+	}
+	if m.entry.AreWritesHeld {
+		result.Status = transaction.StatusWritesHeld
+		return nil
+	}
+	if err := m.checkPart(candidate, result); err != nil || result.Status != transaction.StatusDone {
+		return err
+	}
+	candidate.Vote = transaction.Vote{Version: m.entry.Version, Epoch: m.entry.Epoch}
+	candidate.Position = transaction.Position{Index: m.entry.Index, StepIndex: index}
+	if command.NeedsStamp(candidate.Part) {
+		candidate.Stamp, candidate.ExpiryTime = m.entry.Stamp, m.entry.ExpiryTime
+	}
+	m.header = candidate.AppendHeader(m.header[:0])
+	m.shard.StoreRecord(m.makeKey(transaction.RecordIntent, step.Attempt), m.header, step.Prepare.Part)
+	result.Status, result.Vote, result.Added = transaction.StatusPrepared, candidate.Vote, candidate
+	return nil
+}
+
+// checkRequest leaves result unchanged if the request ID of candidate is free.
+func (m *Machine) checkRequest(candidate *transaction.Intent, result *transaction.StepResult) error {
+	if m.table.FindRequestHolder(candidate.RequestID) != nil {
+		result.Status = transaction.StatusRequestLocked
+		return nil
+	}
+	stored, found, err := m.findResult(candidate.RequestID, candidate.Fingerprint, candidate.Writes)
+	if found {
+		result.Status, result.Result = transaction.StatusAnswered, stored
+	}
+	return err
+}
+
+// checkPart leaves result unchanged if candidate can commit. One certain failure rejects it, even if another key is locked.
+func (m *Machine) checkPart(candidate *transaction.Intent, result *transaction.StepResult) error {
+	hasExclusiveLock := false
+	for index := range candidate.Locks {
+		lock := &candidate.Locks[index]
+		switch {
+		case m.isBlocked(lock.Key, lock.IsShared):
+			result.Status = transaction.StatusKeyLocked
+		case lock.IsShared:
+			if err := m.checkSharedLock(candidate, lock, result); err != nil || result.Status == transaction.StatusRejected {
+				return err
+			}
+		default:
+			hasExclusiveLock = true
+		}
+	}
+	if !hasExclusiveLock {
+		return nil
+	}
+	if err := m.checkConditions(candidate, result); err != nil || result.Status == transaction.StatusRejected {
+		return err
+	}
+	return m.checkExclusiveAdditions(candidate, result)
+}
+
+// isBlocked reports whether a lock on key must wait, whatever its value is.
+func (m *Machine) isBlocked(key []byte, isShared bool) bool {
+	held := m.table.FindLocks(key)
+	return held != nil && (!isShared || !held.IsShared) || m.shard.IsReserved(key)
+}
+
+func (m *Machine) checkSharedLock(candidate *transaction.Intent, lock *transaction.Lock, result *transaction.StepResult) error {
+	value, isInteger, err := m.shard.ReadCounter(lock.Key)
+	if err != nil {
+		return err
+	}
+	admission := transaction.AdmissionDenied
+	held := m.table.FindLocks(lock.Key)
+	if isInteger {
+		admission, value = held.AdmitAddition(lock, value)
+	}
+	if admission == transaction.AdmissionUncertain {
+		result.Status = transaction.StatusKeyLocked
+	}
+	if admission != transaction.AdmissionDenied {
+		return nil
+	}
+	counter := counter{value, isInteger}
+	for index := 0; index < len(candidate.Writes) && result.Status != transaction.StatusRejected; index++ {
+		if write := &candidate.Writes[index]; bytes.Equal(write.Key, lock.Key) {
+			counter.applyWrite(write, index, result)
+		}
+	}
+	if held != nil {
+		result.Result.Counters = "" // The key may never have that value.
+	}
+	return nil
+}
+
+func (m *Machine) checkConditions(candidate *transaction.Intent, result *transaction.StepResult) error {
+	versionsByKey := map[string]base.Version{} // A repeated condition must not read a large value again.
+	for index, condition := range candidate.Conditions {
+		if m.isBlocked(condition.Key, false) {
+			continue
+		}
+		version, isKnown := versionsByKey[string(condition.Key)]
+		if !isKnown {
+			var err error
+			if version, err = m.shard.ReadVersion(condition.Key); err != nil {
+				return err
+			}
+			versionsByKey[string(condition.Key)] = version
+		}
+		if version != condition.Version {
+			result.Status = transaction.StatusRejected
+			result.Result = command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: version}
+			return nil
+		}
+	}
+	return nil
+}
+
+// checkExclusiveAdditions evaluates the writes of candidate in order, on the keys that have no intent.
+func (m *Machine) checkExclusiveAdditions(candidate *transaction.Intent, result *transaction.StepResult) error {
+	countersByKey := map[string]counter{}
+	for index := 0; index < len(candidate.Writes) && result.Status != transaction.StatusRejected; index++ {
+		write := &candidate.Writes[index]
+		if m.isBlocked(write.Key, false) {
+			continue
+		}
+		current, isKnown := countersByKey[string(write.Key)]
+		if !isKnown && write.Add != nil {
+			var err error
+			if current.value, current.isInteger, err = m.shard.ReadCounter(write.Key); err != nil {
+				return err
+			}
+		}
+		current.applyWrite(write, index, result)
+		countersByKey[string(write.Key)] = current
+	}
+	return nil
+}
+
+// counter is the value of a key as an addition reads it.
+type counter struct {
+	value     int64
+	isInteger bool
+}
+
+// applyWrite changes c, or else sets result to the rejection of write, which has index.
+func (c *counter) applyWrite(write *command.Write, index int, result *transaction.StepResult) {
+	switch {
+	case write.Delete:
+		*c = counter{isInteger: true}
+	case write.Add == nil:
+		c.value, c.isInteger = command.ParseCounter(write.Value)
+	case !c.isInteger:
+		result.Status, result.Result = transaction.StatusRejected, command.Result{Status: command.StatusNotInteger, FailedCondition: index}
+	default:
+		var status command.Status
+		if c.value, status = write.Add.ComputeSum(c.value); status != command.StatusApplied {
+			result.Status = transaction.StatusRejected
+			result.Result = command.Result{Status: status, FailedCondition: index, Counters: command.MakeCounters(c.value)}
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package intents
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
+)
+
+// Shard is the storage of one shard, while it applies one entry. Reads see the earlier changes of that entry.
+type Shard interface {
+	// ReadVersion returns zero for an absent key.
+	ReadVersion(key []byte) (base.Version, error)
+	// ReadCounter returns zero for an absent key.
+	ReadCounter(key []byte) (counter int64, isInteger bool, err error)
+	// IsReserved reports whether a prepared job may replace key.
+	IsReserved(key []byte) bool
+	// FindResult returns the answer to a repetition of request, unless that must be executed.
+	FindResult(request *Request) (result command.Result, found bool, err error)
+	// StoreResult makes result that of request, as of epoch.
+	StoreResult(request *Request, result command.Result, epoch base.Epoch) error
+	// MarkAborted remembers, for as long as a result, that requestID has had an attempt which a promotion could commit.
+	MarkAborted(requestID []byte)
+	HasAbortedAttempt(requestID []byte) (bool, error)
+
+	// LoadPart performs the reads of WritePart and StoreResult.
+	LoadPart(intent *transaction.Intent) error
+	// WritePart performs the writes of commit.Intent. It writes nothing if a salvage has dropped a counter, and an addition
+	// therefore fails.
+	WritePart(commit *transaction.Commit) (isWritten bool, err error)
+
+	// StoreRecord gives key the value header, followed by body, which is a part of the entry.
+	StoreRecord(key, header, body []byte)
+	DeleteRecord(key []byte, record transaction.Record)
+}
+
+// Request identifies the command of a client at its home.
+type Request struct {
+	// ID is not empty.
+	ID          []byte
+	Fingerprint uint64
+	// Writes are those of the home, if they are known.
+	Writes []command.Write
+}
+
+// Entry describes the log entry that has the steps.
+type Entry struct {
+	Index   base.LogIndex
+	Version base.Version
+	Epoch   base.Epoch
+	// ExpiryTime is the reading of the shard's expiry clock after Stamp.
+	Stamp      command.Stamp
+	ExpiryTime int64
+	// AreWritesHeld refuses new intents.
+	AreWritesHeld bool
+}
