@@ -81,7 +81,8 @@ type WriteResult struct {
 	Shard uint32
 	// Version is the new version of every written key. It is zero for a multi-tag transaction.
 	Version uint64
-	// Replayed is set if an earlier attempt with the same request ID produced this result.
+	// Replayed is set if an earlier attempt with the same request ID produced this result. That may be an attempt of this
+	// call, which the client has repeated after a leader change, so it does not prove that an earlier call took effect.
 	Replayed bool
 	// Counters has the new value for each write with an [Addition], in their order. It is empty for a multi-tag transaction.
 	Counters []int64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -24,7 +25,18 @@ const (
 	refused  = string(client.CodePartlyReverted)
 )
 
-// sendPayments sends one transaction for each payment, which is a request ID followed by keys to increment.
+// paymentResult identifies one execution of a payment.
+type paymentResult struct {
+	test      testing.TB
+	requestID string
+	version   uint64
+}
+
+// paymentResults has a key for each paymentResult that sendPayments has received, from any cluster of its test.
+var paymentResults sync.Map
+
+// sendPayments sends one transaction for each payment, which is a request ID followed by keys to increment. A payment counts
+// as replayed if it has the result of an earlier call. The client's own repetition after a leader change sets Replayed too.
 func (f *fixture) sendPayments(store *client.Client, payments ...string) (outcomes []string) {
 	for _, payment := range payments {
 		fields := strings.Fields(payment)
@@ -32,13 +44,13 @@ func (f *fixture) sendPayments(store *client.Client, payments ...string) (outcom
 		for _, key := range fields[1:] {
 			transaction.Writes = append(transaction.Writes, client.Write{Key: []byte(key), Add: &client.Addition{Amount: 1}})
 		}
-		switch result, err := store.Commit(f.Context, transaction); {
-		case err != nil:
+		result, err := store.Commit(f.Context, transaction)
+		if err != nil {
 			require.True(f.T, client.IsOutcomeUnknown(err), err)
 			outcomes = append(outcomes, string(client.GetCode(err)))
-		case result.Replayed:
+		} else if _, isKnown := paymentResults.LoadOrStore(paymentResult{f.T, fields[0], result.Version}, nil); isKnown && result.Replayed {
 			outcomes = append(outcomes, replayed)
-		default:
+		} else {
 			outcomes = append(outcomes, executed)
 		}
 	}

@@ -18,6 +18,7 @@ var scripts = map[string]func(*scenario){
 	"base-on-stopped-node":           func(s *scenario) { s.continueBackupAfterCrash(false) },
 	"apply-after-restore":            func(s *scenario) { s.applyAfterRewind(true) },
 	"apply-after-revert":             func(s *scenario) { s.applyAfterRewind(false) },
+	"retry-after-promotion":          (*scenario).retryAfterRevertAndPromotion,
 	"revert-after-removal":           (*scenario).revertAfterRemoval,
 	"revert-to-late-time":            (*scenario).revertToUnreplicatedTime,
 	"revert-with-lagging-shard":      (*scenario).revertWithLaggingShard,
