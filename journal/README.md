@@ -45,6 +45,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Pairs of faults](design/fault-pairs.md)
 - [A rollback that erases a change of voters](design/forgotten-voters.md)
 - [Checking histories of millions of operations](design/history-checker.md)
+- [Deltas in the history](design/history-deltas.md)
 - [The layout of history](design/history-layout.md)
 - [A hot shard within the memory budget](design/hot-shard-memory.md)
 - [Finding hot shards and keys](design/hot-spots.md)

@@ -171,6 +171,8 @@ type ReapplicationRules struct {
 	// IsMerged is set if the transaction stands for several entries, and has the last write of each of their keys. It
 	// lacks the request IDs that had expired.
 	IsMerged bool
+	// LacksRejections is set if the transaction is from the history, so that its export may lack a rejection before it.
+	LacksRejections bool
 	// IsRefused makes the transaction a conflict, so that the later writes of its keys are conflicts too.
 	IsRefused bool
 	// NeedsUnchangedShard makes any client's command since the promotion a conflict.
@@ -216,19 +218,22 @@ func (r *Reapplication) listVersions() [9]*base.Version {
 	}
 }
 
-func (r *Reapplication) listFlags() [8]*bool {
-	return [...]*bool{&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard, &r.IsCommand, &r.IsRejection}
+func (r *Reapplication) listFlags() [9]*bool {
+	return [...]*bool{
+		&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard, &r.IsCommand, &r.IsRejection, &r.LacksRejections,
+	}
 }
 
 // AppendReapplication appends the encoding of a Command that has only r. It ignores r.Legacy.
 func AppendReapplication(buffer []byte, r *Reapplication) []byte {
-	var flags byte
+	var flags uint64
 	for bit, flag := range r.listFlags() {
 		if *flag {
 			flags |= 1 << bit
 		}
 	}
-	buffer = codec.AppendUvarint(append(buffer, reapplicationFormat, byte(r.Action), flags, byte(r.WithheldStatus)), r.Generation)
+	buffer = codec.AppendUvarint(append(buffer, reapplicationFormat, byte(r.Action)), flags)
+	buffer = codec.AppendUvarint(append(buffer, byte(r.WithheldStatus)), r.Generation)
 	if buffer = codec.AppendUvarint(buffer, r.OriginalGeneration); r.IsResolution() || r.IsDroppedDiscard() {
 		buffer = codec.AppendBool(r.Resolution.AppendTo(buffer), r.OverridesRejection)
 	}
@@ -251,7 +256,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		return readLegacyReapplication(reader, format)
 	}
 	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyDiscard)))}
-	flags := reader.ReadUint8()
+	flags := reader.ReadBounded(1<<len(r.listFlags()) - 1)
 	for bit, flag := range r.listFlags() {
 		*flag = flags&(1<<bit) != 0
 	}
@@ -423,7 +428,7 @@ func DecodeReapplication(data []byte) (*Reapplication, error) {
 	return decoded, reader.Finish()
 }
 
-// EncodeRemovalPiece encodes a part of the export of a consistent promotion, whose only rule is Epoch.
+// EncodeRemovalPiece encodes a part of the export of a consistent promotion.
 func EncodeRemovalPiece(piece Reapplication) []byte { return AppendReapplication(nil, &piece) }
 
 // DecodeRemovalPiece is the inverse of EncodeRemovalPiece. Every byte slice aliases data.

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -257,28 +256,14 @@ func (t *shardTask) emitWrites(writes []Write, end raft.EntryID) error {
 
 // listClientWrites replaces each addition by the put of its sum, if template.Counters has that.
 func listClientWrites(decoded *command.Command, template Write) (writes []Write) {
-	template.Version, template.Rules.IsUnconditional = template.Transaction, len(decoded.Conditions) == 0 && decoded.CountAdditions() == 0
+	template.Rules.IsUnconditional = len(decoded.Conditions) == 0 && decoded.CountAdditions() == 0
 	template.Rules.IsCommand = !command.IsRewindRequestID(decoded.RequestID)
-	sums, requiredKeys := template.Counters.ListValues(), map[string]bool{}
-	for _, condition := range decoded.Conditions {
-		requiredKeys[string(condition.Key)] = condition.Version != 0
-	}
-	for _, write := range decoded.Writes {
-		template.Write, template.Delta, template.IsUpdate = write, write.Add, requiredKeys[string(write.Key)]
-		_, hasCondition := requiredKeys[string(write.Key)]
-		template.IsCommutative = write.Add != nil && !hasCondition && !slices.ContainsFunc(decoded.Writes, func(other command.Write) bool {
-			return (other.Add == nil || other.Expiry.IsSet()) && bytes.Equal(other.Key, write.Key)
-		})
-		if write.Add != nil && len(sums) > 0 {
-			template.SetCounter(sums[0])
-			template.IsUpdate = template.IsUpdate || sums[0] != write.Add.Amount // An absent counter is zero.
-			sums = sums[1:]
+	exported := decoded.ListExportedWrites(template.Transaction)
+	command.SetSums(exported, template.Counters)
+	for _, template.ExportedWrite = range exported {
+		if template.IsCondition {
+			template.RequestID = nil
 		}
-		writes = append(writes, template)
-	}
-	template.RequestID, template.Delta, template.IsCommutative, template.IsCondition = nil, nil, false, true
-	for _, condition := range decoded.ListUnwrittenConditions() {
-		template.Write, template.IsUpdate, template.IsAbsent = command.Write{Key: condition.Key}, condition.Version != 0, condition.Version == 0
 		writes = append(writes, template)
 	}
 	return writes

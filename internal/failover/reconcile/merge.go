@@ -47,7 +47,10 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, Rules: command.ReapplicationRules{IsMerged: true}}
 	template.LacksConditions = !r.hasVersion4
 	difference := keyDifference{openReplica: r, start: r.findMergeStart(image), image: image, template: template}
+	visitWrites, isDivided := difference.visitWrites, kind == mergeByHistory && difference.isDivisible()
 	switch {
+	case isDivided:
+		visitWrites = difference.visitTransactions
 	case difference.start.Index == initialIndex: // The shard had no key to delete.
 	case kind == mergeByHistory:
 		err = difference.findDeletesInHistory()
@@ -55,12 +58,17 @@ func (r openReplica) exportKeys(kind stepKind) error {
 		err = difference.findDeletesByComparison()
 	}
 	if err == nil { // Damage must be found before the first write is emitted.
-		err = difference.visitWrites(func(*Write) error { return nil })
+		err = visitWrites(func(*Write) error { return nil })
 	}
 	if err != nil {
 		return err
 	}
-	r.outputError = difference.visitWrites(func(write *Write) error { return r.emitWrite(*write, end.EntryID) })
+	r.outputError = visitWrites(func(write *Write) error {
+		if isDivided {
+			return r.emitPositionedWrite(*write)
+		}
+		return r.emitWrite(*write, end.EntryID)
+	})
 	r.cursor, r.copied, r.pending, r.mergedIndex = end, nil, nil, end.Index
 	r.trimDiverged()
 	return r.outputError
@@ -147,6 +155,47 @@ func (d *keyDifference) findDeletesByComparison() error {
 			}
 		}
 		hasMore = page.HasMore
+	}
+	return nil
+}
+
+// isDivisible reports whether the history has additions, and can give each transaction the position of its log entry. Without
+// additions the last write of each key has the same effect, and is smaller.
+func (d *keyDifference) isDivisible() bool {
+	start := d.getHistoryStart()
+	if hasDeltas, _ := d.image.HasDeltasAfter(start); !hasDeltas || d.start.Epoch == 0 && d.start.Index != initialIndex {
+		return false // The caller meets any error again.
+	}
+	for first, err := range d.image.IterateTransactionsAfter(start) {
+		lowestEnd := raft.EntryID{Index: d.image.GetMeta().Index, Term: d.retained.GetLastID().Term}
+		return err == nil && first.Version > d.removedVersion && (d.branch.Index == 0 || first.Version > d.computePosition(lowestEnd))
+	}
+	return false
+}
+
+func (d *keyDifference) getHistoryStart() raft.ImageMeta {
+	start := d.start
+	start.Epoch = max(start.Epoch, 1)
+	return start
+}
+
+// visitTransactions is visitWrites for the transactions in the history.
+func (d *keyDifference) visitTransactions(visit func(*Write) error) error {
+	for piece, err := range d.image.IterateTransactionsAfter(d.getHistoryStart()) {
+		if err != nil {
+			return err
+		}
+		write := d.template
+		write.Transaction, write.Rules, write.Rules.LacksRejections = piece.Version, piece.ReapplicationRules, true
+		if len(piece.Writes) > 0 {
+			write.ExportedWrite = piece.Writes[0]
+			write.IsUpdate = write.IsUpdate || piece.IsMerged && !write.Delete // The conditions are unknown.
+		} else if write = makeRequestWrite(&piece.Requests[0], write); piece.Requests[0].IsRestoreEnd() {
+			write.Fingerprint = uint64(d.image.FindInstalledRewindID(write.Version))
+		}
+		if err := visit(&write); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -371,6 +371,11 @@ func (t *shardTask) computePosition(id raft.EntryID) base.Version {
 // emitWrite completes write, whose transaction ends with the entry id, and passes it to the output.
 func (t *shardTask) emitWrite(write Write, id raft.EntryID) error {
 	write.Transaction = t.computePosition(id)
+	return t.emitPositionedWrite(write)
+}
+
+// emitPositionedWrite is emitWrite for a write that has its Transaction.
+func (t *shardTask) emitPositionedWrite(write Write) error {
 	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil || t.isUnavailable(), write.Transaction
 	write.FollowsRestore = !t.isUnavailable() && write.Transaction >= t.firstVersion
 	write.ResumedAt = t.resumedAt

@@ -141,13 +141,13 @@ func (r *reader) checkLine(l *line) error {
 // makeTransaction returns the transaction of l without its writes and request IDs.
 func (l *line) makeTransaction() *reconcile.Transaction {
 	// Cluster version 2 exported the keys of a shard without a log in this form, and omitted the deletes.
-	lacksDeletes := l.Committed && l.Time.IsZero() && !l.Merged
+	lacksDeletes := l.Committed && l.Time.IsZero() && !l.Merged && !l.LacksRejections
 	header := command.Reapplication{
 		Version: l.Transaction, After: l.After, Previous: l.Previous,
 		ReapplicationRules: command.ReapplicationRules{
 			Generation: l.Generation, IsUnconditional: l.Unconditional, IsMerged: l.Merged, ComparedAt: l.ComparedAt,
 			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged, Epoch: l.Epoch, IsCommand: l.Command, IsRejection: l.Rejected,
-			OriginalGeneration: l.OriginalGeneration, OriginalVersion: l.OriginalTransaction,
+			OriginalGeneration: l.OriginalGeneration, OriginalVersion: l.OriginalTransaction, LacksRejections: l.LacksRejections,
 		},
 	}
 	if l.Discard != nil {

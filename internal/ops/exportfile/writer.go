@@ -82,6 +82,7 @@ type discard struct {
 type transactionRules struct {
 	Unproven            bool            `json:"unproven,omitzero"`
 	Merged              bool            `json:"merged,omitzero"`
+	LacksRejections     bool            `json:"lacks_rejections,omitzero"`
 	FollowsRestore      bool            `json:"follows_restore,omitzero"`
 	Unconditional       bool            `json:"unconditional,omitzero"`
 	ListsConditions     bool            `json:"lists_conditions,omitzero"`
@@ -117,7 +118,7 @@ func (l *line) estimateSize() int {
 // makeLine returns a line that shares no memory with write.
 func makeLine(write *command.ExportedWrite) line {
 	result := line{Delete: write.Delete, Absent: write.IsAbsent, Version: write.Version, ExpiresAt: write.Expiry.GetTime(), TTL: write.Expiry.TTL}
-	if len(write.Key) == 0 {
+	if result.Update = write.IsUpdate; len(write.Key) == 0 {
 		return result
 	}
 	if write.IsCondition {
@@ -125,6 +126,10 @@ func makeLine(write *command.ExportedWrite) line {
 		return result
 	}
 	result.Key.Text, result.Key.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Key))
+	if delta := write.Delta; delta != nil {
+		result.Add, result.Commutative = new(delta.Amount), write.IsCommutative
+		result.Min, result.Max = delta.GetBounds()
+	}
 	result.SumAfter, result.SumOfAbsentKey = write.SumOrigin.Version, write.SumOrigin.WasAbsent
 	if !write.Delete && write.Add == nil {
 		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Value))
@@ -160,22 +165,18 @@ func NewWriter(output io.Writer, origin Origin) *Writer {
 // WriteDropped adds a write from reconcile.ExportWrites.
 func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	next := makeLine(&write.ExportedWrite)
-	next.Time, next.Committed, next.Update = write.Time, write.Committed, write.IsUpdate
+	next.Time, next.Committed = write.Time, write.Committed
 	next.transactionRules = transactionRules{
 		Unproven: write.IsUnproven, Merged: write.Rules.IsMerged, FollowsRestore: write.FollowsRestore,
 		Unconditional: write.Rules.IsUnconditional, After: write.After, ResumedAt: write.ResumedAt,
 		ListsConditions: !write.LacksConditions && !write.Rules.IsUnconditional,
 		ComparedAt:      write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
-		Epoch: write.Rules.Epoch, Command: write.Rules.IsCommand, Rejected: write.Rules.IsRejection,
+		Epoch: write.Rules.Epoch, Command: write.Rules.IsCommand, Rejected: write.Rules.IsRejection, LacksRejections: write.Rules.LacksRejections,
 		OriginalGeneration: write.Rules.OriginalGeneration, OriginalTransaction: write.Rules.OriginalVersion,
 	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
 	if write.Rules.IsDroppedDiscard() {
 		next.Discard = &discard{time.UnixMilli(write.Discard.UnixMilli).UTC(), write.Discard.Actor, write.Discard.Reason}
-	}
-	if delta := write.Delta; delta != nil {
-		next.Add, next.Commutative = new(delta.Amount), write.IsCommutative
-		next.Min, next.Max = delta.GetBounds()
 	}
 	return w.addLines(write.Shard, write.Transaction, next)
 }

@@ -231,6 +231,7 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, nil
 		}
 	}
+	transaction := b.describeCommand(handle, version)
 	result, err := b.evaluateAdditions(handle, version)
 	if err != nil || result.Status != command.StatusApplied {
 		return result, err
@@ -242,17 +243,26 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	if err := b.recordCommandTombstones(handle, conditions); err != nil {
 		return command.Result{}, err
 	}
+	result.Version = version
+	b.completeCommand(handle, transaction, result)
+	if err := b.recordTransaction(handle, transaction, func() error { return b.performWrites(handle, version, conditions) }); err != nil {
+		return command.Result{}, err
+	}
+	return result, nil
+}
+
+// performWrites follows evaluateAdditions. conditions are those of b.command on the keys that it does not write.
+func (b *Batch) performWrites(handle *shardHandle, version base.Version, conditions []command.Condition) error {
 	for index := range b.command.Writes {
 		header := schema.Value{Version: version, Expiry: b.expiries[index], SumOrigin: b.sumOrigins[index]}
 		if err := b.writeKeyWithHeader(handle, &b.command.Writes[index], header); err != nil {
-			return command.Result{}, err
+			return err
 		}
 	}
 	for _, condition := range conditions {
 		b.recordCondition(handle, condition.Key)
 	}
-	result.Version = version
-	return result, nil
+	return nil
 }
 
 // readVersion returns zero for an absent key.

@@ -103,9 +103,17 @@ const (
 	changeCondition
 	// changeRewind changes nothing: its key is an encoded request of a restore or a revert; see recordRewindRequest.
 	changeRewind
+	// changeTransaction changes nothing: its key is a command.Reapplication that describes the preceding changes with isRecorded.
+	changeTransaction
 )
 
-func (k changeKind) isOnlyExported() bool { return k == changeCondition || k == changeRewind }
+// These bits of the byte with a changeKind exist from version.V5 on.
+const (
+	listsRewindsBit = 1 << 6
+	recordedBit     = 1 << 7
+)
+
+func (k changeKind) isOnlyExported() bool { return k >= changeCondition }
 
 // change says that key was written or deleted in epoch. One without a key starts the epoch, or names the version
 // of the next key; see listedCommand.
@@ -117,16 +125,29 @@ type change struct {
 	kind    changeKind
 	// isReapplied is set, only by scanChanges, if key got a lower version than an earlier command has.
 	isReapplied bool
+	// isRecorded is set if a changeTransaction follows that covers the change.
+	isRecorded bool
 	// The remaining fields are set only if key is empty.
 	version base.Version
 	// listsAllWrites is set from cluster version 3 on. An older binary lists only the first command of an epoch, and only
 	// the first write of each key. It reads the longer list correctly, but it may continue an epoch that it did not start.
 	listsAllWrites bool
+	// listsRewinds is set from version.V5 on. A list of version.V4 also has each changeRewind, but does not say so.
+	listsRewinds bool
 }
+
+// provesListedRewinds reports whether c is from version.V4 or later.
+func (c *change) provesListedRewinds() bool { return c.listsRewinds || c.kind != changeWrite }
 
 func appendChange(buffer []byte, c change) []byte {
 	buffer = codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo || c.listsAllWrites)
 	buffer[len(buffer)-1] |= byte(c.kind) << 1
+	if c.listsRewinds {
+		buffer[len(buffer)-1] |= listsRewindsBit
+	}
+	if c.isRecorded {
+		buffer[len(buffer)-1] |= recordedBit
+	}
 	buffer = codec.AppendBytes(buffer, c.key)
 	if len(c.key) == 0 {
 		buffer = codec.AppendUvarint(buffer, c.version)
@@ -136,14 +157,15 @@ func appendChange(buffer []byte, c change) []byte {
 
 func readChange(reader *codec.Reader) change {
 	epoch, flaggedKind, key := base.ReadEpoch(reader), reader.ReadUint8(), reader.ReadBytes()
-	flag, kind := flaggedKind&1 != 0, changeKind(flaggedKind>>1)
-	if kind > changeRewind {
+	flag, kind, isRecorded := flaggedKind&1 != 0, changeKind(flaggedKind%listsRewindsBit>>1), flaggedKind&recordedBit != 0
+	if kind > changeTransaction {
 		reader.Fail()
 	}
 	if len(key) == 0 {
-		return change{epoch: epoch, version: base.Version(reader.ReadUvarint()), listsAllWrites: flag}
+		version := base.Version(reader.ReadUvarint())
+		return change{epoch: epoch, version: version, listsAllWrites: flag, listsRewinds: flaggedKind&listsRewindsBit != 0, isRecorded: isRecorded}
 	}
-	return change{epoch: epoch, hasUndo: flag, key: key, kind: kind}
+	return change{epoch: epoch, hasUndo: flag, key: key, kind: kind, isRecorded: isRecorded}
 }
 
 // RaiseVersion passes on the cluster version. It is safe on any goroutine.
@@ -263,6 +285,12 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 		kind = changeExpiration
 	}
 	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key, kind: kind})
+	if !hasUndo && stored.Exists() {
+		b.keepIntermediateValue(handle, write.Key, replaced.Version, stored)
+	}
+	if !handle.isRecordingTransaction {
+		handle.summary.lastUnrecordedVersion = max(handle.summary.lastUnrecordedVersion, version)
+	}
 	if !hasUndo {
 		return nil
 	}
@@ -295,7 +323,7 @@ func (b *Batch) readReplacedRecord(handle *shardHandle, userKey []byte) (engine.
 func (b *Batch) recordEpochStart(handle *shardHandle, version base.Version) {
 	if b.epoch > handle.lastChangeEpoch {
 		b.recordVersion(handle, version)
-		handle.listed = listedCommand{version: version}
+		handle.listed, handle.summary = listedCommand{version: version}, epochSummary{epoch: b.epoch}
 	}
 }
 
@@ -324,13 +352,14 @@ func (b *Batch) recordWriter(handle *shardHandle, version base.Version) {
 }
 
 func (b *Batch) recordVersion(handle *shardHandle, version base.Version) {
-	handle.recordChange(change{epoch: b.epoch, version: version, listsAllWrites: b.store.hasVersion3.Load()})
+	handle.recordChange(change{epoch: b.epoch, version: version, listsAllWrites: b.store.hasVersion3.Load(), listsRewinds: b.store.hasVersion5.Load()})
 }
 
 func (r *shardRecord) recordChange(c change) {
 	if r.recentChanges == nil {
 		r.recentChanges = make([]byte, 0, maxRecentChangesSize*5/4)
 	}
+	c.isRecorded = r.isRecordingTransaction
 	r.recentChanges, r.lastChangeEpoch = appendChange(r.recentChanges, c), c.epoch
 	r.expiredBefore = min(r.expiredBefore, c.epoch) // A lagging replica applies epochs that have already expired.
 }

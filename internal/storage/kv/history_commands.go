@@ -85,7 +85,7 @@ func (s *Image) ListKeysUsedAfter(start raft.ImageMeta) (writtenKeys, conditionK
 		}
 		tracker.trackChange(next)
 		isLater := tracker.isInexact || next.epoch > start.Epoch || IsWrittenAfter(start, tracker.version, next.epoch)
-		if isLater && len(next.key) > 0 && next.kind != changeExpiration && next.kind != changeRewind {
+		if isLater && len(next.key) > 0 && (next.kind == changeWrite || next.kind == changeCondition) {
 			isWritten[string(next.key)] = isWritten[string(next.key)] || next.kind == changeWrite
 		}
 	}

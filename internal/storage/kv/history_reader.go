@@ -132,6 +132,9 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 	if last != nil {
 		end = schema.AppendUndoKey(nil, p.record.Shard, p.record.keyspace, last, base.MaxEpoch)
 	}
+	if len(start) == 0 { // The lowest user key follows the results of schema.AppendIntermediateKey.
+		start = []byte{0}
+	}
 	builder := pageBuilder{limit: limit}
 	var target []byte
 	// Of the records of a key, only the first one from p.epoch on can be old enough. The scan skips the others.

@@ -20,7 +20,7 @@ type changeScanner struct {
 	unread        engine.KeyRange
 	recentChanges []byte
 	buffer        []byte
-	// includesConditions is set only by an export. It also includes each changeRewind.
+	// includesConditions is set only by an export. It includes each kind with isOnlyExported.
 	includesConditions bool
 }
 

@@ -192,7 +192,7 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch b
 			return err
 		}
 	}
-	return s.storeContents(part, requests)
+	return s.batch.recordTransaction(s.handle, s.batch.describeReapplication(part), func() error { return s.storeContents(part, requests) })
 }
 
 func (s *reapplyShard) recordForcedDeletes(part *command.Reapplication) error {

@@ -3,19 +3,17 @@ package kv
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// listRemovedRequests removes a revert of two commands, a payment that follows it in the same epoch, and then one command
-// for each of laterMinuteCount minutes. It returns the request IDs of each unit that has any.
-func listRemovedRequests(t *testing.T, clusterVersion version.Version, laterMinuteCount int) (units [][]string) {
+// removeRevert removes a revert of two commands, a payment that follows it in the same epoch, and then one command
+// for each of laterMinuteCount minutes.
+func removeRevert(t *testing.T, clusterVersion version.Version, laterMinuteCount int) []command.Reapplication {
 	var entries []raft.Entry
 	addEntry := func(minute int, data []byte) {
 		entries = append(entries, raft.Entry{
@@ -41,7 +39,12 @@ func listRemovedRequests(t *testing.T, clusterVersion version.Version, laterMinu
 	defer view.Close()
 	page, err := view.ReadRemovedPart(2, 0)
 	require.NoError(t, err)
-	for _, piece := range page.Pieces {
+	return page.Pieces
+}
+
+// listRemovedRequests returns the request IDs of each result of removeRevert that has any.
+func listRemovedRequests(t *testing.T, clusterVersion version.Version, laterMinuteCount int) (units [][]string) {
+	for _, piece := range removeRevert(t, clusterVersion, laterMinuteCount) {
 		var requestIDs []string
 		for _, request := range piece.Requests {
 			requestIDs = append(requestIDs, string(request.RequestID))
@@ -60,8 +63,12 @@ func TestRemovalIdentifiesRevertAfterRequestIDsExpire(t *testing.T) {
 	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID}}, listRemovedRequests(t, version.Latest, 40))
 }
 
-func TestKnownIssueRemovalForgetsRevertOfVersion3(t *testing.T) {
-	require.NotEmpty(t, listRemovedRequests(t, version.V3, 1))
-	units := listRemovedRequests(t, version.V3, 40)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEmpty(t, units) })
+// Nothing identifies such a revert once its request IDs have expired, so it must not be divided from any later write.
+func TestRemovalKeepsRevertOfVersion3Whole(t *testing.T) {
+	require.Equal(t, [][]string{{"twinkv-rewind-1"}, {"twinkv-rewind-2", removedRevertEndID, "payment"}}, listRemovedRequests(t, version.V3, 1))
+	pieces := removeRevert(t, version.V3, 40)
+	require.Len(t, pieces, 1)
+	require.True(t, pieces[0].IsMerged)
+	require.Len(t, pieces[0].Writes, 42)
+	require.Len(t, removeRevert(t, version.V4, 40), 41)
 }

@@ -124,7 +124,7 @@ func (b *Batch) loadRemovedValues(handle *shardHandle, part *command.RemovalPart
 	}
 	records := make([]engine.Record, len(puts))
 	for index, put := range puts {
-		record, header, err := b.loadValueRecord(handle, put.Key, part.ReplacedEpochs[index])
+		record, header, err := b.loadValueRecord(handle, put.Key, part.ReplacedEpochs[index], put.Version)
 		if err != nil || header.Version != put.Version {
 			return nil, cmp.Or(err, schema.MakeRecordError(b.key))
 		}
@@ -140,7 +140,7 @@ func (b *Batch) loadRestoredValues(handle *shardHandle, restorations []command.K
 		if restoration.ReplacedEpoch == 0 {
 			continue
 		}
-		record, header, err := b.loadValueRecord(handle, restoration.Key, restoration.ReplacedEpoch)
+		record, header, err := b.loadValueRecord(handle, restoration.Key, restoration.ReplacedEpoch, 0)
 		if err != nil || header.Epoch >= handle.removals.Target {
 			return nil, cmp.Or(err, schema.MakeRecordError(b.key))
 		}
@@ -151,13 +151,18 @@ func (b *Batch) loadRestoredValues(handle *shardHandle, restorations []command.K
 
 // loadValueRecord returns a copy of the record that replacedEpoch has replaced, or with zero of the current one. It leaves
 // the engine key in b.key. A replica that has lost its history fails with ErrCorrupt, and so continues from an image.
-func (b *Batch) loadValueRecord(handle *shardHandle, userKey []byte, replacedEpoch base.Epoch) (engine.Record, schema.Value, error) {
+// Unless version is zero, the record may be an intermediate value with that version.
+func (b *Batch) loadValueRecord(handle *shardHandle, userKey []byte, replacedEpoch base.Epoch, version base.Version) (engine.Record, schema.Value, error) {
 	if replacedEpoch == 0 {
 		b.key = handle.appendDataKey(b.key[:0], userKey)
 	} else {
 		b.key = schema.AppendUndoKey(b.key[:0], handle.Shard, handle.keyspace, userKey, replacedEpoch)
 	}
 	record, err := b.readRecord(b.key)
+	if header, _ := schema.DecodeHeader(b.key, record); err == nil && version != 0 && header.Version != version {
+		b.key = schema.AppendIntermediateKey(b.key[:0], handle.Shard, handle.keyspace, userKey, version, replacedEpoch)
+		record, err = b.readRecord(b.key)
+	}
 	if err != nil {
 		return nil, schema.Value{}, err
 	}

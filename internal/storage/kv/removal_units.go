@@ -8,7 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// The history has only the value that each epoch left in a key. A command whose write was replaced within its epoch is
+// Unless it records a transaction, the history has only the value that each epoch left in a key. A command whose write was replaced within its epoch is
 // therefore whole only together with the command that replaced it. A unit is a set of commands of one epoch that are
 // connected by common keys, which is the smallest that can be exported and put back by itself. A condition
 // connects its command with the earlier writers of its key, so that no unit precedes its cause.
@@ -24,10 +24,30 @@ type removalItem struct {
 	// isReplaced is set, with isCondition, if a later command of epoch wrote key in a unit that precedes this one.
 	isReplaced bool
 	request    *command.RequestRecord
+	// intermediateVersion, unless it is zero, is that of the write, which a later segment of epoch has replaced.
+	intermediateVersion base.Version
+	// isMerged is set if the unit covers several epochs.
+	isMerged bool
+	// transaction is nil unless the history records the unit. write or request then points into it, and key is nil.
+	transaction *command.Reapplication
+	write       *command.ExportedWrite
 }
 
-// unitBuilder divides the changes of one epoch into units.
+// makePiece returns the unit of i without its contents.
+func (i *removalItem) makePiece() command.Reapplication {
+	piece := command.Reapplication{Version: i.unit}
+	if i.transaction != nil {
+		piece.ReapplicationRules = i.transaction.ReapplicationRules
+	}
+	piece.Epoch, piece.IsMerged = i.epoch, piece.IsMerged || i.isMerged
+	return piece
+}
+
+// unitBuilder divides a run of changes of one epoch into units.
 type unitBuilder struct {
+	epoch base.Epoch
+	// writerVersions has those of versions whose command wrote a key.
+	writerVersions []base.Version
 	// versions has an element for each command, in log order. parents is a disjoint-set forest of their indexes, in
 	// which the last command of a unit is its root.
 	versions []base.Version
@@ -39,7 +59,7 @@ type unitBuilder struct {
 	conditions []unitCondition
 	// expiredKeys have expired before any command wrote them.
 	expiredKeys map[string]bool
-	// If its isInexact is set, the epoch is one unit, because it is not known which writes and request IDs belong together.
+	// If its isInexact is set, the run is one unit, because it is not known which writes and request IDs belong together.
 	commandTracker
 }
 
@@ -49,9 +69,13 @@ type unitCondition struct {
 	key   string
 }
 
+func newUnitBuilder() *unitBuilder {
+	return &unitBuilder{lastWriters: map[string]int{}, expiredKeys: map[string]bool{}}
+}
+
 // addChange omits an expiration, which the promoted shard repeats by itself.
 func (u *unitBuilder) addChange(c change) {
-	if u.trackChange(c) {
+	if u.epoch = c.epoch; u.trackChange(c) {
 		u.versions, u.parents = append(u.versions, u.version), append(u.parents, len(u.parents))
 	}
 	previous, isWritten := u.lastWriters[string(c.key)]
@@ -71,6 +95,9 @@ func (u *unitBuilder) addChange(c change) {
 	}
 	if !isWritten {
 		u.keys = append(u.keys, c.key)
+	}
+	if u.keyCount == 1 {
+		u.writerVersions = append(u.writerVersions, u.version)
 	}
 	u.lastWriters[string(c.key)] = index
 }

@@ -29,7 +29,7 @@ func (r *shardRecord) makeRemovedPartPrefix(generation base.Generation, partInde
 	return binary.BigEndian.AppendUint32(r.makeRemovedSetPrefix(generation), uint32(partIndex))
 }
 
-// removedPut is a write with a value in the piece with pieceIndex.
+// removedPut is a write with needsValue in the piece with pieceIndex.
 type removedPut struct {
 	*command.ExportedWrite
 	pieceIndex int
@@ -44,7 +44,7 @@ func decodeRemovalPieces(encoded [][]byte) (pieces []command.Reapplication, puts
 		}
 		pieces = append(pieces, *piece)
 		for index := range piece.Writes {
-			if write := &piece.Writes[index]; !write.IsCondition && !write.Delete {
+			if write := &piece.Writes[index]; needsValue(write) {
 				puts = append(puts, removedPut{write, pieceIndex})
 			}
 		}

@@ -39,7 +39,10 @@ type shardRecord struct {
 	// recentChanges follow those of the schema.KindChanges records. Copies of the record share the array, so it is only appended to.
 	recentChanges []byte
 	// listed describes the end of the changes. It is not stored, and the zero value is always valid.
-	listed listedCommand
+	listed  listedCommand
+	summary epochSummary
+	// isRecordingTransaction is set while Batch.recordTransaction performs writes.
+	isRecordingTransaction bool
 	// undoEpoch is that of the last undo command, and can have changes from before and after it. Only includePreUndoHistory sets it.
 	undoEpoch base.Epoch
 	// discarded holds the records that DiscardRange has removed. It is empty without FaultDiscarded.

@@ -127,7 +127,7 @@ func (t *Transaction) recordRejection(part *command.Reapplication) {
 
 // recordMergedRejections follows every decision, because a merged transaction omits the rejections that it covers.
 func (t *Transaction) recordMergedRejections() {
-	if earlier := t.state.FindProgress(t.header.Generation - 1); earlier != nil && t.header.IsMerged && t.header.OriginalGeneration == 0 {
+	if earlier := t.state.FindProgress(t.header.Generation - 1); earlier != nil && (t.header.LacksRejections || t.header.IsMerged && t.header.OriginalGeneration == 0) {
 		earlier.MayLackRejections = true
 	}
 }

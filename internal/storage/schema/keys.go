@@ -35,7 +35,7 @@ const (
 	// KindShard is followed by the shard. The value is a shardRecord.
 	KindShard Kind = 's'
 	// KindUndo is followed by the shard, the keyspace, the user's escaped key, keyTerminator and the epoch in which the
-	// Value was replaced.
+	// Value was replaced. See also AppendIntermediateKey.
 	KindUndo Kind = 'u'
 	// KindInternal is followed by the shard, the keyspace and a namespace, which defines the rest of the key and the value.
 	// These records are replicated like KindData, and exist from version.V5 on.
@@ -120,9 +120,19 @@ func AppendUndoKey(buffer []byte, shard base.ShardID, keyspace KeyspaceID, userK
 	return binary.BigEndian.AppendUint64(buffer, uint64(replacedEpoch))
 }
 
+// AppendIntermediateKey appends the KindUndo key of a value that epoch has both written, with version, and replaced. No snapshot
+// has such a value. Its key starts like one of the empty user key, so it precedes all others. These exist from version.V5 on.
+func AppendIntermediateKey(buffer []byte, shard base.ShardID, keyspace KeyspaceID, userKey []byte, version base.Version, epoch base.Epoch) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(AppendKeyspacePrefix(buffer, KindUndo, shard, keyspace), keyTerminator...), uint64(version))
+	return binary.BigEndian.AppendUint64(append(buffer, userKey...), uint64(epoch))
+}
+
 // DecodeUndoKey decodes the part of a KindUndo key after the keyspace.
 func DecodeUndoKey(suffix []byte) (userKey []byte, replacedEpoch base.Epoch, err error) {
 	escaped, epoch, _ := bytes.Cut(suffix, []byte(keyTerminator))
+	if len(escaped) == 0 && len(epoch) > versionSize+EpochSize {
+		return epoch[versionSize : len(epoch)-EpochSize], base.Epoch(binary.BigEndian.Uint64(epoch[len(epoch)-EpochSize:])), nil
+	}
 	if len(epoch) != EpochSize {
 		return nil, 0, MakeRecordError([]byte{byte(KindUndo)})
 	}

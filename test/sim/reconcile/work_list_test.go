@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/reapply"
@@ -219,9 +217,8 @@ func removePayment(s *simtest.ReconciledShard) []byte {
 
 func TestResolvedRemovalKeepsNewAdditions(t *testing.T) {
 	for name, modifyCommand := range map[string]func(*command.Command){
-		"unconditional": func(*command.Command) {},
-		"ttl":           func(c *command.Command) { c.Writes[0].Expiry = command.Expiry{TTL: time.Hour.Milliseconds()} },
-		"conditional":   func(c *command.Command) { c.Conditions = []command.Condition{{Key: c.Writes[0].Key}} },
+		"ttl":         func(c *command.Command) { c.Writes[0].Expiry = command.Expiry{TTL: time.Hour.Milliseconds()} },
+		"conditional": func(c *command.Command) { c.Conditions = []command.Condition{{Key: c.Writes[0].Key}} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
@@ -230,9 +227,9 @@ func TestResolvedRemovalKeepsNewAdditions(t *testing.T) {
 				modifyCommand(&addition)
 				s.RunOperations(time.Minute, s.NewWrite(0, addition))
 				s.ApplyExport(file)
-				require.Equal(t, []reconcile.Outcome{reconcile.OutcomeCounterChanged}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
 				require.Equal(t, []string{"1000", ""}, []string{readValue(s, "balance0"), readValue(s, "removed0")})
-				require.Equal(t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, resolveItems(s, command.ReapplyDiscard, listOpenItems(s)...))
+				require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
+				require.Equal(t, "1010", readValue(s, "balance0"))
 			})
 		})
 	}
@@ -254,18 +251,5 @@ func TestResolvedMergeKeepsNewAdditions(t *testing.T) {
 		s.CommitTransaction(command.Write{Key: s.MakeKey("balance0"), Value: []byte("7")}) // A put leaves no addition to lose.
 		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
 		require.Equal(t, "115", readValue(s, "balance0"))
-	})
-}
-
-// A removed addition is exported as the put of its sum, so it cannot follow the additions since the promotion.
-func TestKnownIssueRemovedAdditionHasNoDelta(t *testing.T) {
-	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
-		file := removePayment(s)
-		commitPayment(s, "new0", 1000)
-		s.ApplyExport(file)
-		resolveItems(s, command.ReapplyForce, listOpenItems(s)...)
-		balance := readValue(s, "balance0")
-		require.Contains(t, []string{"1000", "1010"}, balance)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "1010", balance) })
 	})
 }
