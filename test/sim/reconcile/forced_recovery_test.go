@@ -228,8 +228,9 @@ func TestRetainedImportDoesNotConflictWithMergedExport(t *testing.T) {
 		next := &command.Command{RequestID: []byte(requestID), Writes: []command.Write{write}}
 		return &sim.Operation{Command: next, Request: command.Request{Command: command.AppendCommand(nil, next)}}
 	}
-	for name, test := range map[string]struct{ isApplyDropped, isInLaterSlot bool }{
-		"dropped apply": {true, true}, "retry after expiry": {false, false}, "dropped apply and retry after expiry": {true, false},
+	for name, test := range map[string]struct{ isApplyDropped, isInLaterSlot, hasAddition bool }{
+		"dropped apply": {true, true, true}, "retry after expiry": {false, false, true}, "dropped apply and retry after expiry": {true, false, true},
+		"later slot without addition": {false, true, false}, "retry after expiry without addition": {false, false, false},
 	} {
 		isApplyDropped := test.isApplyDropped
 		t.Run(name, func(t *testing.T) {
@@ -252,7 +253,11 @@ func TestRetainedImportDoesNotConflictWithMergedExport(t *testing.T) {
 				if isApplyDropped {
 					require.Empty(t, s.ApplyExport(earlierFile))
 				}
-				s.CommitTransaction(s.MakeAddition("dropped0", 1))
+				if test.hasAddition { // The export then has the transactions of the history instead of one.
+					s.CommitTransaction(s.MakeAddition("dropped0", 1))
+				} else {
+					s.CommitTransaction(command.Write{Key: s.MakeKey("dropped0"), Value: []byte("1")})
+				}
 				for slot := range 2 {
 					rebuildNode(s, s.GetLayout(0)[slot])
 					s.RunFor(10 * time.Second)

@@ -242,7 +242,8 @@ func TestResolvedMergeKeepsNewAdditions(t *testing.T) {
 		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		writes := append(makeLargeWrites(s), command.Write{Key: s.MakeKey("balance0"), Value: []byte("110")})
 		dependentWrites := []command.Write{{Key: writes[0].Key, Delete: true}, {Key: s.MakeKey("balance0"), Value: []byte("115")}}
-		commitPayment(s, "new0", 1000)
+		condition := command.Condition{Key: s.MakeKey("balance0"), Version: last}
+		s.RunOperations(time.Minute, s.NewWrite(0, command.Command{Conditions: []command.Condition{condition}, Writes: []command.Write{s.MakeAddition("balance0", 1000)}}))
 		require.Len(t, s.ApplyExport(encodeExport(s, last, command.ReapplicationRules{IsMerged: true}, writes, dependentWrites)), 2)
 		contents := s.ReadContents()
 		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeCounterChanged, reconcile.OutcomeEarlierOpen}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
