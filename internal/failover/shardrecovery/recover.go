@@ -195,6 +195,8 @@ func planRecovery(
 		if lineage.CanElectLeader(logs) {
 			continue
 		}
+		// A shard that continues in the secondary site needs the link until the primary site has copied it.
+		lineage.PreferLog(logs, func(log lineage.ReplicaLog) bool { return view.FindNode(log.ID.GetNode()).Site == view.PrimarySite })
 		choice := lineage.MakeRecoveryChoice(logs)
 		choice.ExcludedHosts = lineage.ListExcludedHosts(logs)
 		if choice.HasUnlistedVoter(logs, view.Topology) {

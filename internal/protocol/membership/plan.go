@@ -118,7 +118,7 @@ func PlanStep(view *View) Step {
 	}
 	leaderSite := view.findMember(view.Leader).Site
 	for _, site := range []base.SiteID{leaderSite.GetOther(), leaderSite} {
-		if step := view.planVoters(site); !step.IsEmpty() {
+		if step := view.planVoters(site); !step.IsEmpty() && (site == view.getPrimarySite() || !view.awaitsSecondPrimaryVoter()) {
 			return step
 		}
 	}

@@ -33,6 +33,16 @@ func NeedsHost(view *View) bool {
 	return view.needsThirdVoter() && view.countMembers(view.isAvailableThirdVoter) == 0
 }
 
+// awaitsSecondPrimaryVoter reports whether the only voter of an imported shard is about to get another in its site. If the
+// secondary site got its vote first, a majority of the two would need the link.
+func (v *View) awaitsSecondPrimaryVoter() bool {
+	if !v.IsImportedAlone || v.IsTwoSite {
+		return false
+	}
+	target := v.findMissingTarget(Health.isUsable)
+	return v.Host != 0 || target != nil && target.Site == v.getPrimarySite() || v.countMembers(v.isAvailable) > 1
+}
+
 // HasThirdVoter reports whether a log-only member votes, or the primary site has all votes.
 func HasThirdVoter(view *View) bool {
 	return view.areAllVotesInPrimary() || view.countMembers(func(m *Member) bool { return m.Voter && m.LacksData }) > 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 const stopping = Reachable | Steady | Degraded | Stopping
@@ -104,4 +105,17 @@ func TestLogOnlyLearnerWithSecondCopyStaysUntilReplaced(t *testing.T) {
 	require.True(t, view.planRemoval().IsEmpty())
 	learner.Health = Replaced
 	require.Nil(t, view.planRemoval().Config.FindMember(learner.ID))
+}
+
+// With one voter in each site, a majority would need the link.
+func TestImportedShardGetsSecondPrimaryVoterFirst(t *testing.T) {
+	shard := newTestShard()
+	shard.isTwoSite, shard.config.Members = false, []raft.Member{shard.config.Members[0], shard.config.Members[3]}
+	shard.layout = topology.Layout{1, 2, 11, 10}
+	for shard.countReachableVoters() == 1 {
+		view := shard.buildView()
+		view.IsImportedAlone = true
+		shard.config = PlanStep(view).Config
+	}
+	require.Equal(t, "1* (11) 2", shard.describe())
 }

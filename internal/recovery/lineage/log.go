@@ -149,6 +149,19 @@ func rankLogsWithData(logs []ReplicaLog) {
 	logs[0].AdvanceCommit(committed.Index)
 }
 
+// PreferLog moves to the front the first of the ranked logs that equals the best one and satisfies isPreferred.
+func PreferLog(ranked []ReplicaLog, isPreferred func(ReplicaLog) bool) {
+	index := slices.IndexFunc(ranked, func(log ReplicaLog) bool {
+		return !log.Committed.IsLogOnly && log.GetLastID() == ranked[0].GetLastID() && isPreferred(log)
+	})
+	if index > 0 {
+		preferred := ranked[index]
+		preferred.AdvanceCommit(ranked[0].Committed.Index)
+		copy(ranked[1:], ranked[:index])
+		ranked[0] = preferred
+	}
+}
+
 // FindCommandEpochAfter returns the epoch of the tail's first command after index, or base.MaxEpoch.
 func (l *ReplicaLog) FindCommandEpochAfter(index base.LogIndex) base.Epoch {
 	for _, entry := range l.Tail {

@@ -72,3 +72,19 @@ func FuzzDecodeLogs(f *testing.F) {
 		require.NotEmpty(t, logs[0].ListMembers())
 	})
 }
+
+func TestPreferredLogLeadsOnlyIfEqual(t *testing.T) {
+	entries := []raft.Entry{{Term: 1}, {Term: 1}}
+	logs := lineage.RankLogs([]lineage.ReplicaLog{
+		lineagetest.MakeLog(1, 2, entries...), lineagetest.MakeLog(2, 0, entries...), lineagetest.MakeLog(3, 0, entries...), lineagetest.MakeLog(4, 0, entries[0]),
+	})
+	for _, preferred := range []base.NodeID{3, 4} {
+		lineage.PreferLog(logs, func(log lineage.ReplicaLog) bool { return log.ID.GetNode() == preferred })
+		var nodes []base.NodeID
+		for _, log := range logs {
+			nodes = append(nodes, log.ID.GetNode())
+		}
+		require.Equal(t, []base.NodeID{3, 1, 2, 4}, nodes)
+		require.Equal(t, logs[1].Committed.Index, logs[0].Committed.Index)
+	}
+}

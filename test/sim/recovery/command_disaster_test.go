@@ -144,7 +144,9 @@ func (s *scenario) interruptApply() {
 		return conflicts[id] != "" && (reasons[id] != "" || conflicts[id] != "out_of_bounds" && conflicts[id] != "earlier_conflict")
 	})
 	isAnsweredAgain := func(e *lostExecution) bool { return e.transaction.answeredAt > s.promotion.promotedAt } // As a delayed call.
+	conflictKeys := map[string]bool{}
 	for _, id := range ids {
+		hasKeyIn := func(keys map[string]bool) bool { return slices.ContainsFunc(units[id].listKeys(), func(key string) bool { return keys[key] }) }
 		for _, e := range units[id].executions {
 			switch {
 			case e.account.getState().deadlines[e.execution] != 0:
@@ -153,9 +155,14 @@ func (s *scenario) interruptApply() {
 			case reasons[id] == "possibly_rejected" && first.salvagedShards[id.Shard]: // As in predictConflicts.
 			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
 			case reasons[id] == "possibly_rejected" && mergedShards[id.Shard]: // That omits the dropped rejections.
+			case reasons[id] == "possibly_rejected" && units[id].isMerged && hasKeyIn(s.promotion.rejectedKeys): // A delayed call.
+			case reasons[id] == "earlier_conflict" && hasKeyIn(conflictKeys):
 			case reasons[id] != "later_promotion" || isSettled || s.promotion.report.findShard(id.Shard).LastRetainedVersion == 0:
 				s.Failf("unpredicted conflict=%s after a second promotion: %v", reasons[id], units[id])
 			}
+		}
+		for _, key := range units[id].keys {
+			conflictKeys[key] = conflictKeys[key] || reasons[id] != ""
 		}
 	}
 	s.checkAccounts("the apply of an earlier promotion's exports", startedAt, expected)

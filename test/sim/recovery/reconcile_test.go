@@ -50,6 +50,17 @@ type unit struct {
 
 func (u *unit) String() string { return fmt.Sprint(u.executions) }
 
+// listKeys returns those of the writes and of the conditions.
+func (u *unit) listKeys() []string {
+	keys := slices.Clone(u.keys)
+	for _, e := range u.executions {
+		for _, condition := range e.transaction.Conditions {
+			keys = append(keys, string(condition.Key))
+		}
+	}
+	return keys
+}
+
 // exportLine is one line of an export.
 type exportLine struct {
 	unitID
