@@ -72,6 +72,34 @@ func (l *Ledger) IsBroken() bool {
 	return slices.ContainsFunc(l.Segments, func(s *Segment) bool { return len(l.ListBroken(s.Values)) > 0 })
 }
 
+// FindSegment returns the last Segment that starts at or before at.
+func (l *Ledger) FindSegment(at time.Duration) *Segment {
+	return l.Segments[l.findSegmentIndex(&Call{Answer: Answer{End: at}})]
+}
+
+// ListLost returns the acknowledged transactions that the last Recovery has taken back.
+func (l *Ledger) ListLost() (lost []*Transaction) {
+	last := l.GetSegment()
+	kept := l.FindApplied(last.Values)
+	for _, call := range l.Calls {
+		if t := call.Transaction; call.IsAcknowledged() && l.findSegmentIndex(call) == last.index-1 && !kept.Contains(t) && !slices.Contains(lost, t) {
+			lost = append(lost, t)
+		}
+	}
+	return lost
+}
+
+// PermitReapplication lets each transaction that may have been executed before start take effect from then on, unless it is present.
+func (l *Ledger) PermitReapplication(start time.Duration) {
+	for _, t := range l.Transactions {
+		if slices.ContainsFunc(l.Calls, func(call *Call) bool {
+			return call.Transaction == t && call.Start < start && (call.Outcome == OutcomeOK || call.Outcome == OutcomeUnknown)
+		}) {
+			l.StartCall(t, "", start)
+		}
+	}
+}
+
 // findSegmentIndex returns the index of the Segment that has answered call, or -1.
 func (l *Ledger) findSegmentIndex(call *Call) int {
 	for index, s := range slices.Backward(l.Segments) {

@@ -14,6 +14,7 @@ type localOptions struct {
 	// directory receives cluster/ and record/.
 	directory    string
 	clusterFlags []string
+	transferRate int
 	load         recorder.Options
 	faults       driver.Options
 }
@@ -27,7 +28,8 @@ func recordLocalCluster(ctx context.Context, options localOptions) (err error) {
 	faults.ConfigPath = filepath.Join(faults.ClusterDirectory, "client.toml")
 	load.ConfigPath, load.Directory = faults.ConfigPath, faults.RecordDirectory
 	load.BinaryPath, load.Restrictions = faults.BinaryPath, &recorder.Restrictions{}
-	faults.Restrictions = load.Restrictions
+	load.Transfers = recorder.NewTransfers(options.transferRate)
+	faults.Restrictions, faults.Transfers = load.Restrictions, load.Transfers
 	if err := errors.Join(os.MkdirAll(options.directory, 0o755), os.Mkdir(faults.RecordDirectory, 0o755)); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "independent", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newRecordCommand(), newPromoteCommand(), newCheckCommand())
+	root.AddCommand(newRunCommand(), newRecordCommand(), newPromoteCommand(), newCheckCommand(), newLedgerClientCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
@@ -49,6 +49,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	addLoadFlags(command, &options.load)
+	command.Flags().IntVar(&options.transferRate, "transfer-rate", 0, "requests per second of the clients that move money between tags")
 	command.Flags().StringVar(&options.faults.BinaryPath, "binary", "bin/twinkv", "the twinkv executable")
 	command.Flags().StringVar(&options.faults.CPUs, "cluster-cpus", "", "CPUs for the servers, such as 1-5, so that they cannot starve the recorder")
 	command.Flags().StringVar(&options.faults.LinkCPUs, "link-cpus", "", "CPUs for the link emulator")
@@ -69,6 +70,21 @@ func newRecordCommand() *cobra.Command {
 	}
 	addLoadFlags(command, &options)
 	command.Flags().StringVar(&options.BinaryPath, "binary", "bin/twinkv", "the twinkv executable, which runs the proxy")
+	return command
+}
+
+func newLedgerClientCommand() *cobra.Command {
+	var options recorder.LedgerClientOptions
+	command := &cobra.Command{
+		Use: recorder.LedgerClientCommand + " CONFIG PREFIX", Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.ConfigPath, options.Prefix = arguments[0], arguments[1]
+			return recorder.RunLedgerClient(command.Context(), options, os.Stdout)
+		},
+	}
+	command.Flags().StringVar(&options.BinaryPath, "binary", "bin/twinkv", "the twinkv executable, which runs the proxy")
+	command.Flags().StringVar(&options.Site, "site", "", "the only site whose nodes get requests")
+	command.Flags().IntVar(&options.Rate, "rate", 100, "requests per second")
 	return command
 }
 

@@ -44,6 +44,8 @@ const (
 	PromiseLimits            = "limits"
 	PromiseValues            = "values"
 	PromiseExport            = "export"
+	PromiseSerializable      = "strict-serializability"
+	PromiseWholeTransfers    = "whole-transfers"
 	// PromiseOperations covers what the driver sees by itself: recovery, replica checksums and crashes.
 	PromiseOperations = "operations"
 )
@@ -119,6 +121,7 @@ func CheckRecord(input *record.Record, options Options) *Result {
 	c.checkStatusSafety()
 	c.checkEvents()
 	c.checkExports()
+	c.checkTransfers()
 	return c.result
 }
 

@@ -24,6 +24,8 @@ import (
 const (
 	recoveryTimeout = 4 * time.Minute
 	pollInterval    = 100 * time.Millisecond
+	// transferWarmUp lets the client processes connect before a fault.
+	transferWarmUp = 1500 * time.Millisecond
 )
 
 // Options configure InjectFaults.
@@ -40,6 +42,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// Restrictions are those of the running recorder.
 	Restrictions *recorder.Restrictions
+	// Transfers is that of the running recorder, or nil. Each scenario is one of its rounds.
+	Transfers *recorder.Transfers
 }
 
 type process struct {
@@ -147,8 +151,12 @@ func (d *driver) runScenario(name string) {
 	d.Logger.Info("starting", "scenario", name, "primary_site", d.healthy.PrimarySite)
 	d.chosen = map[string]bool{}
 	d.recordDuring(record.Event{Kind: "scenario/" + name}, func() {
+		if d.Transfers.StartRound(d.ctx); d.Transfers != nil {
+			d.sleepFor(transferWarmUp)
+		}
 		run(d)
 		d.waitUntilHealthy()
+		d.checkError(d.Transfers.FinishRound(d.ctx))
 	})
 	d.deleteQuarantinedStores()
 	d.sleepFor(d.getAsyncAfter() / 2)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,7 +15,10 @@ import (
 	"github.com/puvela/twinkv/test/independent/record"
 )
 
-const commandTimeout = 5 * time.Minute
+const (
+	commandTimeout  = 5 * time.Minute
+	confirmLossFlag = "--confirm-data-loss"
+)
 
 // Evidence is the kind of evidence that a fence carries.
 type Evidence string
@@ -131,6 +135,7 @@ func (o Operator) promoteFenced(ctx context.Context, request PromotionRequest) (
 	report := &record.Promotion{
 		FencedAt: start, ExpectedVerdict: request.ExpectedVerdict, ExpectedBasis: request.deriveBasis(),
 		HasFalseEvidence: request.Evidence == evidenceFalse, MustBeConsistent: request.MustBeConsistent,
+		HasConfirmedLoss: slices.Contains(request.PromoteFlags, confirmLossFlag),
 		// A state ID bounds only what clients received.
 		MayHaveUnusedState: request.Evidence == EvidenceStateID,
 	}

@@ -88,6 +88,7 @@ func (d *driver) promoteAndWait(request PromotionRequest) *record.Promotion {
 	d.waitForStatus("every shard serving", func(current status) bool {
 		return current.PrimarySite == d.healthy.SecondarySite && current.ServingShardCount == current.ShardCount
 	})
+	d.checkError(d.Transfers.RecordPromotion(d.ctx))
 	return report
 }
 

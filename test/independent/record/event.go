@@ -76,6 +76,8 @@ type Promotion struct {
 	MayHaveUnusedState bool `json:"may_have_unused_state,omitempty"`
 	// HasFalseEvidence is set if the operator's evidence was false, and nothing could refute it at the fence.
 	HasFalseEvidence bool `json:"has_false_evidence,omitempty"`
+	// HasConfirmedLoss is set if "dr promote" got --confirm-data-loss, without which it may split no transaction.
+	HasConfirmedLoss bool `json:"has_confirmed_loss,omitempty"`
 
 	Verdict                 string   `json:"verdict"`
 	LastStateID             uint64   `json:"last_state_id"`

@@ -23,10 +23,11 @@ const (
 
 // Line is one line of the operations file. Exactly one field is set.
 type Line struct {
-	Write    *Write    `json:"write,omitempty"`
-	Read     *Read     `json:"read,omitempty"`
-	Snapshot *Snapshot `json:"snapshot,omitempty"`
-	Status   *Status   `json:"status,omitempty"`
+	Write    *Write       `json:"write,omitempty"`
+	Read     *Read        `json:"read,omitempty"`
+	Snapshot *Snapshot    `json:"snapshot,omitempty"`
+	Status   *Status      `json:"status,omitempty"`
+	Ledger   *LedgerEvent `json:"ledger,omitempty"`
 }
 
 // Writer creates the operations file of a record. It is safe for concurrent use.
@@ -128,6 +129,8 @@ func (r *Record) addLine(line *Line) {
 		r.Snapshots = append(r.Snapshots, line.Snapshot)
 	case line.Status != nil:
 		r.Statuses = append(r.Statuses, line.Status)
+	case line.Ledger != nil:
+		r.Ledgers.AddEvent(line.Ledger)
 	}
 }
 

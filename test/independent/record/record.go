@@ -40,6 +40,7 @@ type Record struct {
 	Snapshots []*Snapshot
 	Statuses  []*Status
 	Events    []*Event
+	Ledgers   Ledgers
 }
 
 // Interval is the time from the start of something to its end.

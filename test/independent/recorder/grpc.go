@@ -148,6 +148,6 @@ func convertErrorMessage(message *twinkvv1.Error) error {
 	return &client.Error{
 		Code: client.Code(message.Code), Outcome: client.Outcome(message.Outcome), Message: message.Message,
 		FailedCondition: int(message.FailedCondition), CurrentVersion: message.CurrentVersion,
-		CurrentValue: message.CurrentValue,
+		FailedWrite: int(message.FailedWrite), CurrentValue: message.CurrentValue, IsCurrentValueUnknown: message.CurrentValueUnknown,
 	}
 }

@@ -64,18 +64,21 @@ type jsonWriteResult struct {
 }
 
 type jsonError struct {
-	Code            client.Code    `json:"code"`
-	Outcome         client.Outcome `json:"outcome"`
-	Message         string         `json:"message"`
-	FailedCondition int            `json:"failed_condition"`
-	CurrentVersion  uint64         `json:"current_version"`
-	CurrentValue    int64          `json:"current_value"`
+	Code                  client.Code    `json:"code"`
+	Outcome               client.Outcome `json:"outcome"`
+	Message               string         `json:"message"`
+	FailedCondition       int            `json:"failed_condition"`
+	CurrentVersion        uint64         `json:"current_version"`
+	FailedWrite           int            `json:"failed_write"`
+	CurrentValue          int64          `json:"current_value"`
+	IsCurrentValueUnknown bool           `json:"current_value_unknown"`
 }
 
 func (e jsonError) convertError() error {
 	return &client.Error{
 		Code: e.Code, Outcome: e.Outcome, Message: e.Message,
-		FailedCondition: e.FailedCondition, CurrentVersion: e.CurrentVersion, CurrentValue: e.CurrentValue,
+		FailedCondition: e.FailedCondition, CurrentVersion: e.CurrentVersion,
+		FailedWrite: e.FailedWrite, CurrentValue: e.CurrentValue, IsCurrentValueUnknown: e.IsCurrentValueUnknown,
 	}
 }
 

@@ -40,6 +40,8 @@ type Options struct {
 	GroupCount int
 	// Restrictions may change while Record runs. Nil means none.
 	Restrictions *Restrictions
+	// Transfers may be nil.
+	Transfers *Transfers
 }
 
 type recorder struct {
@@ -74,17 +76,14 @@ func Record(ctx context.Context, options Options) (err error) {
 	}
 	options.Restrictions = cmp.Or(options.Restrictions, &Restrictions{})
 	r := &recorder{options: options, prefix: cryptorand.Text()[:6] + "/", stopped: ctx.Done(), groups: make([]group, options.GroupCount)}
-	defer func() {
-		for _, closeConnection := range r.closers {
-			closeConnection()
-		}
-	}()
+	defer r.closeConnections()
 	if err := r.connectTransports(ctx); err != nil {
 		return err
 	}
 	if r.writer, err = record.CreateWriter(options.Directory); err != nil {
 		return err
 	}
+	options.Transfers.attachRecorder(r)
 	var saveError error
 	r.actions.Go(func() { saveError = r.publishHighestStateID() })
 	r.runPeriodically(statusInterval, r.pollStatus)
@@ -93,8 +92,13 @@ func Record(ctx context.Context, options Options) (err error) {
 	r.runPeriodically(snapshotInterval, r.readSnapshot)
 	r.generateActions()
 	r.actions.Wait()
-	readBackError := r.readBack()
-	return errors.Join(saveError, readBackError, r.writer.Close())
+	return errors.Join(saveError, r.readBack(), options.Transfers.readBack(), r.writer.Close())
+}
+
+func (r *recorder) closeConnections() {
+	for _, closeConnection := range r.closers {
+		closeConnection()
+	}
 }
 
 // generateActions starts actions at the configured rate, however slow the responses are, up to maxBacklog.

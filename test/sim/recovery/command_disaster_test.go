@@ -146,7 +146,9 @@ func (s *scenario) interruptApply() {
 	isAnsweredAgain := func(e *lostExecution) bool { return e.transaction.answeredAt > s.promotion.promotedAt } // As a delayed call.
 	conflictKeys := map[string]bool{}
 	for _, id := range ids {
-		hasKeyIn := func(keys map[string]bool) bool { return slices.ContainsFunc(units[id].listKeys(), func(key string) bool { return keys[key] }) }
+		hasKeyIn := func(keys map[string]bool) bool {
+			return slices.ContainsFunc(units[id].listKeys(), func(key string) bool { return keys[key] })
+		}
 		for _, e := range units[id].executions {
 			switch {
 			case e.account.getState().deadlines[e.execution] != 0:
