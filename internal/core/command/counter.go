@@ -14,7 +14,9 @@ import (
 
 const (
 	// MaxAdditionCount bounds the Writes of one Command that have an Addition, and so the size of its Result.
-	MaxAdditionCount = 100
+	MaxAdditionCount = MaxOperationCount
+	// Version4MaxAdditionCount replaces it below version.V5, whose binaries decode no larger Result.
+	Version4MaxAdditionCount = 100
 	// maxCounterTextSize is the size of the lowest 64-bit integer in decimal.
 	maxCounterTextSize = 20
 	counterSize        = 8

@@ -17,6 +17,8 @@ type Request struct {
 	Query   Query
 	// IsMultiTag is the result of Command.IsMultiTag. Shard is then the home. No frame has this field: ValidateRequest sets it.
 	IsMultiTag bool
+	// HasManyAdditions is set likewise if Command exceeds Version4MaxAdditionCount.
+	HasManyAdditions bool
 	// RequireBothSites withholds the Response until each promotion would keep every entry that it reflects.
 	RequireBothSites bool
 	// AllowsDeferral lets a Query with RequireBothSites return a Response.Deferral instead of waiting for the floor.

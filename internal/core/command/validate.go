@@ -42,9 +42,6 @@ func ValidateTransaction(command *Command, shardCount int) (base.ShardID, error)
 		return 0, err
 	}
 	isMultiTag := command.IsMultiTag()
-	if err := CheckLimit("addition count", command.CountAdditions(), MaxAdditionCount); err != nil && !isMultiTag {
-		return 0, err
-	}
 	for index := range command.Writes {
 		if err := validateWrite(&command.Writes[index], index, isMultiTag); err != nil {
 			return 0, err
@@ -112,7 +109,7 @@ func ValidateRequest(request *Request, shardCount int, scratch *Command) error {
 	if !IsClientCommand(request.Command) {
 		return fmt.Errorf("%w: command format=%d is not that of a client", ErrInvalid, request.Command[0])
 	}
-	request.IsMultiTag = scratch.IsMultiTag()
+	request.IsMultiTag, request.HasManyAdditions = scratch.IsMultiTag(), scratch.CountAdditions() > Version4MaxAdditionCount
 	shard, err := ValidateTransaction(scratch, shardCount)
 	if err == nil && shard != request.Shard {
 		return fmt.Errorf("%w: keys belong to shard=%d, expected shard=%d", ErrInvalid, shard, request.Shard)

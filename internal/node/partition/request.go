@@ -147,6 +147,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return code
 	case request.IsMultiTag && (!p.options.EnableMultiTag || p.topology.ClusterVersion < version.V5):
 		return command.CodeInvalid
+	case request.HasManyAdditions && (p.topology == nil || p.topology.ClusterVersion < version.V5):
+		return command.CodeInvalid
 	case r.leadership.removal.IsLocked():
 		return command.CodeNotServing
 	case r.areWritesHeld() && command.IsClientCommand(request.Command):

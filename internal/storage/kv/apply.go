@@ -292,7 +292,7 @@ func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
 }
 
 // recordEffect stores what the entry at index does not tell by itself: its sums or, without any, that it wrote nothing.
-// An addition may inherit an expiry. So if any write has one, those of all writes follow, and a byte that counts the sums.
+// An addition may inherit an expiry. So if any write has one, those of all writes follow, and then appendSumCount.
 func (b *Batch) recordEffect(handle *shardHandle, index base.LogIndex, sums command.Counters) {
 	b.key = schema.AppendIndexKey(b.key[:0], schema.KindNoEffect, handle.Shard, index)
 	b.value = append(b.value[:0], sums...)
@@ -300,7 +300,7 @@ func (b *Batch) recordEffect(handle *shardHandle, index base.LogIndex, sums comm
 		for _, expiry := range b.expiries {
 			b.value = codec.AppendUint64(codec.AppendUint64(b.value, expiry.Deadline), expiry.ExpiresAt)
 		}
-		b.value = append(b.value, byte(len(sums)/wordSize))
+		b.value = appendSumCount(b.value, len(sums)/wordSize)
 	}
 	b.writes.Set(b.key, b.value, nil)
 	handle.noEffectFirst, handle.noEffectLast = cmp.Or(handle.noEffectFirst, index), index
@@ -339,8 +339,9 @@ func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (Effect, err
 	if err != nil || len(value)%wordSize == 0 {
 		return effect, err
 	}
-	reader := codec.MakeReader(value[:len(value)-1])
-	effect.Sums = command.Counters(reader.ReadFixed(int(value[len(value)-1]) * wordSize))
+	value, sumCount := cutSumCount(value)
+	reader := codec.MakeReader(value)
+	effect.Sums = command.Counters(reader.ReadFixed(sumCount * wordSize))
 	for range reader.GetRemaining() / (2 * wordSize) {
 		expiry := schema.Expiry{Deadline: int64(reader.ReadUint64()), ExpiresAt: int64(reader.ReadUint64())}
 		effect.Expiries = append(effect.Expiries, record.clock.expiry.describeExpiry(expiry))

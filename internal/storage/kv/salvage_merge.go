@@ -9,6 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
@@ -66,6 +67,7 @@ type merger struct {
 	undecidedRequests []command.RequestRecord
 	// omissions has recordloss.UndoRange and the recordloss.KindUnwritten ranges of the Loss.
 	omissions recordloss.Loss
+	steps     stepReplay
 }
 
 // EstimateLoss returns the Loss that MergeReplicas would find after a plan that is proposed now. sources include target.
@@ -110,7 +112,7 @@ func MergeReplicas(target *SalvageSource, sources []*SalvageSource, planIndex ba
 	if err := m.dropUnknownRecords(patch.Loss); err != nil {
 		return nil, err
 	}
-	if err := m.recordLostProgress(patch.Loss, pending); err != nil {
+	if err := errors.Join(m.summarizeTransactions(), m.recordLostProgress(patch.Loss, pending)); err != nil {
 		return nil, err
 	}
 	patch.replaced, patch.result = recordloss.Merge(target.Unreadable, m.state.written), m.handle.shardRecord
@@ -186,7 +188,7 @@ func (m *merger) openState() error {
 		return err
 	}
 	m.batch, m.handle = store.NewBatch(), store.getHandle(0)
-	m.mayExpire = map[string]bool{}
+	m.mayExpire, m.steps.keysByAttempt = map[string]bool{}, map[transaction.AttemptID]partKeys{}
 	m.adoptRecord(m.linked[0])
 	m.state.unknown = m.listPossibleRecords()
 	return nil
@@ -210,7 +212,7 @@ func (m *merger) adoptRecord(source *SalvageSource) {
 
 // loadUnknownRecords takes from source what the target cannot read and what entries read, except for excluded.
 func (m *merger) loadUnknownRecords(source *SalvageSource, excluded recordloss.Loss, entries []raft.Entry) error {
-	if len(m.listExecutedJobs(entries)) > 0 { // Only their parts tell which keys they read.
+	if len(m.listExecutedJobs(entries)) > 0 || slices.ContainsFunc(entries, hasSteps) { // Only the stored parts tell which keys they read.
 		if err := m.loadInputs(source, excluded, entries); err != nil {
 			return err
 		}
@@ -272,6 +274,9 @@ func (s *SalvageSource) isAboutToLoseHistory() bool {
 			return false
 		}
 		writtenKeys, _ := listAccesses(&decoded)
+		if len(decoded.Steps) > 0 {
+			writtenKeys = recordloss.AllUserKeys
+		}
 		return len(recordloss.Merge(writtenKeys).Intersect(s.unusable)) > 0
 	})
 }

@@ -71,6 +71,9 @@ func (m *merger) listRequestSlots(requestID []byte) (slots recordloss.Loss) {
 // listInputs returns the existing records that entries may read. An omission would only enlarge the loss.
 func (m *merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
 	inputs := append(m.listRequestSlots(nil), recordloss.MakePrefixRange(recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil)))
+	if m.handle.transactionSummary.IsUsed {
+		inputs = append(inputs, transactionRecords...)
+	}
 	var decoded command.Command
 	for index := range entries {
 		if entries[index].Kind != raft.EntryNormal {
@@ -80,7 +83,11 @@ func (m *merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
 			return nil, err
 		}
 		writtenKeys, requestIDs := listAccesses(&decoded)
-		inputs = append(inputs, listConditionKeys(&decoded)...)
+		stepInputs, err := m.listStepInputs(&decoded)
+		if err != nil {
+			return nil, err
+		}
+		inputs = append(append(inputs, listConditionKeys(&decoded)...), stepInputs...)
 		if decoded.Job != nil {
 			inputs = append(inputs, listStagedKeys(decoded.Job)...)
 		}
@@ -112,7 +119,7 @@ func (m *merger) replayEntries(entries []raft.Entry) error {
 			return err
 		}
 		if !isApplied {
-			m.handle.Fault = FaultNone
+			m.handle.Fault, m.handle.transactions = FaultNone, nil
 			m.handle.Applied.Advance(&entries[index])
 		}
 	}
@@ -157,6 +164,9 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 		m.skipRemovalStep(entry, decoded.RemovalStep, isPending)
 		return false, nil
 	}
+	if isSkipped, err := m.skipDependentCommand(&decoded); isSkipped || err != nil {
+		return false, err
+	}
 	m.disableFilters()
 	m.state.needsTombstones = decoded.Reapplication != nil
 	m.state.isJobCommand = decoded.Job != nil
@@ -172,6 +182,9 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 	}
 	if decoded.Job != nil {
 		return false, m.abandonJob(job, isPending)
+	}
+	if len(decoded.Steps) > 0 {
+		return false, m.resolveRefusedSteps(&decoded, isPending)
 	}
 	return false, m.resolveRefusedCommand(entry, &decoded)
 }

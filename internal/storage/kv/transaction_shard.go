@@ -35,7 +35,7 @@ func (s *transactionShard) ReadCounter(key []byte) (counter int64, isInteger boo
 	if version, err := s.ReadVersion(key); err != nil || version == 0 { // That call caches the record.
 		return 0, true, err
 	}
-	value, err := s.batch.readCounter(s.handle, nil, key, 0)
+	value, err := s.batch.readCounter(s.handle, key)
 	counter, isInteger = command.ParseCounter(value.Body)
 	return counter, isInteger, err
 }

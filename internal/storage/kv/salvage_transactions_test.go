@@ -1,0 +1,93 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
+)
+
+const unwrittenPrefix = "the write of an unfinished restore, revert or apply to "
+
+// salvageShard replaces the store with the result of a salvage, and returns the lines of the loss.
+func (f *stepFixture) salvageShard(t *testing.T, damaged engine.KeyRange, appliedCounts ...int) []string {
+	store, loss := salvageRange(t, version.Latest, f.log, damaged, appliedCounts...)
+	f.store, f.log = store, append(f.log, raft.Entry{})
+	return loss.DescribeRanges()
+}
+
+func TestSalvageReplaysStepsAndKeepsIntents(t *testing.T) {
+	f := newStepFixture(t)
+	f.writeKey("", "lost", "1")
+	f.writeKey("", "a", "10")
+	first := f.prepareRequest("id", makeDebit("a", 3))
+	appliedCount := len(f.log)
+	second := f.prepareWrites(makeDebit("a", 7))
+	f.applyStep(makeCommit(first))
+	require.Equal(t, command.StatusKeyLocked, f.writeKey("", "a", "99").Status)
+	require.Equal(t, []string{`key "lost"`}, f.salvageShard(t, makeKeyDamage("lost"), appliedCount))
+	require.Equal(t, "7", f.readText("a"))
+	require.NotNil(t, f.loadTable().FindDecision(first.Attempt))
+	require.True(t, f.prepareRequest("id", makeDebit("a", 3)).Result.Replayed)
+	require.True(t, f.applyStep(makeCommit(second)).IsWritten)
+	require.Equal(t, "0", f.readText("a"))
+}
+
+func TestSalvageSkipsEntryWithLostInput(t *testing.T) {
+	f := newStepFixture(t)
+	f.writeKey("", "lost", "1")
+	f.writeKey("", "a", "10")
+	debit, lostDebit := f.prepareWrites(makeDebit("a", 3)), f.prepareWrites(makeDebit("lost", 1))
+	appliedCount := len(f.log)
+	f.applySteps(makeCommit(debit), makeCommit(lostDebit))
+	f.applyData(command.AppendCommand(nil, &command.Command{Writes: []command.Write{makeCredit("a", 1), makeCredit("b", 1)}}))
+	f.writeKey("", "c", "1")
+	require.Equal(t, []string{
+		`key "lost"`, unwrittenPrefix + `key "a"`, unwrittenPrefix + `key "b"`, unwrittenPrefix + `key "lost"`,
+	}, f.salvageShard(t, makeKeyDamage("lost"), appliedCount))
+	require.Equal(t, []string{"10", "", "1"}, []string{f.readText("a"), f.readText("b"), f.readText("c")})
+	results := f.applySteps(makeCommit(debit), makeCommit(lostDebit))
+	require.True(t, results[0].IsWritten)
+	require.False(t, results[1].IsWritten)
+	require.Equal(t, []string{"7", ""}, []string{f.readText("a"), f.readText("lost")})
+}
+
+func TestSalvageForgetsLocksOfLostIntent(t *testing.T) {
+	f := newStepFixture(t)
+	lost, kept := f.prepareWrites(makeCredit("a", 3)), f.prepareWrites(makeCredit("b", 1))
+	key := new(shardRecord).appendTransactionKey(nil, transaction.AppendRecordKey(nil, transaction.RecordIntent, lost.Attempt))
+	require.Equal(t, []string{"an internal record"}, f.salvageShard(t, recordloss.MakeSingleKeyRange(key), len(f.log)))
+	summary, _ := f.store.GetTransactionSummary(0)
+	require.Equal(t, 1, summary.IntentCount)
+	require.Equal(t, command.StatusApplied, f.writeKey("", "a", "1").Status)
+	require.True(t, f.applyStep(makeCommit(kept)).IsWritten)
+}
+
+// The lagging replica can read the key, but not the counter that a later part adds to.
+func TestSalvageTakesNoKeyThatUnknownStepMayHaveWritten(t *testing.T) {
+	f := newStepFixture(t)
+	f.writeKey("", "a", "10")
+	f.writeKey("", "b", "10")
+	laggingCount := len(f.log)
+	f.applyStep(makeCommit(f.prepareWrites(makeDebit("a", 3), makeCredit("b", 3))))
+	plan := raft.Entry{Index: f.log[len(f.log)-1].Index + 1, Term: 1, Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()}
+	surveyReplica := func(count int, damagedKey string) *SalvageSource {
+		device := enginetest.NewOpenDisk(ListEngineKinds())
+		store := buildStore(t, device.GetEngine(), Options{}, 0, f.log[:count])
+		device.DamageRange(makeKeyDamage(damagedKey))
+		return surveyStore(t, store, append(f.log, plan))
+	}
+	for damagedKey, expected := range map[string][]string{"b": {`key "a"`}, "unused": {}} {
+		target := surveyReplica(len(f.log), "a")
+		patch, err := MergeReplicas(target, []*SalvageSource{target, surveyReplica(laggingCount, damagedKey)}, plan.Index)
+		require.NoError(t, err)
+		require.Equal(t, expected, patch.Loss.DescribeRanges())
+	}
+}
