@@ -278,6 +278,8 @@ func describeVersionRequirement(sent *command.Command, claim recoverytoken.Claim
 	switch {
 	case sent.IsMultiTag():
 		return "below cluster version 5, the keys of a transaction must share a {tag}"
+	case sent.CountAdditions() > command.Version4MaxAdditionCount:
+		return fmt.Sprintf("below cluster version 5, a transaction has at most %d additions", command.Version4MaxAdditionCount)
 	case claim.IsCondition:
 		return "if_recovery_token needs cluster version 5"
 	case sent.HasExpiry():

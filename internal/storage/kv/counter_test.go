@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -79,4 +80,22 @@ func TestSalvageLosesWritesThatDependOnLostCounter(t *testing.T) {
 	loss, err := EstimateLoss(source, []*SalvageSource{source})
 	require.NoError(t, err)
 	require.True(t, loss.ContainsKey([]byte("record")))
+}
+
+func TestCommandWithMostAdditions(t *testing.T) {
+	const keyCount = command.MaxAdditionCount / 2
+	var writes []command.Write
+	var expected []int64
+	for index := range int64(command.MaxAdditionCount) {
+		writes, expected = append(writes, makeCredit(fmt.Sprint(index%keyCount), 1)), append(expected, 1+index/keyCount)
+	}
+	writes[0].Expiry.TTL = 1000
+	f, data := newJobFixture(t), command.AppendCommand(nil, &command.Command{RequestID: []byte("id"), Writes: writes})
+	require.Equal(t, expected, f.applyData(data).Counters.ListValues())
+	require.Equal(t, expected, f.applyData(data).Counters.ListValues())
+	effect, err := f.store.ReadEffect(0, 1)
+	require.NoError(t, err)
+	require.Equal(t, expected, effect.Sums.ListValues())
+	require.Len(t, effect.Expiries, len(writes))
+	require.True(t, effect.Expiries[keyCount].IsSet())
 }

@@ -85,7 +85,7 @@ func TestInstallationContinuesAfterSalvageOfOtherKey(t *testing.T) {
 }
 
 func TestSalvageListsRemainingKeysOfInstallation(t *testing.T) {
-	const prefix = "the write of an unfinished restore, revert or apply to "
+	const prefix = "the write of an unfinished transaction, restore, revert or apply to "
 	for _, test := range []struct {
 		damaged  engine.KeyRange
 		expected []string

@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 )
 
-const unwrittenPrefix = "the write of an unfinished restore, revert or apply to "
+const unwrittenPrefix = "the write of an unfinished transaction, restore, revert or apply to "
 
 // salvageShard replaces the store with the result of a salvage, and returns the lines of the loss.
 func (f *stepFixture) salvageShard(t *testing.T, damaged engine.KeyRange, appliedCounts ...int) []string {

@@ -80,7 +80,7 @@ func (l Loss) DescribeRanges() []string {
 		case schema.KindUndo:
 			lines[index] = "the consistent promotion's removal: any key written after the snapshot may keep that write or be absent"
 		case KindUnwritten:
-			lines[index] = "the write of an unfinished restore, revert or apply to " + describeRange(lost, "key", 1)
+			lines[index] = "the write of an unfinished transaction, restore, revert or apply to " + describeRange(lost, "key", 1)
 		case schema.KindRemoved:
 			lines[index] = "a stored write that a consistent promotion has removed"
 		case schema.KindInternal:
