@@ -165,12 +165,15 @@ func (n *Node) Advance() env.Instant {
 	if n.now >= n.getNextTick() {
 		n.runTick()
 	}
-	deadline := min(n.getNextTick(), n.agent.Advance(), n.partition.AdvanceCatchUp())
+	deadline := min(n.getNextTick(), n.agent.Advance(), n.partition.AdvanceCatchUp(), n.partition.AdvanceTransactions())
 	n.partition.FlushReplicas()
 	for n.log.FinishEmptyBatch(n.now) {
 		n.partition.FlushReplicas()
 	}
 	deadline = min(deadline, n.checkpointer.advanceCheckpoint(n.now), n.partition.AdvanceSnapshots())
+	if n.partition.HasTransactionWork() {
+		deadline = n.now
+	}
 	// Frames go first: the other site's round trip is longer than the local sync.
 	return min(deadline, n.partition.SendFrames(), n.log.SubmitBatch(n.now), n.partition.SubmitApplyTasks(), n.maintenance.Advance(n.now))
 }

@@ -68,6 +68,8 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 		case itemJob:
 			p.routeInboundItems()
 			p.receiveJobItem(sender.id, &reader)
+		case itemTransaction: // It proposes nothing before the next AdvanceTransactions, so it may overtake the Raft messages.
+			p.transactions.receiveItem(sender.id, shard, &reader)
 		case itemEpoch:
 			p.routeInboundItems()
 			p.receiveEpochItem(sender.id, &reader)

@@ -25,6 +25,8 @@ type leadership struct {
 	expiry        keyexpiry.Leadership
 	jobs          jobdriver.Shard
 	removal       *removaldriver.Shard
+	// transactions is nil unless the shard has had a step of a transaction across shards, or is about to.
+	transactions *transactionLeadership
 	// lastStepIndex is that of the last commit or step of a job that has entered the apply queue.
 	lastStepIndex base.LogIndex
 

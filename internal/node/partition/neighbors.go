@@ -40,7 +40,9 @@ func (r *replica) invalidateNeighbors() {
 }
 
 // HaveNeighborsChanged reports whether a replica or its configuration has changed since CollectNeighbors.
-func (p *Partition) HaveNeighborsChanged() bool { return len(p.neighbors.changedShards) > 0 }
+func (p *Partition) HaveNeighborsChanged() bool {
+	return len(p.neighbors.changedShards) > 0 || p.transactions.exchange.HasNewTargets()
+}
 
 // CollectNeighbors calls addNeighbor for the other members of every hosted shard, actual and intended. It also
 // updates temporaryCount and the peers' voterCount, which have the same inputs.
@@ -52,6 +54,7 @@ func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
 		}
 	}
 	p.collectCoordinatorNeighbors(visitNode)
+	p.transactions.collectTargets(visitNode)
 	for index, count := range p.neighbors.counts {
 		if count.referenceCount > 0 {
 			visitNode(base.NodeID(index))

@@ -108,6 +108,9 @@ func (p *Partition) SetServing(isServing bool) {
 		}
 		r.markDirty()
 	}
+	if !isServing {
+		p.transactions.exchange.DropMessages()
+	}
 	invariants.Assert(isServing || p.leaderCount == 0, "a partition that stopped serving still leads a shard")
 }
 

@@ -69,6 +69,7 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	}
 	p.archive.partition, p.history.partition = p, p
 	p.removalReader = removalexport.NewReader(exportHost{p}, p.environment, p.store)
+	p.transactions = newTransactionHost(p)
 	p.keyExpiry = keyexpiry.NewDriver(expiryHost{p}, p.store)
 	p.repair = repair.New(repair.Dependencies{
 		Self: options.Self.ID, Host: repairHost{p}, Environment: p.environment, Store: p.store, Alarms: p.alarms,

@@ -36,6 +36,8 @@ const (
 	itemRemovalVerdict
 	// itemJob is a message of package jobdriver. It needs version.V5.
 	itemJob
+	// itemTransaction is a txmessage.Message. It needs version.V5.
+	itemTransaction
 )
 
 // beginItem starts an item in the outbox of a peer.

@@ -45,9 +45,10 @@ func (r *replica) canReleaseInParallel(synced *SyncedMessage) bool {
 }
 
 // canStartInParallel requires that the limiter has room for all requests of the step. It excludes a full disk because
-// lacksSpaceFor then uses shared scratch space, and jobs because all shards share their driver.
+// lacksSpaceFor then uses shared scratch space, and jobs and multi-tag transactions because all shards share their driver.
 func (r *replica) canStartInParallel(request *command.Request) bool {
-	return request.Command != nil && !isSnapshotRequest(request) && !r.partition.space.IsAnyDiskFull() && command.GetJobOperation(request.Command) == 0
+	return request.Command != nil && !request.IsMultiTag && !isSnapshotRequest(request) && !r.partition.space.IsAnyDiskFull() &&
+		command.GetJobOperation(request.Command) == 0
 }
 
 func (r *replica) canFlushInParallel() bool {

@@ -79,6 +79,7 @@ type Partition struct {
 	lease         *leaseproof.Tracker
 	keyExpiry     *keyexpiry.Driver
 	jobs          jobdriver.Driver
+	transactions  *transactionHost
 	verifications []*Verification
 	missedCommits missedCommitState
 	commits       commitRecorder

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/node/txparticipant"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 )
 
@@ -39,6 +40,7 @@ type pendingRead struct {
 	acquiredSize int
 	// exposed includes every entry that page reflects.
 	exposed exposedLog
+	ticket  txparticipant.Ticket
 
 	// The worker sets the remaining fields.
 	isLookedUp bool
@@ -156,7 +158,9 @@ func (r *replica) startLookups() {
 			})
 			break
 		}
-		p.reads.addRead(read)
+		if l.transactions == nil || l.transactions.AdmitRead(delayedRead{read}) {
+			p.reads.addRead(read)
+		}
 	}
 	l.unstartedReads = dropFront(l.unstartedReads, count)
 }
@@ -172,6 +176,9 @@ func (r *replica) receivePage(read *pendingRead) {
 	}
 	if read.isLocked || read.index < r.leadership.lastStepIndex { // A step may have run during the lookup.
 		read.endWithFailure(command.CodeNotServing)
+		return
+	}
+	if t := r.leadership.transactions; t != nil && !t.FinishLookup(delayedRead{read}) {
 		return
 	}
 	read.hasPage, read.exposed = true, r.makeExposedLog()

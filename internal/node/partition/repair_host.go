@@ -102,10 +102,12 @@ func (r repairReplica) FailWrites() {
 }
 
 func (r repairReplica) DropWrites(through base.LogIndex) {
-	p := r.partition
+	if l := r.leadership; l != nil && l.transactions != nil { // Only a new term reloads the records, and recovers the attempts.
+		r.group.StepDown()
+		r.updateLeadership()
+	}
 	for l := r.leadership; l != nil && len(l.writes) > 0 && l.writes[0].index <= through; {
-		p.respond(&l.writes[0].waiter, p.makeFailure(r.replica, command.CodeLeadershipLost))
-		p.releaseWrite(&l.writes[0])
+		r.failWrite(&l.writes[0], command.CodeLeadershipLost)
 		l.writes = dropFront(l.writes, 1)
 	}
 }

@@ -52,6 +52,8 @@ type replica struct {
 	isRemoved bool
 	// hasConflict is set if a leader lacked one of the replica's committed entries.
 	hasConflict bool
+	// hasQueuedSteps is set once an entry with the steps of a transaction has entered the apply queue.
+	hasQueuedSteps bool
 	// hasPostponedInput keeps the remaining inputs of a parallel step behind one that must be handled serially.
 	hasPostponedInput bool
 	// group is embedded by value, which saves a cache miss for each input.
@@ -235,6 +237,7 @@ func (r *replica) updateLeadership() {
 		r.setLed(true)
 		r.resumeJobs()
 		r.resumeRemoval()
+		r.resumeTransactions()
 		r.invalidateRounds()
 		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())
 		r.invalidateNeighbors()

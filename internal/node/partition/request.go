@@ -28,6 +28,10 @@ type pendingWrite struct {
 	requireBothSites bool
 	// exemptSize is size if sendsToRemoteVoter was false at the acceptance, and otherwise zero.
 	exemptSize int
+	// data is that of the entry without its stamp. It is appended again if it meets a lock.
+	data []byte
+	// hasSteps is set for an entry of the shard's transactionLeadership, which has no responder and is no load.
+	hasSteps bool
 	// result is set once the entry is applied.
 	result command.Result
 }
@@ -98,6 +102,8 @@ func (p *Partition) startRequest(request *command.Request) {
 	case code != command.CodeOK:
 	case request.Command == nil:
 		code = r.acceptRead(w, request)
+	case request.IsMultiTag:
+		code = r.acceptTransaction(w, request)
 	default:
 		code = r.acceptWrite(w, request)
 	}
@@ -203,7 +209,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 		return command.CodeNotLeader
 	}
 	r.observeJobProposal(request.Command, index)
-	write := pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites}
+	write := pendingWrite{waiter: w, index: index, data: data, size: len(request.Command), requireBothSites: request.RequireBothSites}
 	if !r.sendsToRemoteVoter() {
 		write.exemptSize = write.size
 	}
@@ -240,8 +246,16 @@ func (r *replica) sendsToRemoteVoter() bool {
 
 // releaseWrite ends a write that is not acknowledged.
 func (p *Partition) releaseWrite(write *pendingWrite) {
-	p.load.ReleaseRequest(write.size)
-	p.load.AddExemptSize(-write.exemptSize)
+	if !write.hasSteps {
+		p.load.ReleaseRequest(write.size)
+		p.load.AddExemptSize(-write.exemptSize)
+	}
+}
+
+// failWrite answers write with code unless it is answered, and ends it.
+func (r *replica) failWrite(write *pendingWrite, code command.Code) {
+	r.partition.respond(&write.waiter, r.partition.makeFailure(r, code))
+	r.partition.releaseWrite(write)
 }
 
 // expireRequests fails the requests whose deadline has passed, and reports whether any still wait. Without
@@ -279,8 +293,7 @@ func (r *replica) endLeadership(readCode command.Code) {
 		return
 	}
 	for _, write := range l.writes {
-		p.respond(&write.waiter, p.makeFailure(r, command.CodeLeadershipLost))
-		p.releaseWrite(&write)
+		r.failWrite(&write, command.CodeLeadershipLost)
 	}
 	for _, read := range slices.Concat(l.unconfirmedReads, l.unstartedReads) {
 		read.endWithFailure(readCode)
@@ -290,6 +303,7 @@ func (r *replica) endLeadership(readCode command.Code) {
 	}
 	r.setLag(shardstatus.Lag{})
 	r.leadership = nil
+	p.endTransactions(l)
 	r.setLed(false)
 	r.invalidateNeighbors()
 	p.leaderCount--

@@ -87,6 +87,16 @@ type acknowledgment struct {
 }
 
 func (p *Partition) sendAcknowledgment(a *acknowledgment) {
+	if a.write.hasSteps {
+		if l := a.exposed.leader.leadership; l != nil && l.term == a.exposed.term {
+			l.transactions.HandleResults(&a.write.result)
+		}
+		return
+	}
+	if a.write.result.Status == command.StatusKeyLocked {
+		a.exposed.leader.queueLockedWrite(&a.write)
+		return
+	}
 	if a.write.result.Status == command.StatusWritesHeld { // The entry is in the log, which rules out a refusal (I10).
 		p.respond(&a.write.waiter, p.makeResponse(command.CodeTimeout))
 		p.releaseWrite(&a.write)

@@ -158,6 +158,9 @@ func (p *Partition) mustHoldResponse(appliedEpoch base.Epoch) bool {
 
 // ReleaseResponses implements epoch.Host.
 func (h epochHost) ReleaseResponses() {
+	if h.isServing {
+		h.transactions.exchange.ReleaseMessages()
+	}
 	held := h.snapshots.heldResponses
 	h.snapshots.heldResponses = nil
 	for i := range held {

@@ -1,0 +1,245 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/node/txcoordinator"
+	"github.com/puvela/twinkv/internal/node/txmessage"
+	"github.com/puvela/twinkv/internal/node/txparticipant"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// transactionHost connects the packages of transactions across shards to the partition. It implements txmessage.Network,
+// txcoordinator.Host and txparticipant.Host.
+type transactionHost struct {
+	partition   *Partition
+	exchange    *txmessage.Exchange
+	coordinator *txcoordinator.Coordinator
+	participant *txparticipant.Participant
+	// inbound is the decoded form of the current item.
+	inbound txmessage.Message
+}
+
+func newTransactionHost(p *Partition) *transactionHost {
+	h := &transactionHost{partition: p}
+	h.exchange = txmessage.NewExchange(p.options.Self.ID, h)
+	h.coordinator, h.participant = txcoordinator.New(h, h.exchange), txparticipant.New(h, h.exchange)
+	return h
+}
+
+// AdvanceTransactions must precede FlushReplicas. It returns when it must be called again.
+func (p *Partition) AdvanceTransactions() env.Instant {
+	for h := p.transactions; ; {
+		h.exchange.DeliverLocalMessages()
+		deadline := min(h.coordinator.Advance(), h.participant.Advance())
+		if !p.HasTransactionWork() {
+			return deadline
+		}
+	}
+}
+
+// HasTransactionWork reports whether a call since AdvanceTransactions has made it due again.
+func (p *Partition) HasTransactionWork() bool {
+	return p.transactions.exchange.HasLocalMessages() || p.transactions.participant.HasChanges()
+}
+
+func (h *transactionHost) GetInstant() env.Instant         { return h.partition.now }
+func (h *transactionHost) GetWallTime() time.Time          { return h.partition.environment.GetWallTime() }
+func (h *transactionHost) GetStateID() base.StateID        { return h.partition.identity.StateID }
+func (h *transactionHost) GetNextRound() env.Instant       { return h.partition.GetNextRound() }
+func (h *transactionHost) GetShardCount() int              { return len(h.partition.topology.Layouts) }
+func (h *transactionHost) GetMaxWriteStall() time.Duration { return h.partition.settings.MaxWriteStall }
+func (h *transactionHost) MustHold(epoch base.Epoch) bool  { return h.partition.mustHoldResponse(epoch) }
+
+func (h *transactionHost) GetLayout(shard base.ShardID) *topology.Layout {
+	return &h.partition.topology.Layouts[shard]
+}
+
+func (h *transactionHost) IsReachable(node base.NodeID) bool {
+	return node == h.partition.options.Self.ID || epochHost{h.partition}.IsNodeReachable(node)
+}
+
+func (h *transactionHost) FindLocalLeader(shard base.ShardID) base.NodeID {
+	if r := h.partition.findReplica(shard); r != nil && r.leadership != nil && r.group.HasReachableQuorum() {
+		return h.partition.options.Self.ID
+	}
+	return 0
+}
+
+func (h *transactionHost) SendMessage(to base.NodeID, message *txmessage.Message) {
+	u := urgencyLazy
+	if message.IsUrgent() {
+		u = urgencyNowWithoutSync
+	}
+	remote := h.partition.beginItem(to, itemTransaction, message.Shard, u)
+	remote.outbox = message.AppendTo(remote.outbox)
+}
+
+func (h *transactionHost) DeliverMessage(message *txmessage.Message) {
+	h.receiveMessage(h.partition.options.Self.ID, message)
+}
+
+func (h *transactionHost) receiveItem(from base.NodeID, shard base.ShardID, reader *codec.Reader) {
+	if h.inbound.ReadFrom(reader, shard); int(max(shard, h.inbound.Step.Attempt.Home)) >= h.GetShardCount() {
+		reader.Fail()
+	}
+	if reader.GetError() == nil {
+		h.receiveMessage(from, &h.inbound)
+	}
+}
+
+func (h *transactionHost) receiveMessage(from base.NodeID, message *txmessage.Message) {
+	if message.Kind == txmessage.KindResult || message.Kind == txmessage.KindRefusal {
+		h.coordinator.ReceiveReply(from, message)
+		return
+	}
+	p := h.partition
+	r := p.findReplica(message.GetAddressedShard())
+	code := p.checkLeader(r)
+	switch {
+	case code != command.CodeOK:
+		h.exchange.SendMessage(from, 0, new(message.MakeRefusal(code, p.makeFailure(r, code).Leader)))
+	case r.getTransactions().GetTable() == nil:
+		h.exchange.SendMessage(from, 0, new(message.MakeRefusal(command.CodeNotServing, p.options.Self.ID)))
+	case message.Kind == txmessage.KindQuery, message.Kind == txmessage.KindAbortRequest:
+		h.coordinator.ReceiveQuery(r.leadership.transactions, from, message)
+	default:
+		r.leadership.transactions.ReceiveMessage(from, message)
+	}
+}
+
+// collectTargets visits the nodes that lead the other shards of transactions, which need not share a shard with this node.
+func (h *transactionHost) collectTargets(visit func(base.NodeID)) {
+	for _, id := range h.exchange.ListTargets() {
+		if node := h.partition.topology.FindNode(id); node != nil && node.State != topology.NodeRemoved {
+			visit(id)
+		}
+	}
+}
+
+// transactionLeadership implements txparticipant.Leadership and txcoordinator.Home.
+type transactionLeadership struct {
+	*txparticipant.Shard
+	replica    *replica
+	leadership *leadership
+}
+
+// getTransactions requires a leader.
+func (r *replica) getTransactions() *transactionLeadership {
+	l := r.leadership
+	if l.transactions == nil {
+		r.partition.assertSerial()
+		l.transactions = &transactionLeadership{replica: r, leadership: l}
+		l.transactions.Shard = r.partition.transactions.participant.NewShard(r.shard, l.transactions)
+	}
+	return l.transactions
+}
+
+// resumeTransactions starts a leadership, after resumeRemoval. A removal can restore intents.
+func (r *replica) resumeTransactions() {
+	p, l := r.partition, r.leadership
+	state, _ := p.store.GetShardState(r.shard) // The summary is read later, so it is at least as new.
+	summary, _ := p.store.GetTransactionSummary(r.shard)
+	isUnknown := state.Applied.Index+1 < r.group.GetFirstIndex() && r.hasQueuedSteps
+	hasSteps := isUnknown || slices.ContainsFunc(r.listUnappliedEntries(&state), isStepsEntry)
+	if !summary.IsUsed && !hasSteps {
+		return
+	}
+	t := &transactionLeadership{replica: r, leadership: l}
+	mayHaveIntents := hasSteps || summary.IntentCount > 0 || l.removal.IsLocked()
+	t.Shard = p.transactions.participant.ResumeShard(r.shard, t, mayHaveIntents, func() { p.transactions.coordinator.ResumeAttempts(t) })
+	l.transactions = t
+}
+
+func isStepsEntry(entry raft.Entry) bool {
+	return entry.Kind == raft.EntryNormal && command.HasSteps(entry.Data)
+}
+
+// endTransactions follows the end of l.
+func (p *Partition) endTransactions(l *leadership) {
+	if l.transactions != nil {
+		l.transactions.End()
+		p.transactions.coordinator.ObserveLeadershipEnd()
+	}
+}
+
+func (t *transactionLeadership) GetShard() base.ShardID { return t.replica.shard }
+func (t *transactionLeadership) GetTerm() base.Term     { return t.leadership.term }
+func (t *transactionLeadership) GetEpoch() base.Epoch   { return t.replica.group.GetAppliedEpoch() }
+func (t *transactionLeadership) HasEnded() bool         { return t.replica.leadership != t.leadership }
+func (t *transactionLeadership) HasCommittedInTerm() bool {
+	return t.replica.group.HasCommittedInTerm()
+}
+
+func (t *transactionLeadership) SubmitStep(message *txmessage.Message) {
+	if !t.HasEnded() {
+		t.ReceiveMessage(t.replica.partition.options.Self.ID, message)
+	}
+}
+
+func (t *transactionLeadership) CheckSteps() command.Code {
+	r := t.replica
+	switch code := r.partition.checkLeader(r); {
+	case code != command.CodeOK:
+		return code
+	case r.group.GetTransferTarget() != 0:
+		return command.CodeNotLeader
+	default:
+		return r.checkAppend()
+	}
+}
+
+// CheckPrepare ignores the limiter, because the home's node has admitted the transaction, and other shards hold locks for it.
+func (t *transactionLeadership) CheckPrepare(part []byte) command.Code {
+	switch r := t.replica; {
+	case r.areWritesHeld():
+		return command.CodeWritesHeld
+	case r.partition.isBackpressured():
+		return command.CodeOverloaded
+	case !r.lacksSpaceFor(part):
+		return command.CodeOK
+	case r.partition.isStallAnnounced: // Another replica is about to lead.
+		return command.CodeNotServing
+	default:
+		return command.CodeDiskFull
+	}
+}
+
+func (t *transactionLeadership) ProposeSteps(entry []byte) {
+	r, p := t.replica, t.replica.partition
+	p.readProposalClocks()
+	index, err := r.proposeCommand(entry)
+	invariants.Assert(err == nil, "a leader that has passed CheckSteps cannot propose")
+	r.leadership.writes = append(r.leadership.writes, pendingWrite{waiter: waiter{acceptedAt: p.now, deadline: env.Never}, index: index, hasSteps: true})
+	r.markWriteProgress()
+}
+
+func (t *transactionLeadership) IsInPrimarySite(index base.LogIndex) bool {
+	p := t.replica.partition
+	return p.isInSync() || t.replica.group.GetSiteIndex(p.topology.PrimarySite) >= index
+}
+
+func (t *transactionLeadership) LoadTable(done func(*transaction.Table)) bool {
+	r, p := t.replica, t.replica.partition
+	isCurrent := r.group.HasCommittedInTerm() && r.group.GetAppliedMeta().Index >= r.group.GetCommitIndex()
+	if !isCurrent || !r.canApply() || r.group.IsLogOnly() || t.leadership.removal.IsLocked() {
+		return false
+	}
+	var table *transaction.Table
+	queuedIndex := r.group.GetAppliedMeta().Index
+	r.getApplyQueue().addBarrier(func() error {
+		if _, appliedIndex := p.store.GetTransactionSummary(r.shard); appliedIndex >= queuedIndex {
+			table, _ = p.store.LoadTransactions(r.shard) // The store reports damage to package repair.
+		}
+		return nil
+	}, func() { done(table) })
+	return true
+}

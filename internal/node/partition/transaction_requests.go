@@ -1,0 +1,122 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/node/txparticipant"
+)
+
+// This file adapts the requests of clients to the packages of transactions across shards.
+
+// acceptTransaction is acceptWrite for a request with IsMultiTag.
+func (r *replica) acceptTransaction(w waiter, request *command.Request) command.Code {
+	p, home := r.partition, r.getTransactions()
+	if home.GetTable() == nil {
+		return command.CodeNotServing
+	}
+	data, code := r.checkTokenCondition(request)
+	if code != command.CodeOK {
+		return code
+	}
+	// An outdated token allows only a replay, which one entry of the home answers, unless an attempt has yet to decide it.
+	if !command.IsClientCommand(data) && !p.transactions.coordinator.IsRunning(home, request.Command) {
+		return r.acceptWrite(w, request)
+	}
+	call := &transactionCall{home: home, write: pendingWrite{waiter: w, size: len(data), requireBothSites: request.RequireBothSites}}
+	if !r.sendsToRemoteVoter() {
+		call.write.exemptSize = call.write.size
+	}
+	p.load.AcceptRequest(call.write.size)
+	p.load.AddExemptSize(call.write.exemptSize)
+	p.transactions.coordinator.StartCall(home, request.Command, request.RequireBothSites, call)
+	return command.CodeOK
+}
+
+// transactionCall implements txcoordinator.Call.
+type transactionCall struct {
+	home  *transactionLeadership
+	write pendingWrite
+}
+
+func (c *transactionCall) Acknowledge(result command.Result, epoch base.Epoch) {
+	r := c.home.replica
+	a := acknowledgment{write: c.write, exposed: r.makeExposedLog()}
+	a.write.result, a.exposed.epoch = result, epoch
+	a.mayBeRevived = result.Status != command.StatusApplied && (c.home.HasEnded() || r.mayHaveRevivableEntries())
+	r.partition.sendAcknowledgment(&a)
+}
+
+func (c *transactionCall) Fail(code command.Code) { c.home.replica.failWrite(&c.write, code) }
+
+func (c *transactionCall) CheckExpiry() bool {
+	r, p := c.home.replica, c.home.replica.partition
+	if c.write.deadline <= p.now {
+		p.respond(&c.write.waiter, p.makeFailure(r, command.CodeTimeout))
+	} else if !r.group.HasReachableQuorum() {
+		p.respond(&c.write.waiter, p.makeFailure(r, command.CodeLeadershipLost))
+	}
+	return c.write.responder == nil
+}
+
+// lockedWrite implements txparticipant.Write. Its first entry is in the log, which rules out a refusal (I10).
+type lockedWrite struct {
+	replica *replica
+	write   pendingWrite
+}
+
+// queueLockedWrite takes a write whose entry has had command.StatusKeyLocked.
+func (r *replica) queueLockedWrite(write *pendingWrite) {
+	if write.responder == nil || r.leadership == nil {
+		r.failWrite(write, command.CodeLeadershipLost)
+		return
+	}
+	r.getTransactions().QueueWrite(&lockedWrite{r, *write})
+}
+
+func (w *lockedWrite) GetCommand() []byte {
+	if replay := command.DecodeReplayOnly(w.write.data); replay != nil {
+		return replay.Command
+	}
+	return w.write.data
+}
+
+func (w *lockedWrite) CheckExpiry() bool {
+	isExpired := w.write.deadline <= w.replica.partition.now
+	if isExpired {
+		w.replica.failWrite(&w.write, command.CodeTimeout)
+	}
+	return isExpired
+}
+
+func (w *lockedWrite) Fail() { w.replica.failWrite(&w.write, command.CodeLeadershipLost) }
+
+func (w *lockedWrite) Propose() {
+	r := w.replica
+	if r.leadership.transactions.CheckPrepare(w.write.data) != command.CodeOK {
+		w.Fail()
+		return
+	}
+	r.partition.readProposalClocks()
+	index, err := r.proposeCommand(w.write.data)
+	if err != nil {
+		w.Fail()
+		return
+	}
+	w.write.index = index
+	r.leadership.writes = append(r.leadership.writes, w.write)
+	r.markDirty()
+}
+
+// delayedRead implements txparticipant.Read.
+type delayedRead struct{ *pendingRead }
+
+func (read delayedRead) GetQuery() *command.Query         { return &read.query }
+func (read delayedRead) GetTicket() *txparticipant.Ticket { return &read.ticket }
+func (read delayedRead) CheckExpiry() bool                { return read.checkExpiry() }
+
+func (read delayedRead) StartLookup() {
+	if !read.checkExpiry() {
+		read.isLookedUp, read.page, read.pageSize = false, command.Page{}, 0
+		read.replica.partition.reads.addRead(read.pendingRead)
+	}
+}

@@ -1,0 +1,137 @@
+package txcoordinator
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/node/txmessage"
+)
+
+// Host is the node of a Coordinator.
+type Host interface {
+	GetInstant() env.Instant
+	GetWallTime() time.Time
+	GetShardCount() int
+	GetMaxWriteStall() time.Duration
+}
+
+// Home is one term of one shard, whose records are loaded. Two values are equal if they stand for the same leadership.
+type Home interface {
+	GetShard() base.ShardID
+	GetTerm() base.Term
+	HasEnded() bool
+	HasCommittedInTerm() bool
+	// GetEpoch returns an epoch that no committed entry exceeds.
+	GetEpoch() base.Epoch
+	// GetTable returns the applied records.
+	GetTable() *transaction.Table
+	// SubmitStep passes a KindStep to the participant of this leadership, whose reply is never lost.
+	SubmitStep(message *txmessage.Message)
+	// ForgetDecision takes an attempt whose resolves have all committed.
+	ForgetDecision(attempt transaction.AttemptID)
+}
+
+// Call is one client request for a transaction. Exactly one call of Acknowledge or Fail ends it.
+type Call interface {
+	// Acknowledge takes a result that exposes entries up to epoch.
+	Acknowledge(result command.Result, epoch base.Epoch)
+	Fail(code command.Code)
+	// CheckExpiry answers the client if its deadline has passed, and reports whether it has.
+	CheckExpiry() bool
+}
+
+// AbortReason says why an attempt has ended without a result.
+type AbortReason uint8
+
+const (
+	// AbortConflict means that the attempt has blocked an older request.
+	AbortConflict AbortReason = iota
+	// AbortTimeout means that it lacked a vote while it blocked a request, or when its calls expired.
+	AbortTimeout
+	// AbortRefusal means that a shard has refused it, or that it lacked a vote after a change of the home's leader.
+	AbortRefusal
+	// AbortReasonCount is the number of reasons.
+	AbortReasonCount
+)
+
+func (r AbortReason) String() string {
+	return [AbortReasonCount]string{"conflict", "timeout", "refusal"}[r]
+}
+
+// Counters describe the attempts since the process started.
+type Counters struct {
+	// AttemptCount includes RecoveredCount, the number of undecided attempts that new leaders have inherited.
+	AttemptCount, RecoveredCount uint64
+	CommitCount, RejectionCount  uint64
+	AbortCounts                  [AbortReasonCount]uint64
+}
+
+// Coordinator has the running attempts of a node.
+type Coordinator struct {
+	Counters
+	host     Host
+	exchange *txmessage.Exchange
+	// sequence numbers the attempts of all homes.
+	sequence     uint64
+	attemptsByID map[transaction.AttemptID]*attempt
+	// attempts are in the order of their start. It may contain ended ones until the next check.
+	attempts []*attempt
+	requests map[requestKey]*request
+	// wideRequests run one at a time, in order.
+	wideRequests []*request
+	// paced are the attempts that have reached maxBurstCount.
+	paced            []*attempt
+	checkAt, burstAt env.Instant
+	// decoded is scratch space.
+	decoded command.Command
+}
+
+// New returns a Coordinator without attempts.
+func New(host Host, exchange *txmessage.Exchange) *Coordinator {
+	return &Coordinator{host: host, exchange: exchange, attemptsByID: map[transaction.AttemptID]*attempt{}, requests: map[requestKey]*request{}}
+}
+
+// ReceiveReply takes a KindResult or a KindRefusal.
+func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
+	c.exchange.ObservePriority(reply.Clock)
+	if reply.Kind == txmessage.KindRefusal && isRoutingFailure(reply.Code) {
+		c.exchange.ObserveRefusal(reply.Shard, from, reply.Leader)
+	}
+	a := c.findAttempt(reply.Step.Attempt)
+	if a == nil {
+		return
+	}
+	// The kind matters: the late rejection of a prepare must not count as the result of a fence.
+	switch p := a.findPart(reply.Shard); {
+	case p == nil || p.state == partDone || reply.Step.Kind != a.stepKind:
+	case reply.Kind == txmessage.KindRefusal:
+		a.handleRefusal(p, from, reply.Code)
+	case a.stepKind == transaction.StepDecide:
+		a.handleDecide(reply)
+	case a.stepKind == transaction.StepResolve:
+		a.handleResolve(p)
+	default:
+		a.handleVote(p, reply)
+	}
+}
+
+func isRoutingFailure(code command.Code) bool {
+	return code == command.CodeNotLeader || code == command.CodeNoMajority || code == command.CodeNotServing
+}
+
+// findAttempt returns nil unless the attempt is running under a current leadership.
+func (c *Coordinator) findAttempt(id transaction.AttemptID) *attempt {
+	if a := c.attemptsByID[id]; a != nil && !a.home.HasEnded() {
+		return a
+	}
+	return nil
+}
+
+// ObserveLeadershipEnd makes the next Advance fail the calls of the homes that have ended.
+func (c *Coordinator) ObserveLeadershipEnd() { c.checkAt = c.host.GetInstant() }
+
+// CountAttempts returns the number of attempts that lack a vote, a decide or a resolve.
+func (c *Coordinator) CountAttempts() int { return len(c.attemptsByID) }

@@ -1,0 +1,211 @@
+package txcoordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/node/txmessage"
+)
+
+const (
+	// The attempts are checked every minCheckInterval. Many of them lengthen that to checkCost for each.
+	minCheckInterval = 10 * time.Millisecond
+	checkCost        = 2 * time.Microsecond
+	// An attempt sends up to maxBurstCount steps in each burstInterval, so that a wide one fills no round.
+	maxBurstCount = 256
+	burstInterval = time.Millisecond
+	// A step without a reply is repeated after its age, within these limits. Messages are lost only with their connection.
+	minReplyTimeout, maxReplyTimeout = 250 * time.Millisecond, 2 * time.Second
+	// A refused step is repeated after 1/backoffDivisor of its age, and at most maxBackoff.
+	backoffDivisor = 16
+	maxBackoff     = 250 * time.Millisecond
+)
+
+type partState uint8
+
+const (
+	partDone partState = iota
+	// partDeferred waits for the votes of all other parts that are pending.
+	partDeferred
+	// partUnsent is due at retryAt.
+	partUnsent
+	// partSent awaits a reply from node until retryAt.
+	partSent
+)
+
+// part is one shard of an attempt.
+type part struct {
+	shard base.ShardID
+	// version is that of the vote.
+	version base.Version
+	// isInvolved is set if the shard may have received a prepare.
+	isInvolved bool
+	delivery
+}
+
+// delivery is the state of a part's step in the current phase.
+type delivery struct {
+	state partState
+	node  base.NodeID
+	// mayBeAppended is set if an earlier copy of the step than the latest one may be in a log.
+	mayBeAppended      bool
+	startedAt, retryAt env.Instant
+}
+
+func (a *attempt) releaseDeferredParts() {
+	for index := range a.parts {
+		if a.parts[index].state == partDeferred {
+			a.parts[index].state = partUnsent
+		}
+	}
+	a.deferredCount, a.nextIndex = 0, 0
+	a.sendBurst()
+}
+
+// sendBurst sends the next steps of the phase.
+func (a *attempt) sendBurst() {
+	for count := 0; a.nextIndex < len(a.parts) && count < maxBurstCount; a.nextIndex++ {
+		if a.parts[a.nextIndex].state == partUnsent {
+			a.sendStep(a.nextIndex, txmessage.KindStep)
+			count++
+		}
+	}
+	if c := a.coordinator; a.nextIndex < len(a.parts) && !a.isPaced {
+		if len(c.paced) == 0 {
+			c.burstAt = c.host.GetInstant().Add(burstInterval)
+		}
+		a.isPaced, c.paced = true, append(c.paced, a)
+	}
+}
+
+func (a *attempt) sendStep(index int, kind txmessage.Kind) {
+	c, p := a.coordinator, &a.parts[index]
+	now, message := c.host.GetInstant(), txmessage.Message{Kind: kind, Shard: p.shard}
+	a.buildStep(index, &message)
+	if p.startedAt == 0 {
+		p.startedAt = now
+	}
+	if index == 0 {
+		p.state, p.node, p.retryAt = partSent, 0, env.Never
+		a.home.SubmitStep(&message)
+		return
+	}
+	p.node, p.isInvolved = c.exchange.FindLeader(p.shard), true
+	p.state, p.retryAt = partSent, now.Add(min(max(now.Sub(p.startedAt), minReplyTimeout), maxReplyTimeout))
+	epoch := max(a.commitEpoch, a.home.GetEpoch())
+	if a.stepKind == transaction.StepPrepare { // It exposes no entry.
+		epoch = 0
+	}
+	switch c.exchange.SendMessage(p.node, epoch, &message); {
+	case a.stepKind == transaction.StepResolve && a.outcome != transaction.OutcomeCommit:
+		a.handleResolve(p)
+	case p.node == 0:
+		p.scheduleRetry(now)
+	}
+}
+
+func (a *attempt) buildStep(index int, message *txmessage.Message) {
+	step := &message.Step
+	switch step.Kind, step.Attempt = a.stepKind, a.id; {
+	case a.stepKind == transaction.StepPrepare:
+		r := a.request
+		message.IsWide, message.RequireBothSites = r.isWide(), r.requireBothSites
+		if step.Prepare.Priority, step.Prepare.Part = r.priority, r.parts[index].Data; index == 0 {
+			step.Prepare.Fingerprint, step.Prepare.Participants = r.fingerprint, make([]base.ShardID, len(a.parts)-1)
+			for i := range step.Prepare.Participants {
+				step.Prepare.Participants[i] = a.parts[i+1].shard
+			}
+		}
+	case a.stepKind == transaction.StepFence:
+	case a.outcome == transaction.OutcomeCommit && index == 0:
+		step.Outcome, step.CommitEpoch, step.Votes = a.outcome, a.commitEpoch, a.listVotes()
+	case a.outcome == transaction.OutcomeCommit:
+		step.Outcome, step.CommitEpoch, step.Version = a.outcome, a.commitEpoch, a.parts[index].version
+	case index == 0:
+		step.Outcome, step.Rejection = a.outcome, a.rejection
+	default:
+		step.Outcome = transaction.OutcomeAbort
+	}
+}
+
+func (p *part) scheduleRetry(now env.Instant) {
+	p.state, p.retryAt = partUnsent, now.Add(min(now.Sub(p.startedAt)/backoffDivisor, maxBackoff))
+}
+
+// handleRefusal repeats the step, unless it is a prepare that the shard will not accept soon.
+func (a *attempt) handleRefusal(p *part, from base.NodeID, code command.Code) {
+	isPolled := a.coordinator.host.GetInstant().Sub(p.startedAt) >= minReplyTimeout
+	switch p.mayBeAppended = p.mayBeAppended || code.IsOutcomeUnknown() || isPolled; {
+	case p.state != partSent || p != &a.parts[0] && from != p.node:
+	case a.stepKind == transaction.StepPrepare && (code == command.CodeWritesHeld || code == command.CodeDiskFull):
+		if a.failure = code; p.mayBeAppended {
+			a.failure = command.CodeLeadershipLost
+		}
+		a.abortAttempt(AbortRefusal)
+	default:
+		p.scheduleRetry(a.coordinator.host.GetInstant())
+	}
+}
+
+// Advance runs the timers, and returns when it must be called again.
+func (c *Coordinator) Advance() env.Instant {
+	now, deadline := c.host.GetInstant(), env.Never
+	if len(c.paced) > 0 && now >= c.burstAt {
+		paced := c.paced
+		c.paced = nil
+		for _, a := range paced {
+			if a.isPaced = false; !a.isEnded && !a.home.HasEnded() {
+				a.sendBurst()
+			}
+		}
+	}
+	if len(c.attempts) > 0 && now >= c.checkAt {
+		c.expireWideRequests()
+		for index := 0; index < len(c.attempts); index++ { //nolint:intrange // checkAttempt can start an attempt.
+			c.attempts[index].checkAttempt(now)
+		}
+		c.attempts = slices.DeleteFunc(c.attempts, func(a *attempt) bool { return a.isEnded })
+		c.checkAt = now.Add(max(minCheckInterval, time.Duration(len(c.attempts))*checkCost))
+	}
+	if len(c.paced) > 0 {
+		deadline = c.burstAt
+	}
+	if len(c.attempts) > 0 {
+		deadline = min(deadline, c.checkAt)
+	}
+	return deadline
+}
+
+func (a *attempt) checkAttempt(now env.Instant) {
+	switch r := a.request; {
+	case a.isEnded:
+	case a.home.HasEnded():
+		if a.endAttempt(); r != nil {
+			r.endRequest(command.CodeLeadershipLost)
+		}
+	case r != nil && !r.expireCalls() && a.stepKind == transaction.StepPrepare && now >= r.expiresAt:
+		a.abortAttempt(AbortTimeout)
+	default:
+		a.repeatSteps(now)
+	}
+}
+
+// repeatSteps sends the steps that were refused, whose node has failed, or whose reply is overdue.
+func (a *attempt) repeatSteps(now env.Instant) {
+	for index := range a.nextIndex {
+		switch p := &a.parts[index]; {
+		case p.state == partSent && index > 0 && now.Sub(p.startedAt) >= minCheckInterval && !a.coordinator.exchange.IsReachable(p.node):
+			p.mayBeAppended = true
+			a.sendStep(index, txmessage.KindStep)
+		case p.state != partUnsent && p.state != partSent || now < p.retryAt:
+		case p.state == partSent && a.stepKind == transaction.StepPrepare:
+			a.sendStep(index, txmessage.KindPoll)
+		default:
+			a.sendStep(index, txmessage.KindStep)
+		}
+	}
+}

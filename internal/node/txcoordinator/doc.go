@@ -1,0 +1,17 @@
+// Package txcoordinator runs the two-phase commit of the multi-tag transactions whose home a node leads. It performs no I/O.
+// docs/internals/transactions.md has the protocol.
+//
+//	request.go   one execution of a client's transaction, the calls that wait for it, and its attempts
+//	attempt.go   the votes, the decide and the resolves of one attempt
+//	delivery.go  sends the steps, and repeats those that may be lost
+//	recovery.go  the attempts of earlier leaders, and the queries of participants
+//
+// Guarantees:
+//   - An attempt commits if all its shards vote, unless the leader that began it has appended its abort. A commit is therefore
+//     acknowledged with the last vote, and a later leader finds the same outcome with fences.
+//   - Any other result, and every resolve, follows the commit of the decide.
+//   - A request ID has one attempt at a time. A retry joins it.
+//   - An attempt is aborted only if it blocks an older request, blocks any request while it lacks a vote for a timeout that
+//     doubles, or outlives its calls. The next attempt keeps its priority, so no request starves.
+//   - A call fails with a known outcome only if no log can have all votes for it.
+package txcoordinator

@@ -1,0 +1,86 @@
+package txcoordinator
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/node/txmessage"
+)
+
+// ResumeAttempts continues the attempts of the earlier leaders of home, which must have committed in its term.
+func (c *Coordinator) ResumeAttempts(home Home) {
+	for _, intent := range home.GetTable().ListIntents() {
+		if intent.Attempt.Home == home.GetShard() {
+			c.recoverAttempt(home, intent)
+		}
+	}
+	for _, decision := range home.GetTable().ListDecisions() {
+		var parts []part
+		for vote := range decision.Votes.IterateParts() {
+			parts = append(parts, part{shard: vote.Shard, version: vote.Version})
+		}
+		a := c.addAttempt(home, decision.Attempt, nil, parts)
+		a.outcome, a.commitEpoch = transaction.OutcomeCommit, decision.CommitEpoch
+		a.beginResolves()
+	}
+}
+
+// recoverAttempt asks every other shard for its vote. The earlier leader may have acknowledged the attempt if all have voted.
+func (c *Coordinator) recoverAttempt(home Home, intent *transaction.Intent) {
+	parts := []part{{shard: home.GetShard(), version: intent.Version}}
+	for _, shard := range intent.Participants {
+		parts = append(parts, part{shard: shard, isInvolved: true})
+	}
+	r := c.addRequest(requestKey{home, string(intent.RequestID)}, intent.Fingerprint, intent.Priority)
+	a := c.addAttempt(home, intent.Attempt, r, parts)
+	a.commitEpoch = intent.Epoch
+	c.AttemptCount++
+	c.RecoveredCount++
+	if len(parts) == 1 {
+		a.commitAttempt()
+		return
+	}
+	a.beginPhase(transaction.StepFence, parts[1:])
+	a.sendBurst()
+}
+
+// ReceiveQuery takes a KindQuery or a KindAbortRequest for home.
+//
+// It needs no confirmation of the leadership. A leader that has committed in its term has every prepare and decide of the earlier
+// terms that can ever commit, and knows the attempts of its own term. So a deposed one can be wrong only about later terms.
+func (c *Coordinator) ReceiveQuery(home Home, from base.NodeID, query *txmessage.Message) {
+	id := query.Step.Attempt
+	if a := c.findAttempt(id); a != nil && a.request != nil {
+		if query.Kind == txmessage.KindAbortRequest {
+			a.handleAbortRequest(query.IsOlder)
+		}
+		return
+	}
+	if !home.HasCommittedInTerm() || id.Term > home.GetTerm() {
+		return
+	}
+	resolve := transaction.Step{Kind: transaction.StepResolve, Attempt: id, Outcome: transaction.OutcomeAbort}
+	if decision := home.GetTable().FindDecision(id); decision != nil {
+		resolve.Outcome, resolve.CommitEpoch, resolve.Version = transaction.OutcomeCommit, decision.CommitEpoch, decision.Votes.FindVersion(query.Shard)
+	}
+	if query.Shard != id.Home {
+		c.exchange.SendMessage(from, max(resolve.CommitEpoch, home.GetEpoch()), &txmessage.Message{Kind: txmessage.KindStep, Shard: query.Shard, Step: resolve})
+	}
+}
+
+// handleAbortRequest aborts only an attempt of this term. The leader that began an inherited one may have acknowledged it.
+func (a *attempt) handleAbortRequest(isOlder bool) {
+	switch r := a.request; {
+	case a.stepKind != transaction.StepPrepare:
+	case isOlder:
+		a.abortAttempt(AbortConflict)
+	case a.coordinator.host.GetInstant().Sub(a.votedAt) >= r.voteTimeout:
+		// The next attempt locks no other key until these shards vote.
+		for index := range a.nextIndex {
+			if state := a.parts[index].state; state == partSent || state == partUnsent {
+				a.firstParts = append(a.firstParts, index)
+			}
+		}
+		r.voteTimeout *= 2
+		a.abortAttempt(AbortTimeout)
+	}
+}

@@ -1,0 +1,146 @@
+package txcoordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/transaction"
+)
+
+const (
+	// maxNarrowPartCount is the number of shards above which a transaction is wide.
+	maxNarrowPartCount = 64
+	// initialVoteTimeout is how long the first attempt may block other requests without a new vote.
+	initialVoteTimeout = 100 * time.Millisecond
+)
+
+// requestKey has a requestID that is not empty.
+type requestKey struct {
+	home      Home
+	requestID string
+}
+
+// request is one execution of a transaction. It ends with the decide of its last attempt.
+type request struct {
+	coordinator *Coordinator
+	requestKey
+	fingerprint uint64
+	priority    transaction.Priority
+	// data is the client's command, and parts are its parts. An inherited request has neither until a retry joins it.
+	data             []byte
+	parts            []transaction.Part
+	requireBothSites bool
+	// calls have no result yet. isAnswered is set once one has had it.
+	calls      []Call
+	isAnswered bool
+	// expiresAt ends the wait for votes. It does not depend on the timeouts of the calls, which may be too short for any attempt.
+	expiresAt   env.Instant
+	voteTimeout time.Duration
+	// mayBeRevived is set once an attempt has been aborted that may have all votes in the logs of the other site.
+	mayBeRevived bool
+}
+
+// IsRunning reports whether a call of the encoded transaction in data would join an attempt.
+func (c *Coordinator) IsRunning(home Home, data []byte) bool {
+	return command.DecodeCommand(data, &c.decoded) == nil && c.requests[requestKey{home, string(c.decoded.RequestID)}] != nil
+}
+
+// StartCall executes a valid transaction of home, or joins its running attempt.
+func (c *Coordinator) StartCall(home Home, data []byte, requireBothSites bool, call Call) {
+	if command.DecodeCommand(data, &c.decoded) != nil {
+		call.Fail(command.CodeInvalid)
+		return
+	}
+	key, fingerprint := requestKey{home, string(c.decoded.RequestID)}, command.ComputeFingerprint(data)
+	r := c.requests[key]
+	isNew := r == nil
+	if isNew {
+		r = c.addRequest(key, fingerprint, c.exchange.AllocatePriority(c.host.GetWallTime()))
+	} else if r.fingerprint != fingerprint { // Its retry learns whether the request ID has a result.
+		call.Fail(command.CodeNotServing)
+		return
+	}
+	if r.data == nil {
+		r.data, r.parts = data, transaction.Split(&c.decoded, c.host.GetShardCount())
+	}
+	r.calls, r.requireBothSites = append(r.calls, call), r.requireBothSites || requireBothSites
+	r.expiresAt = c.host.GetInstant().Add(c.host.GetMaxWriteStall())
+	if isNew {
+		r.scheduleAttempt(nil)
+	}
+}
+
+func (c *Coordinator) addRequest(key requestKey, fingerprint uint64, priority transaction.Priority) *request {
+	r := &request{coordinator: c, requestKey: key, fingerprint: fingerprint, priority: priority, voteTimeout: initialVoteTimeout}
+	if key.requestID != "" {
+		c.requests[key] = r
+	}
+	return r
+}
+
+func (r *request) isWide() bool { return len(r.parts) > maxNarrowPartCount }
+
+// scheduleAttempt starts an attempt, or queues a wide request. The parts with the indexes in firstParts precede the others.
+func (r *request) scheduleAttempt(firstParts []int) {
+	c := r.coordinator
+	if r.isWide() && (len(c.wideRequests) == 0 || c.wideRequests[0] != r) {
+		if c.wideRequests = append(c.wideRequests, r); len(c.wideRequests) > 1 {
+			return
+		}
+	}
+	if r.isWide() && len(firstParts) == 0 { // The home's prepare looks the request ID up, so a retry costs two entries.
+		firstParts = []int{0}
+	}
+	r.startAttempt(firstParts)
+}
+
+// acknowledgeCalls gives result to the calls that wait. All but the first call of an execution see it as a replay.
+func (r *request) acknowledgeCalls(result command.Result, epoch base.Epoch) {
+	calls := r.calls
+	r.calls = nil
+	for _, call := range calls {
+		result.Replayed = result.Replayed || r.isAnswered && result.Status != command.StatusRequestIDReused
+		r.isAnswered = true
+		call.Acknowledge(result, epoch)
+	}
+}
+
+// endRequest fails the remaining calls with code, and starts the next wide request.
+func (r *request) endRequest(code command.Code) {
+	c, calls := r.coordinator, r.calls
+	if r.calls = nil; c.requests[r.requestKey] == r {
+		delete(c.requests, r.requestKey)
+	}
+	if index := slices.Index(c.wideRequests, r); index >= 0 {
+		c.wideRequests = slices.Delete(c.wideRequests, index, index+1)
+		if index == 0 && len(c.wideRequests) > 0 {
+			c.wideRequests[0].scheduleAttempt(nil)
+		}
+	}
+	for _, call := range calls {
+		call.Fail(code)
+	}
+}
+
+// expireCalls reports whether a client still waits.
+func (r *request) expireCalls() (isAwaited bool) {
+	for _, call := range r.calls {
+		isAwaited = !call.CheckExpiry() || isAwaited
+	}
+	return isAwaited
+}
+
+// expireWideRequests ends the queued requests that nobody awaits.
+func (c *Coordinator) expireWideRequests() {
+	for index := len(c.wideRequests) - 1; index > 0; index-- {
+		if index >= len(c.wideRequests) {
+			continue
+		}
+		if r := c.wideRequests[index]; r.home.HasEnded() || !r.expireCalls() {
+			r.endRequest(command.CodeLeadershipLost)
+		}
+	}
+}

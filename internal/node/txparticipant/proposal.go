@@ -1,0 +1,129 @@
+package txparticipant
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/transaction"
+)
+
+const (
+	// targetEntrySize is the size after which a further step begins another entry.
+	targetEntrySize = 128 << 10
+	// stepSizeEstimate is the size of a typical step without its part.
+	stepSizeEstimate = 48
+	// maxForgetCount bounds the forgets of one round.
+	maxForgetCount = 4096
+	// forgetDelay is how long a forget waits for another step with which it can share an entry.
+	forgetDelay = 500 * time.Millisecond
+)
+
+type proposalState struct {
+	// queue has the requests for the next round, and proposedEntries those of each entry that is not applied.
+	queue           []*request
+	proposedEntries [][]*request
+	// forgettable are the attempts whose Decision has all its resolves, and retained those whose record waits for sync.
+	forgettable, retained []transaction.AttemptID
+	// forgetAt is when forgettable gets an entry of its own.
+	forgetAt env.Instant
+}
+
+func (s *Shard) queueRequest(r *request) {
+	s.queue = append(s.queue, r)
+	s.participant.proposing.addShard(s)
+}
+
+// ForgetDecision takes an attempt whose resolves have all committed. The node must have the state IDs of their results.
+func (s *Shard) ForgetDecision(attempt transaction.AttemptID) {
+	if len(s.forgettable) == 0 {
+		s.forgetAt = s.participant.host.GetInstant().Add(forgetDelay)
+	}
+	s.forgettable = append(s.forgettable, attempt)
+	s.markRecording()
+}
+
+// retainRecord keeps the Decision or the VoteRecord of attempt until the node is in sync.
+func (s *Shard) retainRecord(attempt transaction.AttemptID) {
+	s.retained = append(s.retained, attempt)
+	s.markRecording()
+}
+
+// checkForgets schedules a round if a forget is overdue.
+func (s *Shard) checkForgets(now env.Instant) {
+	if len(s.retained) > 0 && transaction.MayForgetVoteRecord(s.participant.host.GetStateID()) {
+		s.forgettable, s.retained = append(s.forgettable, s.retained...), nil
+	}
+	if len(s.forgettable) > 0 && now >= s.forgetAt {
+		s.participant.proposing.addShard(s)
+	}
+}
+
+// queueForgets must run in the input that proposes the queue, because it depends on the node's state ID.
+func (s *Shard) queueForgets() {
+	stateID, count := s.participant.host.GetStateID(), min(len(s.forgettable), maxForgetCount)
+	requests := make([]request, count)
+	for index, attempt := range s.forgettable[:count] {
+		mayForget := transaction.MayForgetVoteRecord(stateID)
+		if decision := s.table.FindDecision(attempt); decision != nil {
+			mayForget = transaction.MayForgetDecision(decision.CommitEpoch, stateID, s.leadership.GetEpoch())
+		}
+		if !mayForget {
+			s.retainRecord(attempt)
+			continue
+		}
+		requests[index].step = transaction.Step{Kind: transaction.StepForget, Attempt: attempt}
+		s.queue = append(s.queue, &requests[index])
+	}
+	s.forgettable = slices.Delete(s.forgettable, 0, count)
+}
+
+// proposeQueue appends the queue to the log in order, or refuses it.
+func (s *Shard) proposeQueue() {
+	shardCode := s.leadership.CheckSteps()
+	if shardCode == command.CodeOK {
+		s.queueForgets()
+	}
+	queue, size := s.queue, 0
+	s.queue = nil
+	batch := queue[:0]
+	for _, r := range queue {
+		code := shardCode
+		if code == command.CodeOK && r.step.Kind == transaction.StepPrepare {
+			code = s.leadership.CheckPrepare(r.step.Prepare.Part)
+		}
+		if code != command.CodeOK || r.isCanceled {
+			s.refuseRequest(r, code)
+			continue
+		}
+		if r.write != nil || size+len(r.step.Prepare.Part) > targetEntrySize {
+			s.proposeEntry(batch, size)
+			batch, size = batch[len(batch):], 0
+		}
+		if r.write != nil {
+			r.write.Propose()
+		} else {
+			batch, size = append(batch, r), size+stepSizeEstimate+len(r.step.Prepare.Part)
+		}
+	}
+	s.proposeEntry(batch, size)
+}
+
+func (s *Shard) proposeEntry(requests []*request, size int) {
+	if len(requests) == 0 {
+		return
+	}
+	entry := make([]byte, 0, size)
+	for _, r := range requests {
+		entry = transaction.AppendStep(entry, &r.step)
+	}
+	s.proposedEntries = append(s.proposedEntries, requests)
+	s.leadership.ProposeSteps(entry)
+}
+
+func (s *Shard) takeProposedEntry() []*request {
+	requests := s.proposedEntries[0]
+	s.proposedEntries = slices.Delete(s.proposedEntries, 0, 1)
+	return requests
+}

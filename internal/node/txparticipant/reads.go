@@ -1,0 +1,251 @@
+package txparticipant
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/transaction"
+)
+
+// An attempt may be acknowledged as soon as its votes are sent, so a read must not miss an intent with a sent vote. That
+// includes an intent which arrives during the lookup, because the lookup may see a later transaction. A hot key always has such
+// intents. Its reads therefore share a hold, which withholds new votes until the earlier intents have ended.
+
+// initialHoldTimeout is below the timeout after which a coordinator aborts an attempt that lacks a vote.
+const initialHoldTimeout = 50 * time.Millisecond
+
+// Read is a linearizable get or scan whose lookup could start.
+type Read interface {
+	GetQuery() *command.Query
+	GetTicket() *Ticket
+	// CheckExpiry fails the read if its deadline or its leadership has passed, and reports whether it has ended.
+	CheckExpiry() bool
+	// StartLookup leads to Shard.FinishLookup, unless the read ends.
+	StartLookup()
+}
+
+// Ticket is the state of one Read. Its zero value suits a lookup that has started before its Shard existed.
+type Ticket struct {
+	// hold has started the lookup. If it is nil, voteCount is that of the Shard at the start.
+	hold      *hold
+	voteCount uint64
+}
+
+type readState struct {
+	holds        []*hold
+	holdsByScope map[scope]*hold
+	// deferredReads wait for the table.
+	deferredReads []Read
+	// withheld are the prepares whose intent is stored, and whose vote has not been sent. It may contain canceled ones.
+	withheld  []*request
+	voteCount uint64
+}
+
+// scope is the key of a get, or the prefix of a scan.
+type scope struct {
+	key      string
+	isPrefix bool
+}
+
+type holdPhase uint8
+
+const (
+	// phaseDraining withholds the votes above the threshold, and waits for the end of all intents with a sent vote.
+	phaseDraining holdPhase = iota
+	// phaseReading withholds all votes, and waits for the lookups.
+	phaseReading
+	// phaseSuspended follows a timeout. It withholds no vote, and waits for the lookups and the intents up to the threshold.
+	phaseSuspended
+)
+
+// hold has the delayed reads of one scope.
+type hold struct {
+	scope
+	keyBytes  []byte
+	phase     holdPhase
+	threshold transaction.Priority
+	// waiting reads need a lookup, and running ones have one. isViolated is set if a vote has been sent during those.
+	waiting, running    []Read
+	isViolated          bool
+	startedAt, deadline env.Instant
+	timeout             time.Duration
+}
+
+func makeScope(query *command.Query) scope {
+	return scope{key: string(query.Key), isPrefix: query.Kind != command.QueryGet}
+}
+
+// isWrittenBy reports whether intent writes a key of the hold's scope.
+func (h *hold) isWrittenBy(intent *transaction.Intent) bool {
+	return slices.ContainsFunc(intent.Locks, func(lock transaction.Lock) bool {
+		return lock.IsWritten && (h.isPrefix || len(lock.Key) == len(h.keyBytes)) && bytes.HasPrefix(lock.Key, h.keyBytes)
+	})
+}
+
+// listWriters returns the intents that write key, or with isPrefix any key that starts with it. The caller must not change them.
+func (s *Shard) listWriters(key []byte, isPrefix bool) []*transaction.Intent {
+	if isPrefix {
+		probe := hold{scope: scope{isPrefix: true}, keyBytes: key}
+		return slices.DeleteFunc(s.table.ListIntents(), func(intent *transaction.Intent) bool { return !probe.isWrittenBy(intent) })
+	}
+	if held := s.table.FindLocks(key); held != nil && held.IsWritten {
+		return held.Holders
+	}
+	return nil
+}
+
+// AdmitRead reports whether the lookup of read may start now. Otherwise the Shard starts it.
+func (s *Shard) AdmitRead(read Read) bool {
+	*read.GetTicket() = Ticket{voteCount: s.voteCount}
+	switch query := read.GetQuery(); {
+	case query.Kind == command.QueryWorkList, s.table == nil && !s.mayHaveIntents:
+		return true
+	case s.table == nil:
+		s.deferredReads = append(s.deferredReads, read)
+		return false
+	case s.table.CountIntents() == 0 || len(s.listWriters(query.Key, query.Kind != command.QueryGet)) == 0:
+		return true
+	default:
+		s.delayRead(read)
+		return false
+	}
+}
+
+func (s *Shard) admitDeferredReads() {
+	for _, read := range s.deferredReads {
+		if s.AdmitRead(read) {
+			read.StartLookup()
+		}
+	}
+	s.deferredReads = nil
+}
+
+// FinishLookup reports whether the lookup of read is valid. Otherwise the Shard starts another one, from a later call of Advance.
+func (s *Shard) FinishLookup(read Read) (isValid bool) {
+	ticket := read.GetTicket()
+	isValid = ticket.voteCount == s.voteCount || read.GetQuery().Kind == command.QueryWorkList
+	if h := ticket.hold; h != nil {
+		isValid, ticket.hold = !h.isViolated, nil
+		s.markChanged()
+	}
+	if !isValid {
+		s.delayRead(read)
+	}
+	return isValid
+}
+
+func (s *Shard) delayRead(read Read) {
+	readScope := makeScope(read.GetQuery())
+	h := s.holdsByScope[readScope]
+	if h == nil {
+		if s.holdsByScope == nil {
+			s.holdsByScope = map[scope]*hold{}
+		}
+		h = &hold{scope: readScope, keyBytes: []byte(readScope.key), timeout: initialHoldTimeout, startedAt: s.participant.host.GetInstant()}
+		s.holds, s.holdsByScope[readScope] = append(s.holds, h), h
+		s.beginDraining(h)
+	}
+	h.waiting = append(h.waiting, read)
+	s.participant.ReadWaitCount++
+	s.markChanged()
+	s.markContended()
+}
+
+// beginDraining withholds only attempts that are younger than every intent. An older one might hold a key in another shard
+// for which one of those intents waits, and no waiter can abort an older holder.
+func (s *Shard) beginDraining(h *hold) {
+	h.phase, h.threshold, h.deadline = phaseDraining, s.highestPriority, s.participant.host.GetInstant().Add(h.timeout)
+}
+
+// handleNewIntent sends or withholds the vote of r, which has stored intent.
+func (s *Shard) handleNewIntent(r *request, intent *transaction.Intent) {
+	if r.intent = intent; s.releaseVote(r) {
+		return
+	}
+	if r.wait != nil {
+		s.removeWaiter(r)
+	}
+	s.withheld = append(s.withheld, r)
+	s.markContended()
+}
+
+// releaseVote sends the vote of r unless it must be withheld, and reports whether r has ended.
+func (s *Shard) releaseVote(r *request) bool {
+	if r.isCanceled {
+		return true
+	}
+	isWithheldBy := func(h *hold) bool {
+		return (h.phase == phaseReading || h.phase == phaseDraining && r.intent.Priority > h.threshold) && h.isWrittenBy(r.intent)
+	}
+	if slices.ContainsFunc(s.holds, isWithheldBy) || r.requireBothSites && !s.leadership.IsInPrimarySite(r.intent.Position.Index) {
+		return false
+	}
+	s.finishRequest(r)
+	s.sendVote(r.requester, transaction.StepPrepare, r.intent)
+	return true
+}
+
+// observeVote must precede each message with the vote of intent.
+func (s *Shard) observeVote(intent *transaction.Intent) {
+	s.voteCount++
+	for _, h := range s.holds {
+		h.isViolated = h.isViolated || len(h.running) > 0 && h.isWrittenBy(intent)
+	}
+}
+
+func (s *Shard) isVoteWithheld(intent *transaction.Intent) bool {
+	r := s.prepares[intent.Attempt]
+	return r != nil && r.intent == intent
+}
+
+// advanceReads releases the votes of the finished lookups before it begins the next ones, so that reads starve no transaction.
+func (s *Shard) advanceReads() {
+	now := s.participant.host.GetInstant()
+	s.holds = slices.DeleteFunc(s.holds, func(h *hold) bool {
+		h.running = slices.DeleteFunc(h.running, func(read Read) bool { return read.GetTicket().hold != h })
+		switch {
+		case len(h.waiting)+len(h.running) == 0:
+			delete(s.holdsByScope, h.scope)
+			return true
+		case h.phase == phaseReading && len(h.running) == 0:
+			h.phase, h.threshold, h.startedAt, h.timeout = phaseSuspended, 0, now, initialHoldTimeout
+		case h.phase != phaseSuspended && h.deadline <= now:
+			h.phase, h.timeout = phaseSuspended, 2*h.timeout
+		}
+		return false
+	})
+	s.withheld = slices.DeleteFunc(s.withheld, s.releaseVote)
+	for _, h := range s.holds {
+		if len(h.running) == 0 {
+			s.advanceHold(h)
+		}
+	}
+}
+
+// advanceHold takes a hold with only waiting reads.
+func (s *Shard) advanceHold(h *hold) {
+	writers := s.listWriters(h.keyBytes, h.isPrefix)
+	isVoted := func(intent *transaction.Intent) bool { return !s.isVoteWithheld(intent) }
+	isOld := func(intent *transaction.Intent) bool { return intent.Priority <= h.threshold && isVoted(intent) }
+	if h.phase == phaseSuspended && !slices.ContainsFunc(writers, isOld) {
+		s.beginDraining(h)
+	}
+	if h.phase != phaseDraining || slices.ContainsFunc(writers, isVoted) {
+		return
+	}
+	h.phase, h.isViolated, h.running, h.waiting = phaseReading, false, h.waiting, nil
+	for _, read := range h.running {
+		read.GetTicket().hold = h
+		read.StartLookup()
+	}
+}
+
+func (s *Shard) expireReads() {
+	s.deferredReads = slices.DeleteFunc(s.deferredReads, Read.CheckExpiry)
+	for _, h := range s.holds {
+		h.waiting, h.running = slices.DeleteFunc(h.waiting, Read.CheckExpiry), slices.DeleteFunc(h.running, Read.CheckExpiry)
+	}
+}
