@@ -5,15 +5,26 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 
-/** Commits one transaction repeatedly, and prints each result. Usage: Driver URL RETRY_TIMEOUT REQUIRED_TOKEN COMMIT_COUNT */
+/** Commits one transaction repeatedly, and prints each result. Usage: Driver URL RETRY_TIMEOUT REQUIRED_TOKEN COMMIT_COUNT IS_BATCH */
 public final class Driver {
+  private static void commitInBatch(Client client, Transaction transaction) {
+    TwinkvException error = client.runBatch(List.of(new Transaction("first").delete(new byte[] {2}), transaction), Client.ReadOptions.DEFAULT).get(1).error();
+    if (error != null) {
+      throw error;
+    }
+  }
+
   public static void main(String[] arguments) {
     Client client = new Client(List.of(URI.create(arguments[0])),
         new Client.Options(null, Duration.ofSeconds(Long.parseLong(arguments[1])), Duration.ofMinutes(1), details -> {}));
     Transaction transaction = new Transaction().requireRecoveryToken(Long.parseLong(arguments[2])).add(new byte[] {1}, 1);
     for (int index = 0; index < Integer.parseInt(arguments[3]); index++) {
       try {
-        client.commit(transaction);
+        if (Boolean.parseBoolean(arguments[4])) {
+          commitInBatch(client, transaction);
+        } else {
+          client.commit(transaction);
+        }
         System.out.println("ok");
       } catch (TwinkvException error) {
         System.out.println(error instanceof TwinkvException.Rejected ? "rejected" : error instanceof TwinkvException.OutcomeUnknown ? "unknown" : "not-applied");

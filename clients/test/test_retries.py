@@ -1,5 +1,6 @@
 """Runs both clients against a server with the responses of cases.json: "drop", or STATUS [CODE OUTCOME RECOVERY_TOKEN]."""
 
+import itertools
 import json
 import subprocess
 import threading
@@ -23,25 +24,35 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.send_document(404, {"code": "not_found", "outcome": "not-applied"})
 
     def do_POST(self):
-        self.server.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        # In a batch, the scripted transaction is the last one, and the others succeed.
+        *others, scripted = [operation["transaction"] for operation in request.get("operations", [{"transaction": request}])]
+        self.server.requests.append(scripted)
         match self.server.responses.pop(0).split():
             case ["200"]:
-                self.send_document(200, ACKNOWLEDGMENT)
+                status, name, document = 200, "write", ACKNOWLEDGMENT
             case [status, code, outcome, token]:
-                self.send_document(int(status), {"code": code, "outcome": outcome, "recovery_token": int(token)})
-            case [status] if status != "drop":
-                self.send_document(int(status), {})
+                name, document = "error", {"code": code, "outcome": outcome, "recovery_token": int(token)}
+            case [status]:
+                return None if status == "drop" else self.send_document(int(status), {})
+        if "operations" in request:
+            self.server.other_count += len(others)
+            status, document = 200, {"results": [{"write": ACKNOWLEDGMENT}] * len(others) + [{name: document}]}
+        return self.send_document(int(status), document)
 
     def log_message(self, *_):
         pass
 
 
-def commit_in_python(url, retry_timeout, required_token, commit_count):
+def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch):
     transaction = Transaction(if_recovery_token=required_token).add(b"\x01", 1)
     with Client([url], retry_timeout=retry_timeout) as client:
         for _ in range(commit_count):
             try:
-                client.commit(transaction)
+                if not is_batch:
+                    client.commit(transaction)
+                elif isinstance(result := client.run_batch([Transaction("first").delete(b"\x02"), transaction])[1], TwinkvError):
+                    raise result
                 yield "ok"
             except TwinkvError as error:
                 yield {RejectedError: "rejected", OutcomeUnknownError: "unknown", TwinkvError: "not-applied"}[type(error)]
@@ -54,16 +65,17 @@ def commit_in_java(*arguments):
 class RetryTest(unittest.TestCase):
     def test_cases(self):
         for case in json.loads(Path(__file__).with_name("cases.json").read_text()):
-            for commit in commit_in_python, commit_in_java:
-                with self.subTest(case["name"], client=commit.__name__), ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
-                    server.requests, server.responses = [], list(case["responses"])
+            for commit, is_batch in itertools.product([commit_in_python, commit_in_java], [False, True]):
+                with self.subTest(case["name"], client=commit.__name__, is_batch=is_batch), ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
+                    server.requests, server.responses, server.other_count = [], list(case["responses"]), 0
                     threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
                     url = f"http://127.0.0.1:{server.server_port}"
-                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"])))
+                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"]), is_batch))
                     server.shutdown()
                     self.assertEqual(case["results"], results)
                     self.assertEqual(case["tokens"], [request["if_recovery_token"] for request in server.requests])
                     self.assertEqual(1, len({request["request_id"] for request in server.requests}))
+                    self.assertEqual(is_batch * len(results), server.other_count, "a finished operation was repeated")
 
 
 if __name__ == "__main__":

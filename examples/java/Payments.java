@@ -46,7 +46,7 @@ public final class Payments {
   private static void verifyAccount(Client client, String account, List<String> records) {
     byte[] totalKey = (account + "/total").getBytes(UTF_8);
     List<String> stored = new ArrayList<>();
-    client.scan(account.getBytes(UTF_8), null, totalKey, false, item -> stored.add(describeItem(item)));
+    client.scan(account.getBytes(UTF_8), null, totalKey, Client.ReadOptions.DEFAULT, item -> stored.add(describeItem(item)));
     assert stored.equals(records) : "the stored records differ from the acknowledged ones";
     long total = Long.parseLong(new String(client.get(totalKey).orElseThrow().value(), UTF_8));
     assert total == AMOUNT * records.size() : "total=" + total + ", expected " + AMOUNT * records.size();

@@ -16,13 +16,15 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
-__all__ = ["Client", "Item", "OutcomeUnknownError", "RejectedError", "Transaction", "TwinkvError", "WriteResult"]
+__all__ = ["BatchResult", "Client", "Item", "OutcomeUnknownError", "Part", "RejectedError", "Transaction", "TwinkvError", "WriteResult"]
 
 # The cluster deduplicates the calls that are sent within 10 minutes.
 _MAX_RETRY_TIMEOUT_SECONDS = 540
 _MAX_CONNECTION_COUNT = 64
 _REJECTION_CODES = {"condition_failed", "out_of_bounds", "overflow", "not_integer", "recovery_token_changed"}
 _RETRYABLE_STATUSES = {408, 429, 502, 503, 504}
+# The codes of those statuses, for the results of a batch.
+_RETRYABLE_CODES = {"overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled"}
 _Result = TypeVar("_Result")
 
 
@@ -59,8 +61,19 @@ class Item:
 
 
 @dataclass(frozen=True)
+class Part:
+    """The position of a transaction in the log of one shard."""
+
+    shard: int
+    version: int
+
+
+@dataclass(frozen=True)
 class WriteResult:
-    """An acknowledgment. counters has the sums of the additions, in their order."""
+    """An acknowledgment. counters has the sums of the additions, in their order.
+
+    A transaction with keys of several tags has the version 0 and no counters. Instead it has parts, for up to 64 shards.
+    """
 
     version: int
     state_id: int
@@ -68,6 +81,10 @@ class WriteResult:
     both_sites: bool
     recovery_token: int
     counters: list[int]
+    parts: list[Part]
+
+
+BatchResult = Item | WriteResult | TwinkvError | None
 
 
 def _convert_to_bytes(data: bytes | str) -> bytes:
@@ -82,8 +99,16 @@ def _decode_field(name: str, document: dict[str, Any]) -> bytes:
     return _convert_to_bytes(document[name]) if name in document else base64.b64decode(document.get(f"{name}_base64", ""))
 
 
+def _decode_item(document: dict[str, Any]) -> Item:
+    return Item(_decode_field("key", document), _decode_field("value", document), document["version"])
+
+
+def _make_read_headers(require_both_sites: bool, snapshot: str) -> dict[str, str]:
+    return ({"Twinkv-Require-Both-Sites": "true"} if require_both_sites else {}) | ({"Twinkv-Snapshot": snapshot} if snapshot else {})
+
+
 class Transaction:
-    """Conditions and writes on the keys of one {tag}. Its request ID makes it apply once, however often it is committed.
+    """Conditions and writes that apply atomically. Its request ID makes it apply once, however often it is committed.
 
     With if_recovery_token, it is rejected after any recovery since the response that had that token.
     """
@@ -95,7 +120,7 @@ class Transaction:
             "require_both_sites": require_both_sites, "if_recovery_token": if_recovery_token,
         }
         self._requires_token = if_recovery_token != 0
-        self._has_unknown_attempt = False
+        self._has_unknown_attempt = self._had_unknown_attempt = False
 
     def _append_element(self, list_name: str, key: bytes | str, **fields: Any) -> Transaction:
         self._document[list_name].append(_encode_field("key", key) | {name: value for name, value in fields.items() if value is not None})
@@ -116,6 +141,37 @@ class Transaction:
     def add(self, key: bytes | str, delta: int, minimum: int | None = None, maximum: int | None = None) -> Transaction:
         """Adds delta to a counter. The transaction is rejected unless the sum is within the inclusive bounds."""
         return self._append_element("writes", key, add=delta, min=minimum, max=maximum)
+
+    def _check_writes(self) -> None:
+        if not self._document["writes"]:
+            raise ValueError("the transaction has no write")
+
+    def _start_attempt(self) -> None:
+        self._had_unknown_attempt, self._has_unknown_attempt = self._has_unknown_attempt, True
+
+    def _record_success(self, result: dict[str, Any]) -> WriteResult:
+        self._requires_token = True  # A repetition after a recovery must not execute it again.
+        return WriteResult(
+            result.get("version", 0), result["state_id"], result["mode"], result["both_sites"], result.get("recovery_token", 0),
+            result.get("counters", []), [Part(part["shard"], part["version"]) for part in result.get("parts", [])])
+
+    def _record_failure(self, details: dict[str, Any]) -> bool:
+        """Returns True for a rejection that a further attempt must confirm or can overcome."""
+        is_rejection, is_unknown = details["code"] in _REJECTION_CODES, details["outcome"] != "not-applied"
+        # Only a final rejection also covers the earlier attempts.
+        self._has_unknown_attempt = is_unknown or (self._had_unknown_attempt and not is_rejection)
+        if details["code"] == "recovery_token_changed" and not self._requires_token:
+            self._document["if_recovery_token"] = details["recovery_token"]
+            return True
+        if is_rejection and not is_unknown:
+            self._requires_token = True  # A repetition after a recovery must not revive it.
+        return is_rejection and is_unknown
+
+
+def _make_error(details: dict[str, Any], transaction: Transaction | None) -> TwinkvError:
+    if transaction is not None and transaction._has_unknown_attempt:
+        return OutcomeUnknownError(details | {"outcome": "outcome-unknown", "request_id": transaction.request_id})
+    return (RejectedError if details["code"] in _REJECTION_CODES else TwinkvError)(details | {"outcome": "not-applied"})
 
 
 class Client:
@@ -154,9 +210,9 @@ class Client:
         for index in range(len(self._endpoints)):
             self._close_idle_connections(index)
 
-    def get(self, key: bytes | str, *, require_both_sites: bool = False) -> Item | None:
-        """Returns None for an absent key."""
-        return self._run_with_retries(lambda: self._read_key(_convert_to_bytes(key), require_both_sites))
+    def get(self, key: bytes | str, *, require_both_sites: bool = False, snapshot: str = "") -> Item | None:
+        """Returns None for an absent key. snapshot is a result of create_snapshot."""
+        return self._run_with_retries(lambda: self._read_key(_convert_to_bytes(key), _make_read_headers(require_both_sites, snapshot)))
 
     def put(self, key: bytes | str, value: bytes | str) -> WriteResult:
         return self.commit(Transaction().put(key, value))
@@ -165,53 +221,112 @@ class Client:
         return self.commit(Transaction().delete(key))
 
     def commit(self, transaction: Transaction) -> WriteResult:
-        if not transaction._document["writes"]:
-            raise ValueError("the transaction has no write")
+        transaction._check_writes()
         return self._run_with_retries(lambda: self._send_transaction(transaction), transaction)
 
-    def scan(self, prefix: bytes | str, *, start: bytes | str = b"", end: bytes | str = b"", require_both_sites: bool = False) -> Iterator[Item]:
+    def create_snapshot(self) -> str:
+        """Returns the token of a snapshot of all shards, which has every write that was acknowledged before the call."""
+        return str(json.loads(self._run_with_retries(lambda: self._send_call("/v1/snapshot", b"", {}))[0])["snapshot"])
+
+    def scan(
+        self, prefix: bytes | str, *, start: bytes | str = b"", end: bytes | str = b"", require_both_sites: bool = False, snapshot: str = "",
+    ) -> Iterator[Item]:
         """Yields the keys with prefix in their order, from start on and below end, and reads one page at a time."""
-        query = {"prefix": prefix, "start": start, "end": end, "cursor": ""}
+        query, headers = {"prefix": prefix, "start": start, "end": end, "cursor": ""}, _make_read_headers(require_both_sites, snapshot)
         while True:
-            page = json.loads(self._run_with_retries(lambda: self._send_call("/v1/scan?" + urlencode(query), None, require_both_sites))[0])
-            for document in page["items"]:
-                yield Item(_decode_field("key", document), _decode_field("value", document), document["version"])
+            page = json.loads(self._run_with_retries(lambda: self._send_call("/v1/scan?" + urlencode(query), None, headers))[0])
+            yield from map(_decode_item, page["items"])
             if not page["cursor"]:
                 return
             query["cursor"] = page["cursor"]
 
-    def _read_key(self, key: bytes, require_both_sites: bool) -> Item | None:
+    def run_batch(
+        self, operations: Sequence[Transaction | bytes | str], *, require_both_sites: bool = False, snapshot: str = "",
+    ) -> list[BatchResult]:
+        """Runs independent transactions and gets of keys in one call, and repeats only those that need it.
+
+        Each result is what commit or get would return or raise.
+        """
+        for operation in operations:
+            if isinstance(operation, Transaction):
+                operation._check_writes()
+        results: list[BatchResult] = [None] * len(operations)
+        pending, headers = dict(enumerate(operations)), _make_read_headers(require_both_sites, snapshot)
         try:
-            value, headers = self._send_call("/v1/kv/" + quote(key, safe=""), None, require_both_sites)
+            if pending:
+                self._run_with_retries(lambda: self._send_batch(pending, results, headers))
+        except TwinkvError:
+            pass  # results has the last error of each pending operation.
+        return results
+
+    def _read_key(self, key: bytes, headers: dict[str, str]) -> Item | None:
+        try:
+            value, response_headers = self._send_call("/v1/kv/" + quote(key, safe=""), None, headers)
         except _FailedAttempt as failure:
             if failure.details["code"] == "not_found":
                 return None
             raise
-        return Item(key, value, int(headers["ETag"].strip('"')))
+        return Item(key, value, int(response_headers["ETag"].strip('"')))
 
-    def _send_transaction(self, transaction: Transaction) -> WriteResult:
+    def _assign_recovery_token(self, transaction: Transaction) -> None:
         document = transaction._document
         if not document["if_recovery_token"]:
             if not self._recovery_token:  # Any get returns it, and the certificate covers this key.
-                self._read_key(_decode_field("key", document["writes"][0]), False)
+                self._read_key(_decode_field("key", document["writes"][0]), {})
             document["if_recovery_token"] = self._recovery_token
-        had_unknown_attempt, transaction._has_unknown_attempt = transaction._has_unknown_attempt, True
+
+    def _send_transaction(self, transaction: Transaction) -> WriteResult:
+        self._assign_recovery_token(transaction)
+        transaction._start_attempt()
         try:
-            result = json.loads(self._send_call("/v1/txn", json.dumps(document).encode(), False)[0])
+            result = json.loads(self._send_call("/v1/txn", json.dumps(transaction._document).encode(), {})[0])
         except _FailedAttempt as failure:
-            is_rejection, is_unknown = failure.details["code"] in _REJECTION_CODES, failure.details["outcome"] != "not-applied"
-            # Only a final rejection also covers the earlier attempts.
-            transaction._has_unknown_attempt = is_unknown or (had_unknown_attempt and not is_rejection)
-            failure.is_retryable |= is_rejection and is_unknown
-            if failure.details["code"] == "recovery_token_changed" and not transaction._requires_token:
-                document["if_recovery_token"], failure.is_retryable = failure.details["recovery_token"], True
-            elif is_rejection and not is_unknown:
-                transaction._requires_token = True  # A repetition after a recovery must not revive it.
+            failure.is_retryable |= transaction._record_failure(failure.details)
             raise
-        transaction._requires_token = True  # A repetition after a recovery must not execute it again.
         self._record_response(result)
-        return WriteResult(
-            result.get("version", 0), result["state_id"], result["mode"], result["both_sites"], result["recovery_token"], result.get("counters", []))
+        return transaction._record_success(result)
+
+    def _send_batch(self, pending: dict[int, Transaction | bytes | str], results: list[BatchResult], headers: dict[str, str]) -> None:
+        """Removes each finished operation from pending, and raises a _FailedAttempt unless that leaves none."""
+        transactions = [operation for operation in pending.values() if isinstance(operation, Transaction)]
+        try:
+            for transaction in transactions:
+                self._assign_recovery_token(transaction)
+        except _FailedAttempt as failure:
+            for index, operation in pending.items():
+                results[index] = _make_error(failure.details, operation if isinstance(operation, Transaction) else None)
+            raise
+        for transaction in transactions:
+            transaction._start_attempt()
+        request = [{"transaction": each._document} if isinstance(each, Transaction) else {"get": _encode_field("key", each)} for each in pending.values()]
+        endpoint_index, is_call_retryable = self._endpoint_index, False
+        try:
+            documents = json.loads(self._send_call("/v1/batch", json.dumps({"operations": request}).encode(), headers)[0])["results"]
+        except _FailedAttempt as failure:
+            documents, is_call_retryable = [{"error": failure.details}] * len(pending), failure.is_retryable
+        retry_details = None
+        for (index, operation), document in zip(list(pending.items()), documents):
+            results[index], is_retryable = self._convert_batch_result(operation, document)
+            if is_retryable or is_call_retryable:
+                retry_details = document["error"]
+            else:
+                del pending[index]
+        if retry_details:
+            self._skip_endpoint(endpoint_index)
+            raise _FailedAttempt(retry_details, True)
+
+    def _convert_batch_result(self, operation: Transaction | bytes | str, document: dict[str, Any]) -> tuple[BatchResult, bool]:
+        """Also returns whether the operation must be repeated."""
+        self._record_response(next(iter(document.values())))
+        details = document.get("error")
+        if isinstance(operation, Transaction):
+            if not details:
+                return operation._record_success(document["write"]), False
+            is_retryable = operation._record_failure(details) or details["code"] in _RETRYABLE_CODES
+            return _make_error(details, operation), is_retryable
+        if not details:
+            return _decode_item(document["item"]), False
+        return None if details["code"] == "not_found" else _make_error(details, None), details["code"] in _RETRYABLE_CODES
 
     def _run_with_retries(self, attempt: Callable[[], _Result], transaction: Transaction | None = None) -> _Result:
         deadline, delay = time.monotonic() + self._retry_timeout, 0.02
@@ -219,27 +334,28 @@ class Client:
             try:
                 return attempt()
             except _FailedAttempt as failure:
-                if failure.is_retryable and time.monotonic() < deadline:
-                    self._report_retry(failure.details)
-                elif transaction is not None and transaction._has_unknown_attempt:
-                    raise OutcomeUnknownError(failure.details | {"outcome": "outcome-unknown", "request_id": transaction.request_id}) from None
-                else:
-                    error_type = RejectedError if failure.details["code"] in _REJECTION_CODES else TwinkvError
-                    raise error_type(failure.details | {"outcome": "not-applied"}) from None
+                if not failure.is_retryable or time.monotonic() >= deadline:
+                    raise _make_error(failure.details, transaction) from None
+                self._report_retry(failure.details)
             time.sleep(random.uniform(delay / 2, delay))
             delay = min(2 * delay, 1)
+
+    def _skip_endpoint(self, index: int) -> None:
+        with self._lock:
+            if self._endpoint_index == index:
+                self._endpoint_index = (index + 1) % len(self._endpoints)
 
     def _record_response(self, document: dict[str, Any]) -> None:
         with self._lock:
             self._recovery_token = document.get("recovery_token") or self._recovery_token
             self.highest_state_id = max(self.highest_state_id, document.get("state_id", 0))
 
-    def _send_call(self, path: str, body: bytes | None, require_both_sites: bool) -> tuple[bytes, http.client.HTTPMessage]:
+    def _send_call(self, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[bytes, http.client.HTTPMessage]:
         """Sends one POST with body, or one GET without. A retryable failure selects the next endpoint."""
         index = self._endpoint_index
         try:
             with self._connection_limit:
-                response, content = self._exchange_messages(index, path, body, require_both_sites)
+                response, content = self._exchange_messages(index, path, body, headers)
         except (OSError, http.client.HTTPException) as error:
             self._close_idle_connections(index)
             failure = _FailedAttempt(
@@ -252,12 +368,10 @@ class Client:
             failure = _FailedAttempt(_parse_error(response.status, content), response.status in _RETRYABLE_STATUSES)
             self._record_response(failure.details)
         if failure.is_retryable:
-            with self._lock:
-                if self._endpoint_index == index:
-                    self._endpoint_index = (index + 1) % len(self._endpoints)
+            self._skip_endpoint(index)
         raise failure
 
-    def _exchange_messages(self, index: int, path: str, body: bytes | None, require_both_sites: bool) -> tuple[http.client.HTTPResponse, bytes]:
+    def _exchange_messages(self, index: int, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[http.client.HTTPResponse, bytes]:
         url = self._endpoints[index]
         try:
             connection = self._idle_connections[index].get_nowait()
@@ -267,7 +381,7 @@ class Client:
             else:
                 connection = http.client.HTTPConnection(url.netloc, timeout=self._call_timeout)
         try:
-            connection.request("GET" if body is None else "POST", path, body, {"Twinkv-Require-Both-Sites": "true"} if require_both_sites else {})
+            connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
             content = response.read()
         except BaseException:

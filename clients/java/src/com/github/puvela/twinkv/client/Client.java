@@ -2,6 +2,7 @@ package com.github.puvela.twinkv.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
@@ -10,11 +11,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -27,7 +32,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.StreamSupport;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -37,8 +44,22 @@ import javax.net.ssl.SSLContext;
 public final class Client {
   public record Item(byte[] key, byte[] value, long version) {}
 
-  /** An acknowledgment. counters has the sums of the additions, in their order. */
-  public record WriteResult(long version, long stateId, String mode, boolean bothSites, long recoveryToken, List<Long> counters) {}
+  /** The position of a transaction in the log of one shard. */
+  public record Part(long shard, long version) {}
+
+  /**
+   * An acknowledgment. counters has the sums of the additions, in their order. A transaction with keys of several tags has the
+   * version 0 and no counters. Instead it has parts, for up to 64 shards.
+   */
+  public record WriteResult(long version, long stateId, String mode, boolean bothSites, long recoveryToken, List<Long> counters, List<Part> parts) {}
+
+  /** At most one field is not null. A get of an absent key has none. */
+  public record BatchResult(Item item, WriteResult write, TwinkvException error) {}
+
+  /** snapshot is a result of {@link #createSnapshot}, or null for the current state. */
+  public record ReadOptions(boolean requireBothSites, String snapshot) {
+    public static final ReadOptions DEFAULT = new ReadOptions(false, null);
+  }
 
   /**
    * @param sslContext has the client's certificate, or is null
@@ -53,8 +74,10 @@ public final class Client {
   // The cluster deduplicates the calls that are sent within 10 minutes.
   private static final Duration MAX_RETRY_TIMEOUT = Duration.ofMinutes(9);
   private static final int MAX_CONNECTION_COUNT = 64;
-  private static final Set<String> REJECTION_CODES = Set.of("condition_failed", "out_of_bounds", "overflow", "not_integer", "recovery_token_changed");
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(408, 429, 502, 503, 504);
+  // The codes of those statuses, for the results of a batch.
+  private static final Set<String> RETRYABLE_CODES =
+      Set.of("overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled");
 
   private final List<URI> endpoints;
   private final Options options;
@@ -84,11 +107,11 @@ public final class Client {
   }
 
   public Optional<Item> get(byte[] key) {
-    return get(key, false);
+    return get(key, ReadOptions.DEFAULT);
   }
 
-  public Optional<Item> get(byte[] key, boolean requireBothSites) {
-    return runWithRetries(() -> readKey(key, requireBothSites), null);
+  public Optional<Item> get(byte[] key, ReadOptions readOptions) {
+    return runWithRetries(() -> readKey(key, readOptions), null);
   }
 
   public WriteResult put(byte[] key, byte[] value) {
@@ -100,23 +123,46 @@ public final class Client {
   }
 
   public WriteResult commit(Transaction transaction) {
-    if (transaction.writtenKey == null) {
-      throw new IllegalArgumentException("the transaction has no write");
-    }
+    transaction.checkWrites();
     return runWithRetries(() -> sendTransaction(transaction), transaction);
   }
 
+  /** Returns the token of a snapshot of all shards, which has every write that was acknowledged before the call. */
+  public String createSnapshot() {
+    return parseDocument(runWithRetries(() -> sendCall("/v1/snapshot", "", ReadOptions.DEFAULT), null)).get("snapshot").getAsString();
+  }
+
+  /** Runs independent operations in one call, and repeats only those that need it. Each result is what get or commit would return or throw. */
+  public List<BatchResult> runBatch(List<? extends Operation> operations, ReadOptions readOptions) {
+    Map<Integer, Operation> pending = new LinkedHashMap<>();
+    for (Operation operation : operations) {
+      if (operation instanceof Transaction transaction) {
+        transaction.checkWrites();
+      }
+      pending.put(pending.size(), operation);
+    }
+    BatchResult[] results = new BatchResult[pending.size()];
+    try {
+      runWithRetries(() -> pending.isEmpty() ? null : sendBatch(pending, results, readOptions), null);
+    } catch (TwinkvException error) {
+      pending.forEach((index, operation) -> {
+        if (results[index] == null || error.getCode().equals("canceled")) { // Otherwise it has the error of its last attempt.
+          results[index] = new BatchResult(null, null, makeException(error.getDetails().deepCopy(), operation instanceof Transaction found ? found : null));
+        }
+      });
+    }
+    return List.of(results);
+  }
+
   /** Passes the keys with prefix to visit in their order, from start on and below end, until it returns false. Both bounds may be null. */
-  public void scan(byte[] prefix, byte[] start, byte[] end, boolean requireBothSites, Predicate<Item> visit) {
+  public void scan(byte[] prefix, byte[] start, byte[] end, ReadOptions readOptions, Predicate<Item> visit) {
     String cursor = "";
     do {
       String path = "/v1/scan?prefix=" + escapeBytes(prefix) + (start == null ? "" : "&start=" + escapeBytes(start))
           + (end == null ? "" : "&end=" + escapeBytes(end)) + "&cursor=" + escapeBytes(cursor.getBytes(UTF_8));
-      JsonObject page = parseDocument(runWithRetries(() -> sendCall(path, null, requireBothSites), null));
+      JsonObject page = parseDocument(runWithRetries(() -> sendCall(path, null, readOptions), null));
       for (JsonElement element : page.getAsJsonArray("items")) {
-        JsonObject document = element.getAsJsonObject();
-        Item item = new Item(decodeField("key", document), decodeField("value", document), getLong(document, "version"));
-        if (!visit.test(item)) {
+        if (!visit.test(decodeItem(element))) {
           return;
         }
       }
@@ -141,9 +187,9 @@ public final class Client {
     }
   }
 
-  private Optional<Item> readKey(byte[] key, boolean requireBothSites) throws FailedAttempt, InterruptedException {
+  private Optional<Item> readKey(byte[] key, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
     try {
-      HttpResponse<byte[]> response = sendCall("/v1/kv/" + escapeBytes(key), null, requireBothSites);
+      HttpResponse<byte[]> response = sendCall("/v1/kv/" + escapeBytes(key), null, readOptions);
       return Optional.of(new Item(key, response.body(), Long.parseLong(response.headers().firstValue("ETag").orElseThrow().replace("\"", ""))));
     } catch (FailedAttempt failure) {
       if (failure.code.equals("not_found")) {
@@ -153,41 +199,102 @@ public final class Client {
     }
   }
 
-  private WriteResult sendTransaction(Transaction transaction) throws FailedAttempt, InterruptedException {
+  private void assignRecoveryToken(Transaction transaction) throws FailedAttempt, InterruptedException {
     if (transaction.recoveryToken == 0) {
       if (recoveryToken == 0) { // Any get returns it, and the certificate covers this key.
-        readKey(transaction.writtenKey, false);
+        readKey(transaction.writtenKey, ReadOptions.DEFAULT);
       }
       transaction.recoveryToken = recoveryToken;
     }
-    transaction.document.addProperty("if_recovery_token", transaction.recoveryToken);
-    boolean hadUnknownAttempt = transaction.hasUnknownAttempt;
-    transaction.hasUnknownAttempt = true;
-    JsonObject result;
+  }
+
+  private WriteResult sendTransaction(Transaction transaction) throws FailedAttempt, InterruptedException {
+    assignRecoveryToken(transaction);
     try {
-      result = parseDocument(sendCall("/v1/txn", transaction.document.toString(), false));
+      return recordSuccess(transaction, parseDocument(sendCall("/v1/txn", transaction.startAttempt().toString(), ReadOptions.DEFAULT)));
     } catch (FailedAttempt failure) {
-      boolean isRejection = REJECTION_CODES.contains(failure.code);
-      boolean isUnknown = !failure.details.get("outcome").getAsString().equals("not-applied");
-      // Only a final rejection also covers the earlier attempts.
-      transaction.hasUnknownAttempt = isUnknown || hadUnknownAttempt && !isRejection;
-      failure.isRetryable |= isRejection && isUnknown;
-      if (failure.code.equals("recovery_token_changed") && !transaction.requiresToken) {
-        transaction.recoveryToken = getLong(failure.details, "recovery_token");
-        failure.isRetryable = true;
-      } else if (isRejection && !isUnknown) {
-        transaction.requiresToken = true; // A repetition after a recovery must not revive it.
-      }
+      failure.isRetryable |= transaction.recordFailure(failure.details);
       throw failure;
     }
+  }
+
+  private WriteResult recordSuccess(Transaction transaction, JsonObject result) {
     transaction.requiresToken = true; // A repetition after a recovery must not execute it again.
     recordResponse(result);
-    List<Long> counters = new ArrayList<>();
-    if (result.has("counters")) {
-      result.getAsJsonArray("counters").forEach(counter -> counters.add(counter.getAsLong()));
-    }
     return new WriteResult(getLong(result, "version"), getLong(result, "state_id"), result.get("mode").getAsString(),
-        result.get("both_sites").getAsBoolean(), getLong(result, "recovery_token"), List.copyOf(counters));
+        result.get("both_sites").getAsBoolean(), getLong(result, "recovery_token"), convertList(result, "counters", JsonElement::getAsLong),
+        convertList(result, "parts", part -> new Part(getLong(part.getAsJsonObject(), "shard"), getLong(part.getAsJsonObject(), "version"))));
+  }
+
+  /** Removes each finished operation from pending, and throws a FailedAttempt unless that leaves none. */
+  private Void sendBatch(Map<Integer, Operation> pending, BatchResult[] results, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
+    for (Operation operation : pending.values()) {
+      if (operation instanceof Transaction transaction) {
+        assignRecoveryToken(transaction);
+      }
+    }
+    int index = endpointIndex.get();
+    FailedAttempt callFailure = null;
+    Iterator<JsonElement> documents = null;
+    try {
+      documents = parseDocument(sendCall("/v1/batch", startBatchAttempt(pending.values()), readOptions)).getAsJsonArray("results").iterator();
+    } catch (FailedAttempt failure) {
+      callFailure = failure;
+    }
+    FailedAttempt retryCause = null;
+    for (Map.Entry<Integer, Operation> entry : new LinkedHashMap<>(pending).entrySet()) {
+      Transaction transaction = entry.getValue() instanceof Transaction found ? found : null;
+      try {
+        if (callFailure != null) {
+          throw new FailedAttempt(callFailure.details.deepCopy(), callFailure.isRetryable);
+        }
+        results[entry.getKey()] = convertBatchResult(transaction, documents.next().getAsJsonObject());
+      } catch (FailedAttempt failure) {
+        failure.isRetryable |= transaction != null && transaction.recordFailure(failure.details);
+        results[entry.getKey()] = new BatchResult(null, null, makeException(failure.details.deepCopy(), transaction));
+        if (failure.isRetryable) {
+          retryCause = failure;
+          continue;
+        }
+      }
+      pending.remove(entry.getKey());
+    }
+    if (retryCause != null) {
+      skipEndpoint(index);
+      throw retryCause;
+    }
+    return null;
+  }
+
+  private static String startBatchAttempt(Collection<Operation> operations) {
+    JsonArray elements = new JsonArray();
+    for (Operation operation : operations) {
+      JsonObject element = new JsonObject();
+      if (operation instanceof Transaction transaction) {
+        element.add("transaction", transaction.startAttempt());
+      } else {
+        element.add("get", Transaction.encodeKey(((Operation.Get) operation).key()));
+      }
+      elements.add(element);
+    }
+    return "{\"operations\":" + elements + "}";
+  }
+
+  /** Takes a null transaction for a get. */
+  private BatchResult convertBatchResult(Transaction transaction, JsonObject document) throws FailedAttempt {
+    if (document.has("write")) {
+      return new BatchResult(null, recordSuccess(transaction, document.getAsJsonObject("write")), null);
+    }
+    if (document.has("item")) {
+      return new BatchResult(decodeItem(document.get("item")), null, null);
+    }
+    JsonObject details = document.getAsJsonObject("error");
+    recordResponse(details);
+    String code = details.get("code").getAsString();
+    if (code.equals("not_found")) {
+      return new BatchResult(null, null, null);
+    }
+    throw new FailedAttempt(details, RETRYABLE_CODES.contains(code));
   }
 
   /** Takes a null transaction for a read. */
@@ -216,18 +323,21 @@ public final class Client {
       details.add("request_id", transaction.document.get("request_id"));
       return new TwinkvException.OutcomeUnknown(details);
     }
-    return REJECTION_CODES.contains(details.get("code").getAsString()) ? new TwinkvException.Rejected(details) : new TwinkvException(details, "not-applied");
+    return Transaction.REJECTION_CODES.contains(details.get("code").getAsString()) ? new TwinkvException.Rejected(details) : new TwinkvException(details, "not-applied");
   }
 
   /** Sends one POST with body, or one GET without. A retryable failure selects the next endpoint. */
-  private HttpResponse<byte[]> sendCall(String path, String body, boolean requireBothSites) throws FailedAttempt, InterruptedException {
+  private HttpResponse<byte[]> sendCall(String path, String body, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
     int index = endpointIndex.get();
     HttpRequest.Builder request = HttpRequest.newBuilder(endpoints.get(index).resolve(path));
     if (body != null) {
       request.POST(HttpRequest.BodyPublishers.ofString(body));
     }
-    if (requireBothSites) {
+    if (readOptions.requireBothSites) {
       request.header("Twinkv-Require-Both-Sites", "true");
+    }
+    if (readOptions.snapshot != null) {
+      request.header("Twinkv-Snapshot", readOptions.snapshot);
     }
     FailedAttempt failure;
     try {
@@ -239,12 +349,20 @@ public final class Client {
       failure = new FailedAttempt(parseError(response), RETRYABLE_STATUSES.contains(response.statusCode()));
       recordResponse(failure.details);
     } catch (ExecutionException | TimeoutException error) {
-      failure = new FailedAttempt(makeErrorDocument("connection_failed", endpoints.get(index) + ": " + error), true);
+      failure = new FailedAttempt(makeErrorDocument("connection_failed", endpoints.get(index) + ": " + error), !isUntrustedServer(error));
     }
     if (failure.isRetryable) {
-      endpointIndex.compareAndSet(index, (index + 1) % endpoints.size());
+      skipEndpoint(index);
     }
     throw failure;
+  }
+
+  private void skipEndpoint(int index) {
+    endpointIndex.compareAndSet(index, (index + 1) % endpoints.size());
+  }
+
+  private static boolean isUntrustedServer(Throwable error) {
+    return error != null && (error instanceof CertificateException || isUntrustedServer(error.getCause()));
   }
 
   private HttpResponse<byte[]> exchangeMessages(HttpRequest request) throws ExecutionException, TimeoutException, InterruptedException {
@@ -297,6 +415,15 @@ public final class Client {
 
   private static long getLong(JsonObject document, String name) {
     return document.has(name) ? document.get(name).getAsLong() : 0;
+  }
+
+  private static <T> List<T> convertList(JsonObject document, String name, Function<JsonElement, T> convert) {
+    return document.has(name) ? StreamSupport.stream(document.getAsJsonArray(name).spliterator(), false).map(convert).toList() : List.of();
+  }
+
+  private static Item decodeItem(JsonElement element) {
+    JsonObject document = element.getAsJsonObject();
+    return new Item(decodeField("key", document), decodeField("value", document), getLong(document, "version"));
   }
 
   private static byte[] decodeField(String name, JsonObject document) {

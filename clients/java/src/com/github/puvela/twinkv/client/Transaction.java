@@ -4,15 +4,19 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Set;
 import java.util.UUID;
 
-/** Conditions and writes on the keys of one {tag}. Its request ID makes it apply once, however often it is committed. */
-public final class Transaction {
+/** Conditions and writes that apply atomically. Its request ID makes it apply once, however often it is committed. */
+public final class Transaction implements Operation {
+  static final Set<String> REJECTION_CODES = Set.of("condition_failed", "out_of_bounds", "overflow", "not_integer", "recovery_token_changed");
+
   final JsonObject document = new JsonObject();
   byte[] writtenKey;
   long recoveryToken;
   boolean requiresToken;
   boolean hasUnknownAttempt;
+  private boolean hadUnknownAttempt;
 
   public Transaction() {
     this(UUID.randomUUID().toString());
@@ -87,9 +91,43 @@ public final class Transaction {
   }
 
   private JsonObject appendElement(String listName, byte[] key) {
-    JsonObject element = new JsonObject();
-    element.addProperty("key_base64", Base64.getEncoder().encodeToString(key));
+    JsonObject element = encodeKey(key);
     document.getAsJsonArray(listName).add(element);
     return element;
+  }
+
+  static JsonObject encodeKey(byte[] key) {
+    JsonObject element = new JsonObject();
+    element.addProperty("key_base64", Base64.getEncoder().encodeToString(key));
+    return element;
+  }
+
+  void checkWrites() {
+    if (writtenKey == null) {
+      throw new IllegalArgumentException("the transaction has no write");
+    }
+  }
+
+  /** Returns the document to send. */
+  JsonObject startAttempt() {
+    hadUnknownAttempt = hasUnknownAttempt;
+    hasUnknownAttempt = true;
+    document.addProperty("if_recovery_token", recoveryToken);
+    return document;
+  }
+
+  /** Returns true for a rejection that a further attempt must confirm or can overcome. */
+  boolean recordFailure(JsonObject details) {
+    String code = details.get("code").getAsString();
+    boolean isRejection = REJECTION_CODES.contains(code);
+    boolean isUnknown = !details.get("outcome").getAsString().equals("not-applied");
+    // Only a final rejection also covers the earlier attempts.
+    hasUnknownAttempt = isUnknown || hadUnknownAttempt && !isRejection;
+    if (code.equals("recovery_token_changed") && !requiresToken) {
+      recoveryToken = details.get("recovery_token").getAsLong();
+      return true;
+    }
+    requiresToken |= isRejection && !isUnknown; // A repetition after a recovery must not revive it.
+    return isRejection && isUnknown;
   }
 }

@@ -1,0 +1,80 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.puvela.twinkv.client.Client;
+import com.github.puvela.twinkv.client.Client.BatchResult;
+import com.github.puvela.twinkv.client.Client.ReadOptions;
+import com.github.puvela.twinkv.client.Operation;
+import com.github.puvela.twinkv.client.Transaction;
+import com.github.puvela.twinkv.client.TwinkvException;
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.InputStream;
+import java.net.URI;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** The Java side of test_cluster.py, with the same arguments. */
+public final class ClusterTest {
+  private static Client connectClient(String url, String certificateDirectory, boolean trustsCluster) throws Exception {
+    char[] password = "ledger".toCharArray();
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(KeyStore.getInstance(new File(certificateDirectory, "ledger.p12"), password), password);
+    KeyStore authorities = KeyStore.getInstance("PKCS12");
+    authorities.load(null, null);
+    try (InputStream input = new FileInputStream(new File(certificateDirectory, "ca.crt"))) {
+      authorities.setCertificateEntry("twinkv", CertificateFactory.getInstance("X.509").generateCertificate(input));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trustsCluster ? authorities : null);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return new Client(List.of(URI.create(url)), new Client.Options(context, Duration.ofMinutes(1), Duration.ofSeconds(15), details -> {
+      assert trustsCluster : "retried after " + details;
+    }));
+  }
+
+  private static byte[] makeKey(int index) {
+    return String.format("ledger/java/%04d", index).getBytes(UTF_8);
+  }
+
+  private static void checkBatchesAndSnapshots(Client client) {
+    int keyCount = 1500;
+    List<BatchResult> results = client.runBatch(IntStream.range(0, keyCount).mapToObj(index -> new Transaction().add(makeKey(index), 5)).toList(), ReadOptions.DEFAULT);
+    assert results.size() == keyCount && results.stream().allMatch(result -> result.write().counters().equals(List.of(5L))) : results;
+    ReadOptions snapshot = new ReadOptions(false, client.createSnapshot());
+    results = client.runBatch(List.of(new Transaction().delete(makeKey(0)), new Transaction().add(makeKey(1), -6, 0, Long.MAX_VALUE),
+        new Operation.Get(makeKey(2)), new Operation.Get(makeKey(keyCount))), ReadOptions.DEFAULT);
+    assert results.get(0).write().bothSites() && results.get(1).error() instanceof TwinkvException.Rejected : results;
+    assert results.get(2).item().value()[0] == '5' && results.get(3).equals(new BatchResult(null, null, null)) : results;
+    assert client.get(makeKey(0)).isEmpty() && client.get(makeKey(0), snapshot).isPresent();
+    assert client.runBatch(List.of(new Operation.Get(makeKey(0))), snapshot).get(0).item() != null;
+    List<Client.Item> items = new ArrayList<>();
+    client.scan("ledger/java/".getBytes(UTF_8), null, null, snapshot, items::add);
+    assert items.size() == keyCount : items.size();
+  }
+
+  private static void checkRefusals(Client client, Client distrustful) {
+    byte[] key = "ledger/refused".getBytes(UTF_8);
+    List<BatchResult> results = client.runBatch(List.of(new Transaction().put(key, key), new Operation.Get("foreign".getBytes(UTF_8))), ReadOptions.DEFAULT);
+    assert results.stream().allMatch(result -> result.error().getCode().equals("forbidden")) && client.get(key).isEmpty() : results;
+    try {
+      distrustful.get(key);
+      throw new AssertionError("the client accepted an unknown authority");
+    } catch (TwinkvException error) {
+      assert error.getCode().equals("connection_failed") : error;
+    }
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    Client client = connectClient(arguments[0], arguments[1], true);
+    checkBatchesAndSnapshots(client);
+    checkRefusals(client, connectClient(arguments[0], arguments[1], false));
+  }
+}
