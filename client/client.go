@@ -11,8 +11,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -23,10 +23,12 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/dial"
+	"github.com/puvela/twinkv/internal/net/requestid"
 	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/router/streamdriver"
 	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 // The limits of a request. Sizes are in bytes.
@@ -45,8 +47,6 @@ const (
 	defaultMaxPendingSize = 1 << 30
 	// connectTimeout bounds Connect if its context does not.
 	connectTimeout = 10 * time.Second
-	// requestIDPrefixSize gives each Client 70 random bits.
-	requestIDPrefixSize = 14
 )
 
 // Options configure a [Client]. Only Endpoints is required.
@@ -91,7 +91,7 @@ type Client struct {
 // NewEmbedded returns the Client with which a twinkv server forwards requests. Applications use [Connect].
 func NewEmbedded(requestRouter *router.Router) *Client {
 	return &Client{
-		router: requestRouter, requestIDPrefix: rand.Text()[:requestIDPrefixSize], requestCount: new(atomic.Uint64),
+		router: requestRouter, requestIDPrefix: requestid.NewPrefix(), requestCount: new(atomic.Uint64),
 		mergedPageSlots: make(chan struct{}, maxConcurrentMergeCount),
 	}
 }
@@ -124,7 +124,11 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(options.ConnectTimeout, connectTimeout))
 	defer cancel()
 	if err := refresher.start(ctx); err != nil {
-		return nil, &Error{Code: CodeUnavailable, Outcome: OutcomeNotApplied, Message: err.Error(), cause: err}
+		failure := &Error{Code: CodeUnavailable, Outcome: OutcomeNotApplied, Message: err.Error(), cause: err}
+		if errors.Is(err, security.ErrForbidden) {
+			failure.Code = CodeForbidden
+		}
+		return nil, failure
 	}
 	client := NewEmbedded(refresher.router)
 	client.refresher, client.timeout = refresher, options.Timeout
@@ -140,6 +144,14 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 func (c *Client) WithBothSites() *Client {
 	view := *c
 	view.requireBothSites = true
+	return &view
+}
+
+// WithNewRequestIDs returns a view of c whose generated request IDs reveal nothing about those of c. A server that writes
+// for several callers needs it, because an [Error] has the ID.
+func (c *Client) WithNewRequestIDs() *Client {
+	view := *c
+	view.requestIDPrefix = requestid.NewPrefix()
 	return &view
 }
 

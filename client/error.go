@@ -181,7 +181,8 @@ func convertFailure(outcome router.Outcome) *Error {
 		failure = newError(CodeSnapshotExpired, "the snapshot is older than history_retention or than a forced recovery, "+
 			"its history was dropped because a disk was nearly full, or it belongs to another cluster")
 	case outcome.Response.Code == command.CodeForbidden:
-		failure = newError(CodeForbidden, "the certificate does not permit this: a write requires role=write, and each key must have one of its prefixes")
+		failure = newError(CodeForbidden, "the certificate does not permit this: a write requires role=write, each key must have one of its prefixes, "+
+			"and so must a request ID that is no random UUID")
 	case outcome.Response.Code == command.CodeSecondaryUnavailable:
 		failure = newError(CodeSecondaryUnavailable, "the request requires both sites, and the secondary site is unreachable or behind in some shard")
 	default:

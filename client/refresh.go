@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/puvela/twinkv/internal/net/keylimit"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/shardmap"
 )
 
@@ -61,7 +63,7 @@ func newRefresher(endpoints rpc.Endpoints) *refresher {
 // start fetches the first map, retrying until ctx ends, and then serves requestRefresh until stop.
 func (r *refresher) start(ctx context.Context) error {
 	for err := r.fetchShardMap(ctx); err != nil; {
-		if !sleepFor(ctx, refreshInterval) {
+		if errors.Is(err, security.ErrForbidden) || !sleepFor(ctx, refreshInterval) {
 			return err
 		}
 		// An attempt that ctx interrupted says less about the cause than the one before it.
@@ -183,13 +185,17 @@ func (r *refresher) fetchShardMap(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	var mismatch atomic.Pointer[error]
+	var mismatch, refusal atomic.Pointer[error]
 	endpoints := r.endpoints
 	endpoints.Addresses = r.listEndpoints()
 	message, err := rpc.TryEndpoints(ctx, endpoints, func(ctx context.Context, connection *grpc.ClientConn) (*twinkvv1.ShardMap, error) {
 		message, err := twinkvv1.NewKVClient(connection).GetShardMap(ctx, request)
 		if status.Code(err) == codes.InvalidArgument {
 			mismatch.Store(new(fmt.Errorf("cluster ID mismatch: the client has %s", status.Convert(err).Message())))
+		}
+		if status.Code(err) == codes.PermissionDenied { // Every node would answer the same, so the others need not be awaited.
+			refusal.Store(new(error(forbiddenError(status.Convert(err).Message()))))
+			cancel()
 		}
 		if generation := uint32(r.router.GetGeneration()); err == nil && message.Generation < generation {
 			return nil, fmt.Errorf("generation=%d, expected at least %d", message.Generation, generation)
@@ -200,10 +206,19 @@ func (r *refresher) fetchShardMap(ctx context.Context) error {
 		if cause := mismatch.Load(); cause != nil {
 			r.router.SetClusterMismatch(*cause)
 		}
+		if cause := refusal.Load(); cause != nil {
+			return *cause
+		}
 		return err
 	}
 	return r.adoptShardMap(message)
 }
+
+// forbiddenError is a security.ErrForbidden with the message of a node.
+type forbiddenError string
+
+func (e forbiddenError) Error() string { return string(e) }
+func (forbiddenError) Unwrap() error   { return security.ErrForbidden }
 
 // fetchOverStream asks the node that has announced a newer map, over the connection on which it did so. That needs no
 // handshake. It reports whether it succeeded.

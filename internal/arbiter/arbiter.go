@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -106,8 +107,14 @@ func (a *Arbiter) logState() {
 // HasCluster reports whether a cluster has used the arbiter.
 func (a *Arbiter) HasCluster() bool { return a.state.ClusterId != 0 }
 
+// ListRevokedNames returns the names that controllers have reported as revoked. The caller must not modify them.
+func (a *Arbiter) ListRevokedNames() []string { return a.state.RevokedNames }
+
 // ExecuteRequest returns the durable state after request. The first request binds the arbiter to its cluster.
 func (a *Arbiter) ExecuteRequest(request *arbiterpb.Request) (*arbiterpb.State, error) {
+	if request.IsQuery {
+		return proto.CloneOf(a.state), nil
+	}
 	if request.ClusterId == 0 || request.Generation == 0 {
 		return nil, fmt.Errorf("cluster ID=%x, generation=%d: neither may be zero", request.ClusterId, request.Generation)
 	}
@@ -121,6 +128,9 @@ func (a *Arbiter) ExecuteRequest(request *arbiterpb.Request) (*arbiterpb.State, 
 	}
 	if request.Generation == next.Generation && !next.Fenced {
 		next.StateId, next.Fenced = max(next.StateId, request.StateId), request.Fence
+	}
+	if !request.Fence {
+		next.RevokedNames = slices.Compact(slices.Sorted(slices.Values(append(next.RevokedNames, request.RevokedNames...))))
 	}
 	isChanged := !proto.Equal(next, a.state)
 	// A poll writes too, so that a full or failed disk raises the alarm before the link fails.

@@ -12,7 +12,7 @@ func newCertRevokeCommand(globals *cmdutil.Globals) *cobra.Command {
 	return &cobra.Command{
 		Use: "revoke NAME", Short: "Make the running cluster refuse every certificate with a name, permanently", Args: cobra.ExactArgs(1),
 		Long: "Revoke needs an operator's certificate and a controller leader, but not the revoked certificate. It succeeds once every\n" +
-			"storage node has the revocation, and is safe to repeat. Issue the replacement with another name.",
+			"storage node and the arbiter have the revocation, and is safe to repeat. Issue the replacement with another name.",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			response, lackingNodes, err := globals.MakeAdminClient().RevokeName(command.Context(), arguments[0])
 			if err != nil {

@@ -36,7 +36,7 @@ func RunArbiter(ctx context.Context, p *Process) error {
 	if err != nil {
 		return err
 	}
-	service := arbiterrpc.NewService(machine)
+	service := arbiterrpc.NewService(machine, p.Credentials)
 	serveContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	stopMonitoring, err := p.startMonitoring(service.HasCluster, stop)

@@ -65,7 +65,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		},
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
-		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis,
+		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis, ObserveSettings: p.adoptRevocations,
 		RecordAdmission: func(admission datadir.Admission) error {
 			return datadir.RecordAdmission(p.Self.DataDirectory, admission)
 		},
@@ -81,7 +81,8 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		machineLoop.WaitForTasks()
 		return context.Cause(machineLoop.GetContext())
 	}
-	p.followRevocations(machineLoop, machine.GetAgent().GetSettings)
+	p.adoptRevocations(machine.GetAgent().GetSettings())
+	p.Credentials.DelayClients(machine.IsServing, revocationUpdateTimeout)
 	backendContext, stopBackend := context.WithCancel(ctx)
 	defer stopBackend()
 	nodeBackend := p.newBackend(backendContext, machineLoop, machine)

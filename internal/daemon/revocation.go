@@ -8,10 +8,19 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 )
 
-// revocationPollInterval adds to the time after which the connections of a revoked certificate are closed.
-const revocationPollInterval = 500 * time.Millisecond
+const (
+	// revocationPollInterval adds to the time after which a controller refuses a revoked certificate.
+	revocationPollInterval = 500 * time.Millisecond
+	// revocationUpdateTimeout is how long a node that starts waits for the revocations that it has missed. Without a controller
+	// leader it must then serve the operator who recovers the cluster.
+	revocationUpdateTimeout = 2 * time.Second
+)
 
-// followRevocations passes the revoked names of a machine's settings to the credentials, until machineLoop stops. It must
+func (p *Process) adoptRevocations(settings topology.Settings) {
+	p.Credentials.RevokeNames(settings.RevokedNames.List())
+}
+
+// followRevocations passes the revoked names of a controller's settings to the credentials, until machineLoop stops. It must
 // precede the run of that loop, and the start of the listeners for clients.
 func (p *Process) followRevocations(machineLoop *loop.Loop, getSettings func() topology.Settings) {
 	if p.Credentials == nil {

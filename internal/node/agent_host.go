@@ -109,6 +109,9 @@ func (n *Node) setTopology(current *topology.Topology) {
 }
 
 func (n *Node) setSettings(settings topology.Settings) {
+	if n.options.ObserveSettings != nil {
+		n.options.ObserveSettings(settings)
+	}
 	n.settings = settings
 	n.published.settings.Store(&settings)
 	n.partition.SetSettings(settings)

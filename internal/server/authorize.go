@@ -131,7 +131,7 @@ func authorizeRequests(log *access.Log, next http.Handler) http.Handler {
 
 // newAccessLog returns a log that also has the connections which credentials refuse.
 func newAccessLog(logger *slog.Logger, credentials *security.Credentials) *access.Log {
-	log := access.NewLog(logger)
+	log := access.NewLog(logger, credentials)
 	credentials.SetRefusalObserver(log.RecordRefusal)
 	return log
 }

@@ -38,11 +38,22 @@ func (c guardedClient) Commit(ctx context.Context, transaction *client.Transacti
 		return client.WriteResult{}, makeForbidden(err)
 	}
 	c.guard.AddTotals(0, 1)
-	return c.embedded.Commit(ctx, transaction)
+	return c.getWriter().Commit(ctx, transaction)
+}
+
+// getWriter keeps a caller with prefixes from predicting the request IDs that are generated for other callers.
+func (c guardedClient) getWriter() *client.Client {
+	if c.guard.HasPrefixes() {
+		return c.embedded.WithNewRequestIDs()
+	}
+	return c.embedded
 }
 
 func (c guardedClient) checkTransaction(transaction *client.Transaction) error {
 	err := c.guard.CheckRole(access.OperationWrite, security.RoleWrite)
+	if err == nil {
+		err = c.guard.CheckRequestID(transaction.RequestID)
+	}
 	for index := 0; index < len(transaction.Writes) && err == nil; index++ {
 		err = c.guard.CheckKey(access.OperationWrite, transaction.Writes[index].Key)
 	}
@@ -66,7 +77,7 @@ func (c guardedClient) RunBatch(ctx context.Context, operations []client.Operati
 		}
 	}
 	c.guard.AddTotals(len(operations)-writeCount, writeCount)
-	return c.embedded.RunBatch(ctx, operations)
+	return c.getWriter().RunBatch(ctx, operations)
 }
 
 func (c guardedClient) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {

@@ -69,7 +69,7 @@ func StartProxy(options ProxyOptions) (*Proxy, error) {
 	p := &Proxy{options: options}
 	p.frontend = &frontend{
 		clients: p, status: p, memory: semaphore.NewWeighted(maxBufferMemory), logger: options.Logger,
-		accessLog: access.NewLog(options.Logger), observer: options.Observer, handleFailure: options.HandleFailure,
+		accessLog: access.NewLog(options.Logger, nil), observer: options.Observer, handleFailure: options.HandleFailure,
 	}
 	// An application usually has one connection. Beyond maxCallCount its calls are refused, so none waits.
 	p.frontend.maxStreamCount = math.MaxUint32

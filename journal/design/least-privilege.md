@@ -17,6 +17,31 @@ Every certificate covered all keys, monitoring needed the read role, one certifi
 
 The log takes a mutex for each event and writes from a timer, so gRPC's tap handle does not block. A stream session adds its totals once for each batch.
 
+## Request IDs
+
+A shard has one set of request IDs, so a certificate for `a/` could use up `payment-17` before the one for `b/` sent it, and learn from `request_id_reused` that it had been sent.
+It could also read a node's generated ID in an error, and use up the next ones of all callers.
+
+| Option | Result |
+|---|---|
+| Scope IDs by certificate name or by prefix | A retry with a replacement certificate, or by an operator, applies twice. That is worse than a refused write |
+| Scope them by the first key, for all callers | Independent of the certificate, but it changes stored IDs across the upgrade, in backups and in exports, and loses `request_id_reused` within a tag |
+| Execute a colliding write under a derived ID | Once the first record has expired, a retry takes the plain ID and applies twice |
+| **Check the ID like a key**, and exempt random UUIDs and generated IDs | No format changes, and every retry applies once. An application with chosen IDs must prepend its prefix, and learns so from its first write |
+
+A node generates a new series of IDs for each write of a caller with prefixes.
+
+## Missed revocations
+
+A restarted node served a certificate for 3 s after it had learned of the revocation: a poll of 0.5 s, and then the revalidation of the connection after 2 s.
+A request could also wait for the node's admission, and run afterwards. Now the node passes its settings to the credentials before it publishes a topology, and each
+request reads its name's flag. Calls that need no admission, such as a fence, are covered by delaying the handshake until the admission, for at most 2 s.
+A longer wait would delay the operator of a site that has no controller leader, and such a site cannot learn of a revocation anyway.
+One case remains, which `cert revoke` announces with exit code 1: a node that has missed it restarts while there is no controller leader. In a test it forwarded 6 puts,
+until its peers admitted it with their settings. Revoked names in every answer of a peer would narrow that.
+
+The controller's poll carries the names to the arbiter, which stores them. An arbiter with a new disk has them after one poll.
+
 ## Cost
 
 The reference workload at 10,000 operations a second for 15 s, with TLS, 4 nodes and 64 shards, on a machine with a load average above 100. In alternating runs, the nodes used

@@ -10,9 +10,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | `apply` | It reaches about 20,000 transactions/s at 20,000 shards, against a target of 50,000. Overlapping its send windows is untried |
 | Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |
 | Layout | `partition.Partition` still has about 230 methods, and `leader.Leader` about 130. Salvage, jobs and replay remain in `storage/kv` |
-| Revocation | The arbiter learns of none. Once, a node that had missed one served that certificate for 3 s after its restart |
-| The role `monitor` | Once, a key command reported `unavailable` instead of `forbidden` |
-| Request IDs | Certificates with different prefixes share them. One run of the promise check flagged two `request-id-applies-once` cases, which were read as errors of the checker but not confirmed |
+| Request IDs | One run of the promise check flagged two `request-id-applies-once` cases, which were read as errors of the checker but not confirmed |
 | Tests that depend on the random stream | `TestOrdinaryJitterChangesNoRole`, `TestSwitchoverWithoutMajorityInNewSitePermitsPromotion` and `TestPlannedStopOfAllNodesAddsNoThirdVoter` each failed on one commit |
 | A replay after a revert | `TestRetriesFollowRevertsIntoBackupsAndPromotions` failed once on 9efd4da1, in its last retries: after `revert --all-keys` and a promotion, the payment `inside` was replayed instead of executed. Whether its keys were reverted is unknown |
 | No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile. 800 simulations with slow disks and a late activation did not repeat it, nor did 40 real runs with both nodes forced to be slow |

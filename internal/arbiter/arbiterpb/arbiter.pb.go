@@ -28,8 +28,12 @@ type Request struct {
 	// A later generation than the arbiter's replaces it. A request of an earlier one changes nothing.
 	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The async state ID to record, or zero. It is ignored after a fence.
-	StateId       uint64 `protobuf:"varint,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	Fence         bool   `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	StateId uint64 `protobuf:"varint,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	Fence   bool   `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The names of revoked certificates, to add to those of the State. Only a controller's request has them.
+	RevokedNames []string `protobuf:"bytes,5,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	// Return the State without a change. The other fields are ignored.
+	IsQuery       bool `protobuf:"varint,6,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +96,20 @@ func (x *Request) GetFence() bool {
 	return false
 }
 
+func (x *Request) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
+}
+
+func (x *Request) GetIsQuery() bool {
+	if x != nil {
+		return x.IsQuery
+	}
+	return false
+}
+
 // State is all that an arbiter stores.
 type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -103,8 +121,9 @@ type State struct {
 	ClusterId  uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The highest state ID that was recorded in generation.
-	StateId       uint64 `protobuf:"varint,5,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	Fenced        bool   `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	StateId       uint64   `protobuf:"varint,5,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	Fenced        bool     `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	RevokedNames  []string `protobuf:"bytes,7,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,11 +200,18 @@ func (x *State) GetFenced() bool {
 	return false
 }
 
+func (x *State) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
+}
+
 var File_internal_arbiter_arbiterpb_arbiter_proto protoreflect.FileDescriptor
 
 const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
 	"\n" +
-	"(internal/arbiter/arbiterpb/arbiter.proto\x12\x0etwinkv.arbiter\"y\n" +
+	"(internal/arbiter/arbiterpb/arbiter.proto\x12\x0etwinkv.arbiter\"\xb9\x01\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -193,7 +219,9 @@ const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\bR\x05fence\"\xa5\x01\n" +
+	"\x05fence\x18\x04 \x01(\bR\x05fence\x12#\n" +
+	"\rrevoked_names\x18\x05 \x03(\tR\frevokedNames\x12\x19\n" +
+	"\bis_query\x18\x06 \x01(\bR\aisQuery\"\xca\x01\n" +
 	"\x05State\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -203,7 +231,8 @@ const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x19\n" +
 	"\bstate_id\x18\x05 \x01(\x04R\astateId\x12\x16\n" +
-	"\x06fenced\x18\x06 \x01(\bR\x06fenced2D\n" +
+	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12#\n" +
+	"\rrevoked_names\x18\a \x03(\tR\frevokedNames2D\n" +
 	"\aArbiter\x129\n" +
 	"\aExecute\x12\x17.twinkv.arbiter.Request\x1a\x15.twinkv.arbiter.StateB5Z3github.com/puvela/twinkv/internal/arbiter/arbiterpbb\x06proto3"
 

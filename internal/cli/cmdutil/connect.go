@@ -79,6 +79,9 @@ func (g *Globals) ConnectClientWithOptions(ctx context.Context, options client.O
 	options.Endpoints, options.GetTLSConfig, options.AllowPlaintext = endpoints.Addresses, endpoints.TLS, endpoints.AllowPlaintext
 	options.ConnectTimeout = g.DialTimeout
 	connected, err := g.Environment.ConnectClient(ctx, options)
+	if client.GetCode(err) == client.CodeForbidden {
+		return nil, err
+	}
 	if err != nil {
 		return nil, AttachExitCode(ExitUnreachable, err)
 	}

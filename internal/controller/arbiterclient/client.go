@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -31,9 +32,10 @@ type Caller func(address string, request *arbiterpb.Request, done func(*arbiterp
 type session struct {
 	address   string
 	startedAt env.Instant
-	// request is the latest request, which was sent at sentAt.
-	request *arbiterpb.Request
-	sentAt  env.Instant
+	// request is the latest request without its revokedNames. It was sent at sentAt.
+	request      *arbiterpb.Request
+	revokedNames topology.NameList
+	sentAt       env.Instant
 	// reply arrived at repliedAt, and answers the request that was sent at answeredSentAt.
 	reply                     mode.ArbiterReply
 	repliedAt, answeredSentAt env.Instant
@@ -84,11 +86,13 @@ func (c *Client) Poll(now env.Instant, preparedID base.StateID) {
 		// An arbiter that was unreachable learns of a forced state late, which still corrects a later verdict.
 		request.StateId = uint64(c.state.Mode.ForcedID)
 	}
-	if proto.Equal(request, session.request) && now.Sub(session.sentAt) < timing.ArbiterPollInterval {
+	revokedNames := c.state.Settings.RevokedNames
+	if proto.Equal(request, session.request) && revokedNames == session.revokedNames && now.Sub(session.sentAt) < timing.ArbiterPollInterval {
 		return
 	}
 	sentAt := now
-	session.request, session.sentAt = request, sentAt
+	session.request, session.revokedNames, session.sentAt = proto.CloneOf(request), revokedNames, sentAt
+	request.RevokedNames = revokedNames.List()
 	c.call(session.address, request, func(state *arbiterpb.State, err error) {
 		if err != nil {
 			session.lastError = err

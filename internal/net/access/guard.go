@@ -2,11 +2,13 @@ package access
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/requestid"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -50,22 +52,44 @@ func (g *Guard) CheckRole(operation string, required security.Role) error {
 	if g == nil {
 		return nil
 	}
-	return g.recordRefusal(operation, nil, g.identity.CheckRole(required))
+	return g.recordRefusal(operation, nil, cmp.Or(g.checkRevocation(), g.identity.CheckRole(required)))
+}
+
+// checkRevocation covers the time until the caller's connection is closed, and the requests that have waited since before.
+func (g *Guard) checkRevocation() error {
+	if g.account.isRevoked.Load() {
+		return security.MakeRevocationError(g.identity.Name)
+	}
+	return nil
 }
 
 // CheckKey is CheckRole for a key that an OperationGet or an OperationWrite names, also in a condition.
 func (g *Guard) CheckKey(operation string, key []byte) error {
-	if g == nil || g.identity.CoversPrefix(key) {
+	if g == nil {
 		return nil
 	}
-	return g.recordRefusal(operation, nil, g.makePrefixError())
+	return g.recordRefusal(operation, nil, g.checkCoverage(key))
 }
 
-// CheckWrite is CheckKey for all writes and conditions of c.
-func (g *Guard) CheckWrite(c *command.Command) (err error) {
-	if g == nil || len(g.identity.Prefixes) == 0 {
+// HasPrefixes reports whether the caller is limited to some keys.
+func (g *Guard) HasPrefixes() bool { return g != nil && len(g.identity.Prefixes) > 0 }
+
+// CheckRequestID is CheckKey for the ID of a write. A shard has one set of IDs, so that a retry with another certificate applies
+// once too. A caller with prefixes must therefore keep to IDs that no other caller will choose.
+func (g *Guard) CheckRequestID(id []byte) error {
+	if g == nil || len(id) == 0 || g.identity.CoversPrefix(id) || requestid.HasRandomForm(id) {
 		return nil
 	}
+	return g.recordRefusal(OperationWrite, nil, fmt.Errorf("%w: a request ID of certificate name=%q must be a random UUID, or start with one of prefixes=%q",
+		security.ErrForbidden, g.identity.Name, g.identity.Prefixes))
+}
+
+// CheckWrite is CheckKey for all writes and conditions of c, and CheckRequestID.
+func (g *Guard) CheckWrite(c *command.Command) error {
+	if !g.HasPrefixes() {
+		return g.CheckKey(OperationWrite, nil)
+	}
+	err := g.CheckRequestID(c.RequestID)
 	for index := 0; index < len(c.Writes) && err == nil; index++ {
 		err = g.CheckKey(OperationWrite, c.Writes[index].Key)
 	}
@@ -77,13 +101,16 @@ func (g *Guard) CheckWrite(c *command.Command) (err error) {
 
 // CheckPrefix is CheckKey for an operation that can return any key with prefix.
 func (g *Guard) CheckPrefix(operation string, prefix []byte) error {
-	if g == nil || g.identity.CoversPrefix(prefix) {
+	if g == nil {
 		return nil
 	}
-	return g.recordRefusal(operation, prefix, g.makePrefixError())
+	return g.recordRefusal(operation, prefix, g.checkCoverage(prefix))
 }
 
-func (g *Guard) makePrefixError() error {
+func (g *Guard) checkCoverage(prefix []byte) error {
+	if g.identity.CoversPrefix(prefix) {
+		return g.checkRevocation()
+	}
 	return fmt.Errorf("%w: certificate name=%q covers only the keys with prefixes=%q", security.ErrForbidden, g.identity.Name, g.identity.Prefixes)
 }
 

@@ -51,7 +51,8 @@ type line struct {
 
 // Log is the access log of one process. It is safe for concurrent use, and idle without requests.
 type Log struct {
-	logger *slog.Logger
+	logger      *slog.Logger
+	credentials *security.Credentials
 	// accounts maps an accountKey to its *account. Only the cluster's authority can create further keys.
 	accounts sync.Map
 }
@@ -61,8 +62,10 @@ type accountKey struct {
 	role security.Role
 }
 
-// NewLog returns a Log that writes to logger.
-func NewLog(logger *slog.Logger) *Log { return &Log{logger: logger} }
+// NewLog returns a Log that writes to logger. Its guards refuse the names that credentials have revoked.
+func NewLog(logger *slog.Logger, credentials *security.Credentials) *Log {
+	return &Log{logger: logger, credentials: credentials}
+}
 
 // RecordRefusal takes a refusal that no Guard has made. The identity of a caller without TLS is the zero value.
 func (l *Log) RecordRefusal(identity security.Identity, remoteAddress net.Addr, reason error) {
@@ -84,7 +87,7 @@ func (l *Log) getAccount(identity security.Identity) *account {
 	if !isKnown {
 		found, _ = l.accounts.LoadOrStore(key, &account{
 			logger: l.logger.With("identity", key.name, "role", key.role), budget: rate.NewLimiter(lineRate, lineBurst),
-			events: map[event]*line{}, mergedEvents: map[event]*line{},
+			events: map[event]*line{}, mergedEvents: map[event]*line{}, isRevoked: l.credentials.GetRevocationFlag(key.name),
 		})
 	}
 	return found.(*account)
@@ -102,6 +105,7 @@ type account struct {
 	logger               *slog.Logger
 	getCount, writeCount atomic.Int64
 	isSummaryScheduled   atomic.Bool
+	isRevoked            *atomic.Bool
 	// writeMutex is held during the output, so a blocked output holds few lines in memory.
 	writeMutex sync.Mutex
 

@@ -23,7 +23,7 @@ func TestFloodIsBoundedAndHidesNoOtherCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const secondCount, floodRate = 100, 1000
 		var output bytes.Buffer
-		log := NewLog(slog.New(slog.NewJSONHandler(&output, nil)))
+		log := NewLog(slog.New(slog.NewJSONHandler(&output, nil)), nil)
 		flooding, other := makeGuard(log, "flooding"), makeGuard(log, "other")
 		for second := range secondCount {
 			for index := range floodRate {
@@ -62,7 +62,7 @@ func (w blockedWriter) Write(data []byte) (int, error) {
 func TestBlockedOutputDelaysNoRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		output := make(blockedWriter)
-		guard := makeGuard(NewLog(slog.New(slog.NewJSONHandler(output, nil))), "reader")
+		guard := makeGuard(NewLog(slog.New(slog.NewJSONHandler(output, nil)), nil), "reader")
 		guard.RecordScan([]byte("own/"), "", Counts{RequestCount: 1})
 		time.Sleep(2 * eventInterval)
 		require.ErrorIs(t, guard.CheckKey(OperationGet, []byte("own")), security.ErrForbidden)

@@ -5,22 +5,63 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
+
+const updatePollInterval = 10 * time.Millisecond
 
 // RefusalObserver learns of a connection that a server has refused or closed, although its certificate is authentic.
 type RefusalObserver func(identity Identity, remoteAddress net.Addr, reason error)
 
 // revocationState is safe for concurrent use.
 type revocationState struct {
-	names    sync.Map
-	observer atomic.Pointer[RefusalObserver]
+	// flags maps a name to its *atomic.Bool. Only the cluster's authority and its operators can add names.
+	flags sync.Map
+	// waitForUpdate is nil unless DelayClients was called.
+	waitForUpdate atomic.Pointer[func()]
+	observer      atomic.Pointer[RefusalObserver]
 }
 
-// RevokeNames makes the servers with c refuse every certificate with one of names, for the life of the process. They close its
-// connections within revalidationInterval. It does nothing for nil Credentials.
+// RevokeNames makes the servers with c refuse every certificate with one of names, for the life of the process. They refuse its
+// requests at once, and close its connections within revalidationInterval. It does nothing for nil Credentials.
 func (c *Credentials) RevokeNames(names []string) {
 	for index := 0; c != nil && index < len(names); index++ {
-		c.revocation.names.Store(names[index], nil)
+		c.GetRevocationFlag(names[index]).Store(true)
+	}
+}
+
+// GetRevocationFlag returns the value that RevokeNames sets for name. For nil Credentials it is never set.
+func (c *Credentials) GetRevocationFlag(name string) *atomic.Bool {
+	if c == nil {
+		return new(atomic.Bool)
+	}
+	flag, _ := c.revocation.flags.LoadOrStore(name, new(atomic.Bool))
+	return flag.(*atomic.Bool)
+}
+
+// MakeRevocationError returns the ErrForbidden of a revoked name.
+func MakeRevocationError(name string) error {
+	return fmt.Errorf("%w: certificate name=%q is revoked", ErrForbidden, name)
+}
+
+// DelayClients holds the gRPC and HTTP handshakes of the roles read, write and operator until isUpdated reports that
+// RevokeNames has had the current names, for at most timeout from now. It must precede the start of the listeners, and does
+// nothing for nil Credentials.
+func (c *Credentials) DelayClients(isUpdated func() bool, timeout time.Duration) {
+	if c == nil {
+		return
+	}
+	deadline := time.Now().Add(timeout)
+	c.revocation.waitForUpdate.Store(new(func() {
+		for time.Now().Before(deadline) && !isUpdated() {
+			time.Sleep(updatePollInterval)
+		}
+	}))
+}
+
+func (c *Credentials) waitForRevocations(role Role) {
+	if wait := c.revocation.waitForUpdate.Load(); wait != nil && role != RoleNode && role != RoleMonitor {
+		(*wait)()
 	}
 }
 
@@ -43,10 +84,10 @@ func (c *Credentials) CheckConnectionRole(conn net.Conn, required Role) error {
 }
 
 func (c *Credentials) checkRevocation(identity Identity, remoteAddress net.Addr) error {
-	if _, isRevoked := c.revocation.names.Load(identity.Name); !isRevoked {
+	if !c.GetRevocationFlag(identity.Name).Load() {
 		return nil
 	}
-	err := fmt.Errorf("certificate name=%q is revoked", identity.Name)
+	err := MakeRevocationError(identity.Name)
 	c.reportRefusal(identity, remoteAddress, err)
 	return err
 }

@@ -11,10 +11,11 @@ import (
 
 // NewServerConn returns the server side of a mutual TLS connection, before its handshake.
 func (c *Credentials) NewServerConn(conn net.Conn) *tls.Conn {
-	return tls.Server(c.prepareServer(conn))
+	return tls.Server(c.prepareServer(conn, false))
 }
 
-func (c *Credentials) prepareServer(conn net.Conn) (net.Conn, *tls.Config) {
+// prepareServer takes isDelayable for the listeners that DelayClients covers.
+func (c *Credentials) prepareServer(conn net.Conn, isDelayable bool) (net.Conn, *tls.Config) {
 	current := c.getMaterial()
 	config := current.makeConfig()
 	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, current.roots
@@ -28,6 +29,9 @@ func (c *Credentials) prepareServer(conn net.Conn) (net.Conn, *tls.Config) {
 		}
 		if identity.ClusterName != current.identity.ClusterName {
 			return fmt.Errorf("certificate name=%q belongs to cluster=%q", identity.Name, identity.ClusterName)
+		}
+		if isDelayable {
+			c.waitForRevocations(identity.Role)
 		}
 		return checkRevocation()
 	}
@@ -60,7 +64,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.credentials.NewServerConn(conn), nil
+	return tls.Server(l.credentials.prepareServer(conn, true)), nil
 }
 
 // GetGRPCCredentials returns the argument for grpc.Creds, which is nil for nil Credentials.
@@ -77,7 +81,7 @@ type grpcCredentials struct {
 }
 
 func (g grpcCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, config := g.credentials.prepareServer(conn)
+	conn, config := g.credentials.prepareServer(conn, true)
 	return credentials.NewTLS(config).ServerHandshake(conn)
 }
 

@@ -50,7 +50,7 @@ type Server struct {
 // NewServer returns a Server that reserves its large buffers, in bytes, from memory.
 func NewServer(backend Backend, memory *semaphore.Weighted) *Server {
 	return &Server{
-		AccessLog:       access.NewLog(slog.New(slog.DiscardHandler)),
+		AccessLog:       access.NewLog(slog.New(slog.DiscardHandler), nil),
 		backend:         backend,
 		memory:          memory,
 		transferTimeout: defaultTransferTimeout,

@@ -7,15 +7,17 @@ import (
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/internal/ops/retry"
+	"github.com/puvela/twinkv/internal/server/arbiterrpc"
 )
 
 // revocationTimeout bounds the wait for the nodes to store a revocation.
 const revocationTimeout = 5 * time.Second
 
 // RevokeName adds name to the revoked ones. It then asks each storage node for its stored settings, which a promotion would
-// start from, and returns the nodes that do not show the revocation.
+// start from, and returns the nodes, and the arbiter, that do not show the revocation.
 func (c Client) RevokeName(ctx context.Context, name string) (response *twinkvv1.OperationResponse, lackingNodes []string, err error) {
 	endpoints, err := c.ResolveEndpoints()
 	if err != nil {
@@ -37,9 +39,18 @@ func (c Client) RevokeName(ctx context.Context, name string) (response *twinkvv1
 			return false, err
 		}
 		lackingNodes = nil
+		var arbiterAddress string
 		for _, node := range view.ListNodes() {
-			if !slices.Contains(view.States[node.ID].GetMembership().GetSettings().GetRevokedNames(), name) {
+			if settings := view.States[node.ID].GetMembership().GetSettings(); slices.Contains(settings.GetRevokedNames(), name) {
+				arbiterAddress = settings.GetArbiterAddress()
+			} else {
 				lackingNodes = append(lackingNodes, node.Name)
+			}
+		}
+		if arbiterAddress != "" {
+			state, err := arbiterrpc.SendRequest(ctx, endpoints, arbiterAddress, &arbiterpb.Request{IsQuery: true})
+			if err != nil || !slices.Contains(state.RevokedNames, name) {
+				lackingNodes = append(lackingNodes, "the arbiter")
 			}
 		}
 		return len(lackingNodes) == 0 || time.Now().After(deadline), nil

@@ -3,7 +3,6 @@ package bulk
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/requestid"
 	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
@@ -75,7 +75,7 @@ type importer struct {
 // Import puts the items of input, those of one key in order. It processes all lines that precede an invalid one.
 // After a promotion it processes the remaining lines, and then fails.
 func Import(ctx context.Context, target *client.Client, input io.Reader, options Options) (Summary, error) {
-	i := &importer{Options: options, target: target, requestIDPrefix: rand.Text(), keys: map[string]bool{}}
+	i := &importer{Options: options, target: target, requestIDPrefix: requestid.NewPrefix(), keys: map[string]bool{}}
 	cancelableInput := NewCancelableReader(ctx, input)
 	defer cancelableInput.Close()
 	err := VisitLines(cancelableInput, func(line Line) error { return i.addLine(ctx, line) })

@@ -19,25 +19,34 @@ import (
 // Service serves an Arbiter over gRPC.
 type Service struct {
 	arbiterpb.UnimplementedArbiterServer
-	mutex   sync.Mutex
-	arbiter *arbiter.Arbiter
+	mutex       sync.Mutex
+	arbiter     *arbiter.Arbiter
+	credentials *security.Credentials
 }
 
-// NewService takes ownership of arbiter.
-func NewService(arbiter *arbiter.Arbiter) *Service { return &Service{arbiter: arbiter} }
+// NewService takes ownership of arbiter, and passes its revoked names to credentials, which may be nil.
+func NewService(arbiter *arbiter.Arbiter, credentials *security.Credentials) *Service {
+	credentials.RevokeNames(arbiter.ListRevokedNames())
+	return &Service{arbiter: arbiter, credentials: credentials}
+}
 
-// Execute lets an operator fence, and a controller record.
+// Execute lets an operator fence or query, and a controller record.
 func (s *Service) Execute(ctx context.Context, request *arbiterpb.Request) (*arbiterpb.State, error) {
 	role := security.RoleNode
-	if request.Fence {
+	if request.Fence || request.IsQuery {
 		role = security.RoleOperator
 	}
-	if err := security.GetGRPCCaller(ctx).CheckRole(role); err != nil {
+	caller := security.GetGRPCCaller(ctx)
+	if err := caller.CheckRole(role); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if name := caller.GetName(); s.credentials.GetRevocationFlag(name).Load() {
+		return nil, status.Error(codes.PermissionDenied, security.MakeRevocationError(name).Error())
+	}
 	state, err := s.arbiter.ExecuteRequest(request)
+	s.credentials.RevokeNames(s.arbiter.ListRevokedNames())
 	if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}

@@ -90,6 +90,8 @@ var foreignRequests = [][2]string{
 	{"GET /v1/scan", ""}, {"GET /v1/scan?prefix={t}m", ""}, {"GET /v1/scan?unordered=true&start=" + ownPrefix, ""},
 	{"POST /v1/txn", `{"writes":[{"key":"` + ownKey + `","value":"v"},{"key":"` + foreignPrefix + `sum","add":1}]}`},
 	{"POST /v1/txn", `{"conditions":[{"key":"` + foreignKey + `","absent":true}],"writes":[{"key":"` + ownKey + `","value":"v"}]}`},
+	{"POST /v1/txn", `{"writes":[{"key":"other/1","add":1},{"key":"{z}sum","add":1},{"key":"` + ownKey + `","value":"v"}]}`},
+	{"POST /v1/txn", `{"conditions":[{"key":"` + foreignKey + `","absent":true}],"writes":[{"key":"other/1","value":"v"}]}`},
 	{"POST /v1/batch", `{"operations":[{"get":{"key":"` + foreignKey + `"}}]}`},
 	{"POST /v1/batch", `{"operations":[{"delete":{"key":"` + foreignKey + `"}}]}`},
 }
@@ -192,6 +194,7 @@ func TestLimitedCertificatesGetNoKeyAndChangeNothing(t *testing.T) {
 	}
 	require.Equal(t, expected, f.RunCommand("export"))
 
+	f.RequireRefusal(1, "forbidden (not-applied)", "get", ownKey, "--identity=monitor")
 	require.Contains(t, f.RunCommand("status", "--identity=monitor"), "sync")
 	require.Contains(t, f.RunCommand("top", "keys", "--identity=monitor"), "No hot key")
 	require.Contains(t, f.RunCommand("top", "keys", "--identity=limited"), ownKey)

@@ -1,0 +1,103 @@
+package security
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
+	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/server/arbiterrpc"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+// countServedPuts repeats a put over one connection until the returned function is called.
+func (f *privilegeFixture) countServedPuts(identity, nodeName string) (stop func() int64) {
+	transport := &http.Transport{TLSClientConfig: f.loadSource(identity)()}
+	ctx, cancel := context.WithCancel(f.Context)
+	var servedCount atomic.Int64
+	var callers sync.WaitGroup
+	callers.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			request, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+f.file.FindNode(nodeName).Addresses.HTTP+"/v1/kv/"+ownKey, strings.NewReader(identity))
+			assert.NoError(f.T, err)
+			if response, err := transport.RoundTrip(request); err == nil {
+				_, _ = io.Copy(io.Discard, response.Body)
+				if _ = response.Body.Close(); response.StatusCode == http.StatusOK {
+					servedCount.Add(1)
+				}
+			}
+		}
+	})
+	return func() int64 {
+		cancel()
+		callers.Wait()
+		return servedCount.Load()
+	}
+}
+
+func TestRestartedNodeServesNoCertificateWhoseRevocationItMissed(t *testing.T) {
+	f := startPrivilegeFixture(t)
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-1"))
+	f.RequireRefusal(1, "have not confirmed it", "cert", "revoke", "limited")
+	stopPuts := f.countServedPuts("limited", "west-1")
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, "west-1"))
+	f.RunCommand("cert", "revoke", "limited")
+	time.Sleep(reloadDelay)
+	require.Zero(t, stopPuts())
+	require.Equal(t, "200 own", f.sendRequest(f.loadSource(config.DefaultIdentity), f.node.Addresses.HTTP, "GET /v1/kv/"+ownKey, ""))
+}
+
+func TestOpenConnectionIsRefusedOnceRevocationReturns(t *testing.T) {
+	f := startPrivilegeFixture(t)
+	connected, err := client.Connect(f.Context, client.Options{Endpoints: f.file.GetEndpoints(), GetTLSConfig: f.loadSource("limited"), Timeout: time.Second})
+	require.NoError(t, err)
+	defer connected.Close()
+	_, err = connected.Get(f.Context, []byte(ownKey))
+	require.NoError(t, err)
+	f.RunCommand("cert", "revoke", "limited")
+	_, err = connected.Put(f.Context, []byte(ownKey), []byte("revoked"))
+	require.Error(t, err)
+	require.Equal(t, "200 own", f.sendRequest(f.loadSource(config.DefaultIdentity), f.node.Addresses.HTTP, "GET /v1/kv/"+ownKey, ""))
+}
+
+func TestArbiterRefusesRevokedOperator(t *testing.T) {
+	t.Parallel()
+	f := &privilegeFixture{Fixture: e2e.Start(t, devcluster.Options{TLS: true, HasArbiter: true, ControllersPerSite: 1})}
+	f.file = f.LoadConfig()
+	sendRequest := func(identity string, request *arbiterpb.Request) (*arbiterpb.State, error) {
+		return arbiterrpc.SendRequest(f.Context, rpc.Endpoints{TLS: f.loadSource(identity)}, f.file.Arbiter.Addresses.GRPC, request)
+	}
+	f.RunWithClusterFile("cert", "issue", "former", "--role=operator")
+	f.WaitForStatus((*twinkvv1.Status).GetSyncProvable)
+	state, err := sendRequest("former", &arbiterpb.Request{IsQuery: true})
+	require.NoError(t, err)
+	fence := &arbiterpb.Request{ClusterId: state.ClusterId, Generation: state.Generation, Fence: true}
+
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, config.ArbiterName))
+	f.RequireRefusal(1, "have not confirmed it: the arbiter\n", "cert", "revoke", "former")
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, config.ArbiterName))
+	f.RunCommand("cert", "revoke", "former")
+	_, err = sendRequest("former", fence)
+	require.Error(t, err)
+
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast, config.ArbiterName))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, config.ArbiterName))
+	_, err = sendRequest("former", fence)
+	require.Error(t, err)
+	state, err = sendRequest(config.DefaultIdentity, &arbiterpb.Request{IsQuery: true})
+	require.NoError(t, err)
+	require.False(t, state.Fenced)
+}
