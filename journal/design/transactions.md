@@ -1,0 +1,42 @@
+# Transactions across shards
+
+This analysis is model-labelled. [The manual](../../docs/internals/transactions.md) has the protocol.
+
+## Problem
+
+A payment debits one bank and credits another. With transactions on one tag it took four sequential transactions and 16 key writes, and a crash left a settlement with 74 of 200
+banks booked. Lock-based two-phase commit is atomic, but holds the hot account for two commits: about 250 debits/s, and one account has 45% of them.
+
+## Roofline
+
+The target is 100,000 transfers/s on 32 cores, which leaves 320 µs for each, including the client.
+
+| Resource | Limit | Need |
+|---|---|---|
+| Log entries of one machine | About 500,000/s | 5 steps for each transfer: all of it, with one entry for each step |
+| The hot shard | 334,000 single debits/s, so 3 µs each | 45,000 prepares and as many resolves, so at most 11 µs for each step |
+| Applied changes on each replica | A put is 2 changes | 3 keys, a request ID, 2 commit records, and 3 records that are stored and deleted: 12 |
+| Latency | One commit and a round trip within the site | The same, if the answer does not wait for the decide |
+
+So steps must share entries, additions must share a key, and the answer must follow the prepares.
+
+## Decisions
+
+| Question | Chosen | Rejected, by argument |
+|---|---|---|
+| Entries | All steps of a shard's round in one. A forget waits up to 500 ms for another step | One for each step uses the machine's whole entry rate |
+| Versions | The steps of an entry share its version. No reader sees the states between them, and a position with the step's index orders them | A version for each step would break the formula from term and index |
+| Damage within an entry | Read all inputs first, so the entry applies whole or not at all | A rollback of the write batch would also have to undo the table of locks, and a salvage's knowledge of records |
+| Intents | Ordinary replicated records, and an index in memory. A flush already drops a key that is stored and deleted within it | In the shard's record, which each chunk of an image repeats: a part has up to 4 MiB |
+| The leader's view | Its own table, which shares the immutable records and follows the results | A lock on the applied table, between the event loop and the apply worker |
+| Escrow | Each part gives a key one delta and one range of valid values. Running sums and two sorted lists of bounds decide in constant time | A pass over the holders, of which the hot account has hundreds |
+| Aborted attempts | A record on disk that expires with the request IDs | In memory until sync: an overload during an outage would have no bound |
+| A ttl | It counts from the prepare, whose entry has a stamp | From the resolve, where the shard's clock may be behind, so that the key would expire early |
+| Salvage | Skip an entry with a lost input, and keep its intents | Dropping its keys, as for a command: one damaged key would delete each hot account of the same entry |
+
+A property test compares each vote with a search of all subsets and orders of the intents.
+
+## Limits
+
+- A retry cannot tell which parts a revert with a prefix has removed. It gets `partly_reverted` after any such revert within its window.
+- If a salvage drops a counter, a pending debit of it fails. That part is not written, and the audit lists the transaction.
