@@ -17,21 +17,27 @@ type Lock struct {
 	// first is from Min to Max. Any other Lock is exclusive.
 	IsShared        bool
 	Delta, Min, Max int64
+	hasAddition     bool
+	keyHash         uint64
 }
 
 // maxLinearSearchCount is the number of locks up to which ListLocks needs no map.
 const maxLinearSearchCount = 8
 
 // ListLocks returns one Lock for each distinct key of part. The keys alias those of part.
-func ListLocks(part *command.Command) []Lock {
-	list := lockList{locks: make([]Lock, 0, len(part.Writes)+len(part.Conditions))}
-	if cap(list.locks) > maxLinearSearchCount {
-		list.indexByKey = make(map[string]int, cap(list.locks))
+func ListLocks(part *command.Command) []Lock { return listLocksInto(nil, part) }
+
+// listLocksInto uses the array of buffer.
+func listLocksInto(buffer []Lock, part *command.Command) []Lock {
+	list := lockList{locks: buffer[:0]}
+	if count := len(part.Writes) + len(part.Conditions); count > maxLinearSearchCount {
+		list.locks, list.indexByKey = make([]Lock, 0, count), make(map[string]int, count)
 	}
 	for index := range part.Writes {
 		write := &part.Writes[index]
 		lock := list.findLock(write.Key)
-		lock.IsWritten, lock.IsShared = true, lock.IsShared && write.Add != nil && lock.addAddition(write.Add)
+		lock.IsWritten, lock.hasAddition = true, lock.hasAddition || write.Add != nil
+		lock.IsShared = lock.IsShared && write.Add != nil && lock.addAddition(write.Add)
 	}
 	for _, condition := range part.Conditions {
 		list.findLock(condition.Key).IsShared = false
@@ -51,7 +57,7 @@ func (l *lockList) findLock(key []byte) *Lock {
 		isKnown = index >= 0
 	}
 	if !isKnown {
-		index, l.locks = len(l.locks), append(l.locks, Lock{Key: key, IsShared: true, Min: math.MinInt64, Max: math.MaxInt64})
+		index, l.locks = len(l.locks), append(l.locks, Lock{Key: key, IsShared: true, Min: math.MinInt64, Max: math.MaxInt64, keyHash: hashBytes(key)})
 		if l.indexByKey != nil {
 			l.indexByKey[string(key)] = index
 		}
@@ -103,6 +109,16 @@ type KeyLocks struct {
 	// debitSum and creditSum add the negative and the positive deltas. They may wrap, but their sums with the value do not.
 	debitSum, creditSum      int64
 	lowerBounds, upperBounds multiset[int64]
+	key                      []byte
+	// These are the first arrays of the lists, because most keys never have a second holder.
+	firstHolder                      [1]*Intent
+	firstLowerBound, firstUpperBound [1]multisetElement[int64]
+}
+
+func newKeyLocks(key []byte) *KeyLocks {
+	k := &KeyLocks{key: key}
+	k.Holders, k.lowerBounds, k.upperBounds = k.firstHolder[:0], k.firstLowerBound[:0], k.firstUpperBound[:0]
+	return k
 }
 
 // Admission is the result of KeyLocks.AdmitAddition.
@@ -160,12 +176,8 @@ func (k *KeyLocks) countHolder(lock *Lock, change int) {
 
 // removeHolder moves only the older holders, because intents mostly end in the order of their prepares.
 func (k *KeyLocks) removeHolder(intent *Intent, lock *Lock) {
-	if len(k.Holders) == 1 {
-		k.Holders[0], k.Holders = nil, k.Holders[:0]
-	} else {
-		copy(k.Holders[1:], k.Holders[:slices.Index(k.Holders, intent)])
-		k.Holders[0], k.Holders = nil, k.Holders[1:]
-	}
+	copy(k.Holders[1:], k.Holders[:slices.Index(k.Holders, intent)])
+	k.Holders[0], k.Holders = nil, k.Holders[1:]
 	k.countHolder(lock, -1)
 	if lock.IsShared {
 		k.debitSum, k.creditSum = k.debitSum-min(lock.Delta, 0), k.creditSum-max(lock.Delta, 0)

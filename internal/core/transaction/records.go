@@ -73,17 +73,34 @@ type Intent struct {
 	Conditions []command.Condition
 	Writes     []command.Write
 	Locks      []Lock
+	// HasExclusiveAddition is set if a key with an addition is not shared.
+	HasExclusiveAddition bool
+	requestHash          uint64
+}
+
+// allocatedIntent has room for the lists of a part of a typical transfer.
+type allocatedIntent struct {
+	Intent
+	conditions [1]command.Condition
+	writes     [2]command.Write
+	locks      [2]Lock
 }
 
 // NewIntent copies and decodes prepare. The caller sets the fields that depend on the entry.
 func NewIntent(attempt AttemptID, prepare *Prepare) (*Intent, error) {
-	intent := &Intent{Attempt: attempt, Prepare: *prepare}
+	allocated := &allocatedIntent{}
+	intent := &allocated.Intent
+	intent.Attempt, intent.Prepare = attempt, *prepare
 	intent.Part, intent.Reapplication = bytes.Clone(prepare.Part), bytes.Clone(prepare.Reapplication)
-	var part command.Command
+	part := command.Command{Conditions: allocated.conditions[:0], Writes: allocated.writes[:0]}
 	if err := command.DecodeCommand(intent.Part, &part); err != nil {
 		return nil, err
 	}
-	intent.RequestID, intent.Conditions, intent.Writes, intent.Locks = part.RequestID, part.Conditions, part.Writes, ListLocks(&part)
+	intent.RequestID, intent.Conditions, intent.Writes = part.RequestID, part.Conditions, part.Writes
+	intent.Locks, intent.requestHash = listLocksInto(allocated.locks[:], &part), hashBytes(part.RequestID)
+	for index := range intent.Locks {
+		intent.HasExclusiveAddition = intent.HasExclusiveAddition || intent.Locks[index].hasAddition && !intent.Locks[index].IsShared
+	}
 	return intent, nil
 }
 

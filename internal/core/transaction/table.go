@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -14,31 +15,45 @@ import (
 //
 // The applied state has one Table. A leader keeps a Clone on its own goroutine, and passes it every later StepResult.
 type Table struct {
-	intents     map[AttemptID]*Intent
-	decisions   map[AttemptID]*Decision
+	intents     index[Intent]
+	decisions   index[Decision]
 	voteRecords map[AttemptID]*VoteRecord
 	fenceTerms  map[base.ShardID]base.Term
 
-	locksByKey       map[string]*KeyLocks
-	intentsByRequest map[string]*Intent
+	locksByKey       index[KeyLocks]
+	intentsByRequest index[Intent]
 	intentEpochs     multiset[base.Epoch]
 }
 
 // FindIntent returns nil if attempt has no Intent.
-func (t *Table) FindIntent(attempt AttemptID) *Intent { return t.intents[attempt] }
+func (t *Table) FindIntent(attempt AttemptID) *Intent {
+	return t.intents.findValue(hashAttempt(attempt), func(intent *Intent) bool { return intent.Attempt == attempt })
+}
 
 // FindDecision returns nil if attempt has no Decision.
-func (t *Table) FindDecision(attempt AttemptID) *Decision { return t.decisions[attempt] }
+func (t *Table) FindDecision(attempt AttemptID) *Decision {
+	return t.decisions.findValue(hashAttempt(attempt), func(decision *Decision) bool { return decision.Attempt == attempt })
+}
 
 // FindVoteRecord returns nil if attempt has no VoteRecord.
 func (t *Table) FindVoteRecord(attempt AttemptID) *VoteRecord { return t.voteRecords[attempt] }
 
 // FindLocks returns nil if key has no Intent. The result is valid until t changes.
-func (t *Table) FindLocks(key []byte) *KeyLocks { return t.locksByKey[string(key)] }
+func (t *Table) FindLocks(key []byte) *KeyLocks {
+	return t.FindConflicts(&Lock{Key: key, keyHash: hashBytes(key)})
+}
+
+// FindConflicts is FindLocks for the key of a result of ListLocks.
+func (t *Table) FindConflicts(lock *Lock) *KeyLocks {
+	return t.locksByKey.findValue(lock.keyHash, func(locks *KeyLocks) bool { return bytes.Equal(locks.key, lock.Key) })
+}
 
 // FindRequestHolder returns the Intent that has requestID, or nil.
 func (t *Table) FindRequestHolder(requestID []byte) *Intent {
-	return t.intentsByRequest[string(requestID)]
+	if len(requestID) == 0 {
+		return nil
+	}
+	return t.intentsByRequest.findValue(hashBytes(requestID), func(intent *Intent) bool { return bytes.Equal(intent.RequestID, requestID) })
 }
 
 // IsFenced reports whether a StepFence refuses attempt.
@@ -48,10 +63,10 @@ func (t *Table) IsFenced(attempt AttemptID) bool {
 }
 
 // CountIntents returns the number of intents.
-func (t *Table) CountIntents() int { return len(t.intents) }
+func (t *Table) CountIntents() int { return t.intents.count }
 
 // CountRetainedRecords returns the number of decisions and vote records.
-func (t *Table) CountRetainedRecords() int { return len(t.decisions) + len(t.voteRecords) }
+func (t *Table) CountRetainedRecords() int { return t.decisions.count + len(t.voteRecords) }
 
 // GetOldestIntentEpoch returns the lowest epoch of any Intent, or zero without one.
 func (t *Table) GetOldestIntentEpoch() base.Epoch {
@@ -63,12 +78,12 @@ func (t *Table) GetOldestIntentEpoch() base.Epoch {
 
 // ListIntents returns the intents in the order of their prepares.
 func (t *Table) ListIntents() []*Intent {
-	return slices.SortedFunc(maps.Values(t.intents), func(a, b *Intent) int { return ComparePositions(a.Position, b.Position) })
+	return slices.SortedFunc(t.intents.iterateValues, func(a, b *Intent) int { return ComparePositions(a.Position, b.Position) })
 }
 
 // ListDecisions returns the decisions in the order of their attempts.
 func (t *Table) ListDecisions() []*Decision {
-	return slices.SortedFunc(maps.Values(t.decisions), func(a, b *Decision) int { return CompareAttempts(a.Attempt, b.Attempt) })
+	return slices.SortedFunc(t.decisions.iterateValues, func(a, b *Decision) int { return CompareAttempts(a.Attempt, b.Attempt) })
 }
 
 // ListVoteRecords returns the vote records in the order of their attempts.
@@ -78,13 +93,14 @@ func (t *Table) ListVoteRecords() []*VoteRecord {
 
 // LocksCommand reports whether a key of c has an Intent, so that executing c would give command.StatusKeyLocked.
 func (t *Table) LocksCommand(c *command.Command) bool {
-	return len(t.locksByKey) > 0 && (slices.ContainsFunc(c.Writes, func(write command.Write) bool { return t.FindLocks(write.Key) != nil }) ||
+	return t.locksByKey.count > 0 && (slices.ContainsFunc(c.Writes, func(write command.Write) bool { return t.FindLocks(write.Key) != nil }) ||
 		slices.ContainsFunc(c.Conditions, func(condition command.Condition) bool { return t.FindLocks(condition.Key) != nil }))
 }
 
 // Clone returns a Table that shares only the immutable records.
 func (t *Table) Clone() *Table {
-	clone := &Table{decisions: maps.Clone(t.decisions), voteRecords: maps.Clone(t.voteRecords), fenceTerms: maps.Clone(t.fenceTerms)}
+	clone := &Table{decisions: t.decisions, voteRecords: maps.Clone(t.voteRecords), fenceTerms: maps.Clone(t.fenceTerms)}
+	clone.decisions.slots = slices.Clone(t.decisions.slots)
 	for _, intent := range t.ListIntents() {
 		clone.addIntent(intent)
 	}
@@ -97,18 +113,18 @@ func (t *Table) ApplyResult(result *StepResult) {
 		t.addIntent(result.Added)
 	}
 	if result.Removed != nil {
-		t.removeIntent(result.Attempt)
+		t.setIntent(result.Attempt, nil)
 	}
 	if result.Decision != nil {
-		setElement(&t.decisions, result.Attempt, result.Decision)
+		t.setDecision(result.Attempt, result.Decision)
 	}
 	if result.VoteRecord != nil {
-		setElement(&t.voteRecords, result.Attempt, result.VoteRecord)
+		t.setVoteRecord(result.Attempt, result.VoteRecord)
 	}
 	switch {
 	case result.Kind == StepForget:
-		delete(t.decisions, result.Attempt)
-		delete(t.voteRecords, result.Attempt)
+		t.setDecision(result.Attempt, nil)
+		t.setVoteRecord(result.Attempt, nil)
 	case result.Kind == StepFence && result.Status == StatusRefused && !t.IsFenced(result.Attempt):
 		setElement(&t.fenceTerms, result.Attempt.Home, result.Attempt.Term)
 	}
@@ -137,71 +153,78 @@ func (t *Table) ReplaceRecord(key, value []byte) (err error) {
 	}
 	switch kind {
 	case RecordIntent:
-		return t.replaceIntent(attempt, value)
+		return decodeRecord(attempt, value, DecodeIntent, t.setIntent)
 	case RecordDecision:
-		return replaceElement(&t.decisions, attempt, value, DecodeDecision)
+		return decodeRecord(attempt, value, DecodeDecision, t.setDecision)
 	case RecordVote:
-		return replaceElement(&t.voteRecords, attempt, value, DecodeVoteRecord)
+		return decodeRecord(attempt, value, DecodeVoteRecord, t.setVoteRecord)
 	default:
 		return codec.ErrMalformed
 	}
 }
 
-func (t *Table) replaceIntent(attempt AttemptID, value []byte) (err error) {
-	var intent *Intent
-	if len(value) > 0 {
-		if intent, err = DecodeIntent(attempt, value); err != nil {
-			return err
-		}
-	}
-	if t.intents[attempt] != nil {
-		t.removeIntent(attempt)
+func (t *Table) setIntent(attempt AttemptID, intent *Intent) {
+	if replaced := t.FindIntent(attempt); replaced != nil {
+		t.removeIntent(replaced)
 	}
 	if intent != nil {
 		t.addIntent(intent)
 	}
-	return nil
 }
 
-func replaceElement[V any](records *map[AttemptID]V, attempt AttemptID, value []byte, decode func(AttemptID, []byte) (V, error)) error {
-	if len(value) == 0 {
-		delete(*records, attempt)
-		return nil
+func (t *Table) setDecision(attempt AttemptID, decision *Decision) {
+	if t.decisions.removeValue(hashAttempt(attempt), t.FindDecision(attempt)); decision != nil {
+		t.decisions.addValue(hashAttempt(attempt), decision)
 	}
-	record, err := decode(attempt, value)
+}
+
+func (t *Table) setVoteRecord(attempt AttemptID, record *VoteRecord) {
+	if delete(t.voteRecords, attempt); record != nil {
+		setElement(&t.voteRecords, attempt, record)
+	}
+}
+
+// decodeRecord passes the decoded value to set, or nil if it is empty.
+func decodeRecord[V any](attempt AttemptID, value []byte, decode func(AttemptID, []byte) (*V, error), set func(AttemptID, *V)) (err error) {
+	var record *V
+	if len(value) > 0 {
+		record, err = decode(attempt, value)
+	}
 	if err == nil {
-		setElement(records, attempt, record)
+		set(attempt, record)
 	}
 	return err
 }
 
 func (t *Table) addIntent(intent *Intent) {
-	setElement(&t.intents, intent.Attempt, intent)
+	t.intents.addValue(hashAttempt(intent.Attempt), intent)
 	if len(intent.RequestID) > 0 {
-		setElement(&t.intentsByRequest, string(intent.RequestID), intent)
+		t.intentsByRequest.addValue(intent.requestHash, intent)
 	}
 	t.intentEpochs.addValue(intent.Epoch)
 	for index := range intent.Locks {
 		lock := &intent.Locks[index]
-		locks := t.FindLocks(lock.Key)
+		locks := t.FindConflicts(lock)
 		if locks == nil {
-			locks = &KeyLocks{}
-			setElement(&t.locksByKey, string(lock.Key), locks)
+			locks = newKeyLocks(lock.Key)
+			t.locksByKey.addValue(lock.keyHash, locks)
 		}
 		locks.addHolder(intent, lock)
 	}
 }
 
-func (t *Table) removeIntent(attempt AttemptID) {
-	intent := t.intents[attempt]
-	delete(t.intents, attempt)
-	delete(t.intentsByRequest, string(intent.RequestID))
+func (t *Table) removeIntent(intent *Intent) {
+	t.intents.removeValue(hashAttempt(intent.Attempt), intent)
+	if len(intent.RequestID) > 0 {
+		t.intentsByRequest.removeValue(intent.requestHash, intent)
+	}
 	t.intentEpochs.removeValue(intent.Epoch)
 	for index := range intent.Locks {
 		lock := &intent.Locks[index]
-		locks := t.FindLocks(lock.Key)
-		if locks.removeHolder(intent, lock); len(locks.Holders) == 0 {
-			delete(t.locksByKey, string(lock.Key))
+		if locks := t.FindConflicts(lock); len(locks.Holders) == 1 {
+			t.locksByKey.removeValue(lock.keyHash, locks)
+		} else {
+			locks.removeHolder(intent, lock)
 		}
 	}
 }

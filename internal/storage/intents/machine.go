@@ -48,11 +48,19 @@ func (m *Machine) ApplySteps(shard Shard, table *transaction.Table, entry Entry,
 		if err := m.applyStep(index, result); err != nil && m.isFirstPrepare(index) {
 			return nil, err
 		} else if err != nil {
-			return nil, fmt.Errorf("%w: step index=%d: %s", ErrPartlyApplied, index, err.Error())
+			return nil, makePartialError(err)
 		}
 		table.ApplyResult(result)
 	}
+	if err := shard.FinishEntry(); err != nil {
+		return nil, makePartialError(err)
+	}
 	return m.results, nil
+}
+
+// makePartialError does not wrap cause, whose class would tell the caller that nothing has changed.
+func makePartialError(cause error) error {
+	return fmt.Errorf("%w: %s", ErrPartlyApplied, cause.Error())
 }
 
 func (m *Machine) decodeSteps(data []byte) (err error) {
@@ -90,11 +98,12 @@ func (m *Machine) loadInputs(index int) error {
 			return err
 		}
 		return m.shard.LoadPart(&transaction.Intent{RequestID: step.Rejection.RequestID})
-	case step.Outcome == transaction.OutcomeCommit && m.table.FindIntent(step.Attempt) != nil:
-		return m.shard.LoadPart(m.table.FindIntent(step.Attempt))
-	default:
-		return nil
+	case step.Outcome == transaction.OutcomeCommit:
+		if intent := m.table.FindIntent(step.Attempt); intent != nil {
+			return m.shard.LoadPart(intent)
+		}
 	}
+	return nil
 }
 
 func (m *Machine) applyStep(index int, result *transaction.StepResult) error {

@@ -3,7 +3,6 @@ package intents
 import (
 	"bytes"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 )
@@ -73,42 +72,35 @@ func (m *Machine) checkRequest(candidate *transaction.Intent, result *transactio
 
 // checkPart leaves result unchanged if candidate can commit. One certain failure rejects it, even if another key is locked.
 func (m *Machine) checkPart(candidate *transaction.Intent, result *transaction.StepResult) error {
-	hasExclusiveLock := false
 	for index := range candidate.Locks {
 		lock := &candidate.Locks[index]
+		held := m.table.FindConflicts(lock)
 		switch {
-		case m.isBlocked(lock.Key, lock.IsShared):
+		case held != nil && (!lock.IsShared || !held.IsShared) || m.shard.IsReserved(lock.Key):
 			result.Status = transaction.StatusKeyLocked
 		case lock.IsShared:
-			if err := m.checkSharedLock(candidate, lock, result); err != nil || result.Status == transaction.StatusRejected {
+			if err := m.checkSharedLock(candidate, lock, held, result); err != nil || result.Status == transaction.StatusRejected {
 				return err
 			}
-		default:
-			hasExclusiveLock = true
 		}
 	}
-	if !hasExclusiveLock {
-		return nil
-	}
-	if err := m.checkConditions(candidate, result); err != nil || result.Status == transaction.StatusRejected {
+	if err := m.checkConditions(candidate, result); err != nil || result.Status == transaction.StatusRejected || !candidate.HasExclusiveAddition {
 		return err
 	}
 	return m.checkExclusiveAdditions(candidate, result)
 }
 
-// isBlocked reports whether a lock on key must wait, whatever its value is.
-func (m *Machine) isBlocked(key []byte, isShared bool) bool {
-	held := m.table.FindLocks(key)
-	return held != nil && (!isShared || !held.IsShared) || m.shard.IsReserved(key)
+// isBlocked reports whether the value of key may still change.
+func (m *Machine) isBlocked(key []byte) bool {
+	return m.table.FindLocks(key) != nil || m.shard.IsReserved(key)
 }
 
-func (m *Machine) checkSharedLock(candidate *transaction.Intent, lock *transaction.Lock, result *transaction.StepResult) error {
+func (m *Machine) checkSharedLock(candidate *transaction.Intent, lock *transaction.Lock, held *transaction.KeyLocks, result *transaction.StepResult) error {
 	value, isInteger, err := m.shard.ReadCounter(lock.Key)
 	if err != nil {
 		return err
 	}
 	admission := transaction.AdmissionDenied
-	held := m.table.FindLocks(lock.Key)
 	if isInteger {
 		admission, value = held.AdmitAddition(lock, value)
 	}
@@ -131,18 +123,13 @@ func (m *Machine) checkSharedLock(candidate *transaction.Intent, lock *transacti
 }
 
 func (m *Machine) checkConditions(candidate *transaction.Intent, result *transaction.StepResult) error {
-	versionsByKey := map[string]base.Version{} // A repeated condition must not read a large value again.
 	for index, condition := range candidate.Conditions {
-		if m.isBlocked(condition.Key, false) {
+		if result.Status == transaction.StatusKeyLocked && m.isBlocked(condition.Key) {
 			continue
 		}
-		version, isKnown := versionsByKey[string(condition.Key)]
-		if !isKnown {
-			var err error
-			if version, err = m.shard.ReadVersion(condition.Key); err != nil {
-				return err
-			}
-			versionsByKey[string(condition.Key)] = version
+		version, err := m.shard.ReadVersion(condition.Key)
+		if err != nil {
+			return err
 		}
 		if version != condition.Version {
 			result.Status = transaction.StatusRejected
@@ -158,7 +145,7 @@ func (m *Machine) checkExclusiveAdditions(candidate *transaction.Intent, result 
 	countersByKey := map[string]counter{}
 	for index := 0; index < len(candidate.Writes) && result.Status != transaction.StatusRejected; index++ {
 		write := &candidate.Writes[index]
-		if m.isBlocked(write.Key, false) {
+		if m.isBlocked(write.Key) {
 			continue
 		}
 		current, isKnown := countersByKey[string(write.Key)]

@@ -28,6 +28,9 @@ type Shard interface {
 	// therefore fails.
 	WritePart(commit *transaction.Commit) (isWritten bool, err error)
 
+	// FinishEntry follows the last step. Until then, only ReadVersion and ReadCounter may see the additions of WritePart.
+	FinishEntry() error
+
 	// StoreRecord gives key the value header, followed by body, which is a part of the entry.
 	StoreRecord(key, header, body []byte)
 	DeleteRecord(key []byte, record transaction.Record)

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -271,18 +272,27 @@ func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, erro
 	return header.Version, err
 }
 
-// readHeader returns the zero value for an absent key. It caches the record, because a write of the key usually follows.
+// readHeader returns the zero value for an absent key.
 func (b *Batch) readHeader(handle *shardHandle, key []byte) (schema.Value, error) {
-	b.key = handle.appendDataKey(b.key[:0], key)
-	record, err := b.readRecord(b.key)
+	record, err := b.readCachedRecord(handle, key)
 	if err != nil {
 		return schema.Value{}, err
 	}
-	fitsInCache := len(record) <= maxCachedSize && b.knownRecords.GetSize() < maxConditionCacheSize
-	if _, isKnown := b.knownRecords.FindChange(b.key); !isKnown && fitsInCache {
-		b.knownRecords.SetRecord(b.key, record)
-	}
 	return schema.DecodeHeader(b.key, record)
+}
+
+// readCachedRecord is readRecord for a key of the user. It caches the record, because a write of the key usually follows, and
+// leaves the engine key in b.key.
+func (b *Batch) readCachedRecord(handle *shardHandle, key []byte) (_ engine.Record, err error) {
+	b.key = handle.appendDataKey(b.key[:0], key)
+	if record, isKnown := b.findKnownRecord(b.key); isKnown {
+		return record, nil
+	}
+	b.record, err = b.reader.GetRecord(b.key, b.record)
+	if err == nil && len(b.record) <= maxCachedSize && b.knownRecords.GetSize() < maxConditionCacheSize {
+		b.knownRecords.SetRecord(b.key, b.record)
+	}
+	return b.record, err
 }
 
 // readData is readValue for a key of the user. It leaves the engine key in b.key.

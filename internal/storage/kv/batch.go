@@ -148,14 +148,18 @@ func (b *Batch) Commit() error {
 
 // readRecord returns the record of key, which is valid until the next read or write. It reads no large body.
 func (b *Batch) readRecord(key []byte) (record engine.Record, err error) {
-	if record, isChanged := b.writes.FindChange(key); isChanged {
-		return record, nil
-	}
-	if record, isKnown := b.knownRecords.FindChange(key); isKnown {
+	if record, isKnown := b.findKnownRecord(key); isKnown {
 		return record, nil
 	}
 	b.record, err = b.reader.GetRecord(key, b.record)
 	return b.record, err
+}
+
+func (b *Batch) findKnownRecord(key []byte) (record engine.Record, isKnown bool) {
+	if record, isChanged := b.writes.FindChange(key); isChanged {
+		return record, true
+	}
+	return b.knownRecords.FindChange(key)
 }
 
 // readValue returns the value of key, valid until b.value changes. It returns no bytes for an absent key.

@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/storage/intents"
-	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -19,25 +18,17 @@ type transactionShard struct {
 	batch       *Batch
 	handle      *shardHandle
 	preparedJob *staging.Job
+	// version is that of the entry.
+	version base.Version
+	keys    stepKeys
 }
 
 // openTransactionShard returns a value that is valid until the next call.
 func (b *Batch) openTransactionShard(handle *shardHandle) *transactionShard {
-	b.transactionShard = transactionShard{batch: b, handle: handle, preparedJob: handle.jobs.FindPreparedJob()}
-	return &b.transactionShard
-}
-
-func (s *transactionShard) ReadVersion(key []byte) (base.Version, error) {
-	return s.batch.readVersion(s.handle, key)
-}
-
-func (s *transactionShard) ReadCounter(key []byte) (counter int64, isInteger bool, err error) {
-	if version, err := s.ReadVersion(key); err != nil || version == 0 { // That call caches the record.
-		return 0, true, err
-	}
-	value, err := s.batch.readCounter(s.handle, key)
-	counter, isInteger = command.ParseCounter(value.Body)
-	return counter, isInteger, err
+	s := &b.transactionShard
+	s.batch, s.handle, s.preparedJob, s.version = b, handle, handle.jobs.FindPreparedJob(), base.ComputeVersion(b.entry.Term, b.entry.Index)
+	s.keys.resetKeys()
+	return s
 }
 
 func (s *transactionShard) IsReserved(key []byte) bool {
@@ -122,25 +113,33 @@ func (s *transactionShard) LoadPart(intent *transaction.Intent) error {
 			return err
 		}
 	}
-	for index := range intent.Writes {
-		if write := &intent.Writes[index]; write.Add != nil {
-			if _, _, err := s.ReadCounter(write.Key); err != nil {
-				return err
-			}
+	for _, condition := range intent.Conditions {
+		if condition.Version == 0 && b.knownRecords.GetSize() < maxConditionCacheSize { // The lock has kept the key absent.
+			b.key = handle.appendDataKey(b.key[:0], condition.Key)
+			b.knownRecords.Delete(b.key)
 		}
 	}
-	if err := s.loadTombstones(intent.Conditions); err != nil {
-		return err
+	for index := range intent.Writes {
+		var err error
+		if intent.Writes[index].Add != nil {
+			_, err = s.loadCounter(intent.Writes[index].Key)
+		} else {
+			err = b.loadReplacedRecords(handle, intent.Writes[index:index+1])
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return b.loadReplacedRecords(handle, intent.Writes)
+	return s.loadTombstones(intent.Conditions)
 }
 
 func (s *transactionShard) loadTombstones(conditions []command.Condition) error {
+	if countPromotions(s.handle.clock.lastTerm) == 0 {
+		return nil
+	}
 	for _, kind := range tombstoneKinds {
-		if set := s.handle.getCurrentTombstones(kind); set.promotionCount > 0 {
-			if _, _, err := s.batch.loadTombstoneHeader(s.handle, set); err != nil {
-				return err
-			}
+		if _, _, err := s.batch.loadTombstoneHeader(s.handle, s.handle.getCurrentTombstones(kind)); err != nil {
+			return err
 		}
 	}
 	_, err := s.batch.listNewConditionKeys(s.handle, s.handle.getCurrentTombstones(conditionKey), conditions)
@@ -148,30 +147,71 @@ func (s *transactionShard) loadTombstones(conditions []command.Condition) error 
 }
 
 func (s *transactionShard) WritePart(commit *transaction.Commit) (isWritten bool, err error) {
-	b, handle, intent := s.batch, s.handle, commit.Intent
-	b.command.RequestID, b.command.Stamp = intent.RequestID, intent.Stamp
-	b.command.Conditions, b.command.Writes = append(b.command.Conditions[:0], intent.Conditions...), append(b.command.Writes[:0], intent.Writes...)
-	now := handle.clock.expiry.now
-	handle.clock.expiry.now = intent.ExpiryTime // The clock may be behind at an entry without a stamp, but it was exact at the prepare.
-	result, err := b.evaluateAdditions(handle, commit.Version)
-	if handle.clock.expiry.now = now; err != nil || result.Status != command.StatusApplied {
+	handle, intent := s.handle, commit.Intent
+	if intent.HasExclusiveAddition {
+		isWritten, err = s.writeExclusively(intent)
+	} else {
+		isWritten, err = s.writeWithSharedCounters(intent)
+	}
+	if !isWritten || err != nil {
 		return false, err
-	}
-	conditions := b.command.ListUnwrittenConditions()
-	if err := b.recordCommandTombstones(handle, conditions); err != nil {
-		return false, err
-	}
-	for index := range b.command.Writes {
-		header := schema.Value{Version: commit.Version, Expiry: b.expiries[index], SumOrigin: b.sumOrigins[index]}
-		if err := b.writeKeyWithHeader(handle, &b.command.Writes[index], header); err != nil {
-			return false, err
-		}
-	}
-	for _, condition := range conditions {
-		b.recordCondition(handle, condition.Key)
 	}
 	handle.transactionSummary.LastCommitEpoch = max(handle.transactionSummary.LastCommitEpoch, commit.CommitEpoch)
 	return true, nil
+}
+
+// writeWithSharedCounters leaves the sums of intent in s.keys.
+func (s *transactionShard) writeWithSharedCounters(intent *transaction.Intent) (isWritten bool, err error) {
+	hasExclusiveLock := false
+	for index := range intent.Locks {
+		lock := &intent.Locks[index]
+		if hasExclusiveLock = hasExclusiveLock || !lock.IsShared; !lock.IsShared {
+			continue
+		}
+		if loaded, err := s.loadCounter(lock.Key); err != nil || !loaded.isInteger || loaded.counter < lock.Min || loaded.counter > lock.Max {
+			return false, err
+		}
+	}
+	for index := range intent.Locks {
+		if lock := &intent.Locks[index]; lock.IsShared {
+			loaded := s.keys.findKey(lock.Key)
+			loaded.counter, loaded.isChanged = loaded.counter+lock.Delta, true
+		}
+	}
+	if !hasExclusiveLock {
+		return true, nil
+	}
+	return s.writeExclusively(intent)
+}
+
+// writeExclusively performs the puts and deletes of intent, and its additions if it HasExclusiveAddition.
+func (s *transactionShard) writeExclusively(intent *transaction.Intent) (isWritten bool, err error) {
+	b, handle := s.batch, s.handle
+	b.command.Stamp, b.command.Conditions, b.command.Writes = intent.Stamp, append(b.command.Conditions[:0], intent.Conditions...), b.command.Writes[:0]
+	for index := range intent.Writes {
+		if write := &intent.Writes[index]; write.Add == nil || intent.HasExclusiveAddition {
+			if err := s.releaseKey(write.Key); err != nil {
+				return false, err
+			}
+			b.command.Writes = append(b.command.Writes, *write)
+		}
+	}
+	now := handle.clock.expiry.now
+	handle.clock.expiry.now = intent.ExpiryTime // The clock may be behind at an entry without a stamp, but it was exact at the prepare.
+	result, err := b.evaluateAdditions(handle, s.version)
+	if handle.clock.expiry.now = now; err != nil || result.Status != command.StatusApplied {
+		return false, err
+	}
+	var conditions []command.Condition
+	for index := range intent.Locks {
+		if lock := &intent.Locks[index]; !lock.IsWritten {
+			conditions = append(conditions, command.Condition{Key: lock.Key})
+		}
+	}
+	if err := b.recordCommandTombstones(handle, conditions); err != nil {
+		return false, err
+	}
+	return true, b.performWrites(handle, s.version, nil) // The commit record has the conditions.
 }
 
 func (s *transactionShard) StoreRecord(key, header, body []byte) {

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -16,15 +17,16 @@ import (
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // The load of 100,000 transfers/s, in rounds of 1 ms.
 const (
 	transferShardCount     = 1024
-	transferAccountCount   = 2000
+	transferAccountCount   = 700
 	transfersPerRound      = 100
 	transferRoundsPerEpoch = 1000
-	transferRecordSize     = 700
+	transferRecordSize     = 300
 )
 
 // transferLog generates the entries of all shards. Each round has one entry for each shard with a step.
@@ -45,7 +47,7 @@ func (l *transferLog) addStep(delay int, shard base.ShardID, step *transaction.S
 
 func (l *transferLog) addTransfer(epoch base.Epoch) {
 	payer, payee := l.random.IntN(transferAccountCount), l.random.IntN(transferAccountCount)
-	if l.count++; l.count%10 < 3 {
+	if l.count++; l.count%20 < 9 {
 		payer = 0
 	}
 	record := command.Write{Key: fmt.Appendf(nil, "{bank%d}payment/%016x", payee, l.random.Uint64()), Value: make([]byte, transferRecordSize)}
@@ -87,7 +89,7 @@ func (l *transferLog) generateRound(round int) (shards []base.ShardID, entries [
 	return shards, entries
 }
 
-// BenchmarkApplyTransfers measures the five steps of a transfer on one replica of each shard, with the flushes. Run it with
+// BenchmarkApplyTransfers measures the five steps of a transfer on one replica of each shard, with flushes and merges. Run it with
 // -benchtime=5000x.
 func BenchmarkApplyTransfers(b *testing.B) {
 	store, err := Open(openFileEngine(b, b.TempDir(), 34<<20), Options{})
@@ -106,7 +108,7 @@ func BenchmarkApplyTransfers(b *testing.B) {
 			require.NoError(b, applyBenchmarkBatch(batch, shards[start:end], entries[start:end]))
 		}
 		if round%200 == 199 {
-			require.NoError(b, store.Flush())
+			require.NoError(b, errors.Join(store.Flush(), engine.RunDueWork(store.engine)))
 		}
 		endTime, _ := getProcessUsage(b)
 		cpuTime += endTime - startTime

@@ -25,10 +25,10 @@ type stepMachine struct {
 
 const maxPendingCount = 4
 
-var stepKeys = []string{"a", "b"}
+var stepModelKeys = []string{"a", "b"}
 
 func drawModelWrite(t *rapid.T) command.Write {
-	key := rapid.SampledFrom(stepKeys).Draw(t, "key")
+	key := rapid.SampledFrom(stepModelKeys).Draw(t, "key")
 	if rapid.IntRange(0, 7).Draw(t, "kind") == 0 {
 		return makeJobWrite(key, rapid.SampledFrom([]string{"", "3", "text", "9223372036854775805", "-9223372036854775806"}).Draw(t, "value"))
 	}
@@ -37,8 +37,11 @@ func drawModelWrite(t *rapid.T) command.Write {
 		rapid.SampledFrom([]int64{math.MinInt64, -4, 0}).Draw(t, "min"), rapid.SampledFrom([]int64{math.MaxInt64, 6, 2}).Draw(t, "max"))
 }
 
-// executeModelWrites returns nil if an addition fails.
-func executeModelWrites(values map[string]string, writes []command.Write) map[string]string {
+// executeModelPart returns nil if an addition or a condition fails. Each condition requires an absent key.
+func executeModelPart(values map[string]string, conditions []command.Condition, writes []command.Write) map[string]string {
+	if slices.ContainsFunc(conditions, func(condition command.Condition) bool { return values[string(condition.Key)] != "" }) {
+		return nil
+	}
 	values = maps.Clone(values)
 	for _, write := range writes {
 		key, text := string(write.Key), string(write.Value)
@@ -59,7 +62,7 @@ func executeModelWrites(values map[string]string, writes []command.Write) map[st
 func visitOrders(t *rapid.T, values map[string]string, parts []transaction.StepResult, visit func(map[string]string)) {
 	visit(values)
 	for index, part := range parts {
-		next := executeModelWrites(values, part.Added.Writes)
+		next := executeModelPart(values, part.Added.Conditions, part.Added.Writes)
 		require.NotNil(t, next, "attempt=%v cannot commit on %v", part.Attempt, values)
 		visitOrders(t, next, slices.Delete(slices.Clone(parts), index, index+1), visit)
 	}
@@ -67,13 +70,16 @@ func visitOrders(t *rapid.T, values map[string]string, parts []transaction.StepR
 
 func (m *stepMachine) ApplyEntry(t *rapid.T) {
 	var steps []*transaction.Step
-	for range rapid.IntRange(1, 3).Draw(t, "stepCount") {
+	for range rapid.IntRange(1, 5).Draw(t, "stepCount") {
 		if len(m.pending) >= maxPendingCount || len(m.pending) > 0 && rapid.IntRange(0, 2).Draw(t, "kind") == 0 {
 			makeStep := rapid.SampledFrom([]func(transaction.StepResult) *transaction.Step{makeCommit, makeAbort}).Draw(t, "outcome")
 			steps = append(steps, makeStep(rapid.SampledFrom(m.pending).Draw(t, "vote")))
 		} else {
-			writes := rapid.SliceOfN(rapid.Custom(drawModelWrite), 1, 3).Draw(t, "writes")
-			steps = append(steps, m.fixture.makePrepare(remoteHome, &command.Command{Writes: writes}))
+			part := &command.Command{Writes: rapid.SliceOfN(rapid.Custom(drawModelWrite), 1, 3).Draw(t, "writes")}
+			if rapid.IntRange(0, 5).Draw(t, "kind") == 0 {
+				part.Conditions = []command.Condition{{Key: []byte(rapid.SampledFrom(stepModelKeys).Draw(t, "key"))}}
+			}
+			steps = append(steps, m.fixture.makePrepare(remoteHome, part))
 		}
 	}
 	for index, result := range m.fixture.applySteps(steps...) {
@@ -84,7 +90,7 @@ func (m *stepMachine) ApplyEntry(t *rapid.T) {
 			m.pending = slices.DeleteFunc(m.pending, func(vote transaction.StepResult) bool { return vote.Attempt == result.Attempt })
 		}
 		if result.IsWritten {
-			m.values = executeModelWrites(m.values, result.Removed.Writes)
+			m.values = executeModelPart(m.values, nil, result.Removed.Writes)
 		}
 	}
 }
@@ -97,8 +103,8 @@ func (m *stepMachine) checkVote(t *rapid.T, step *transaction.Step, result trans
 		m.pending = append(m.pending, result)
 		visitOrders(t, m.values, m.pending, func(map[string]string) {})
 	case transaction.StatusRejected:
-		require.NotNil(t, part.Writes[result.Result.FailedCondition].Add)
-		visitOrders(t, m.values, m.pending, func(values map[string]string) { require.Nil(t, executeModelWrites(values, part.Writes)) })
+		require.True(t, result.Result.Status == command.StatusConditionFailed || part.Writes[result.Result.FailedCondition].Add != nil)
+		visitOrders(t, m.values, m.pending, func(values map[string]string) { require.Nil(t, executeModelPart(values, part.Conditions, part.Writes)) })
 	default:
 		require.Equal(t, transaction.StatusKeyLocked, result.Status)
 		require.True(t, m.mirror.LocksCommand(&part), "a prepare waits for no intent")
@@ -112,7 +118,7 @@ func (m *stepMachine) ReopenStore(*rapid.T) { m.fixture.reopenStore() }
 func (m *stepMachine) InstallImage(*rapid.T) { m.fixture.installImage() }
 
 func (m *stepMachine) Check(t *rapid.T) {
-	for _, key := range stepKeys {
+	for _, key := range stepModelKeys {
 		require.Equal(t, m.values[key], m.fixture.readText(key))
 	}
 	require.Equal(t, m.mirror.ListIntents(), m.fixture.loadTable().ListIntents())
