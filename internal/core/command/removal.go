@@ -32,6 +32,10 @@ type RemovalStep struct {
 	Part *RemovalPart
 	// Restorations return keys to their state at the consistent point.
 	Restorations []KeyRestoration
+	// DeletedTransactionRecords are the keys of intents, decisions and vote records.
+	DeletedTransactionRecords [][]byte
+	// RevertedCommitRecords are the keys of the history records whose intents and decisions return.
+	RevertedCommitRecords [][]byte
 	// DeletedRequests are request IDs, each after its period.
 	DeletedRequests [][]byte
 	// Phase is that of the removal after the step.
@@ -72,6 +76,7 @@ func AppendRemovalStep(buffer []byte, step *RemovalStep) []byte {
 	for _, restoration := range step.Restorations {
 		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, restoration.Key), restoration.ReplacedEpoch)
 	}
+	buffer = codec.AppendByteSlices(codec.AppendByteSlices(buffer, step.DeletedTransactionRecords), step.RevertedCommitRecords)
 	return codec.AppendByteSlices(buffer, step.DeletedRequests)
 }
 
@@ -89,6 +94,7 @@ func readRemovalStep(reader *codec.Reader) *RemovalStep {
 	for range reader.ReadCount() {
 		step.Restorations = append(step.Restorations, KeyRestoration{reader.ReadBytes(), base.ReadEpoch(reader)})
 	}
+	step.DeletedTransactionRecords, step.RevertedCommitRecords = reader.ReadByteSlices(), reader.ReadByteSlices()
 	step.DeletedRequests = reader.ReadByteSlices()
 	return step
 }

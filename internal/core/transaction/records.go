@@ -236,6 +236,12 @@ type Summary struct {
 	LastAbortPeriod uint32
 }
 
+// HasIntentInSnapshot reports whether an Intent precedes the snapshot with epoch, so that its outcome decides what the snapshot
+// has. base.MaxEpoch is the current state, which is no snapshot.
+func (s *Summary) HasIntentInSnapshot(epoch base.Epoch) bool {
+	return s.IntentCount > 0 && s.OldestIntentEpoch < epoch && epoch != base.MaxEpoch
+}
+
 // AppendTo appends the encoding of a Summary with IsUsed.
 func (s *Summary) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, s.IntentCount), s.OldestIntentEpoch)

@@ -44,9 +44,9 @@ func (s *Store) FindUnreadableAuxiliaryRecords(shard base.ShardID, damagedRanges
 	}
 	record := s.getCommitted(shard)
 	return AuxiliaryDamage{
-		IncludesHistory: record.Fault == FaultDiscarded ||
-			isUnreadable(schema.AppendKeyspacePrefix(nil, schema.KindChanges, shard, record.keyspace)) ||
-			isUnreadable(schema.AppendKeyspacePrefix(nil, schema.KindUndo, shard, record.keyspace)),
+		IncludesHistory: record.Fault == FaultDiscarded || slices.ContainsFunc(schema.HistoryKinds[:], func(kind schema.Kind) bool {
+			return isUnreadable(schema.AppendKeyspacePrefix(nil, kind, shard, record.keyspace))
+		}),
 		IncludesArchive: isUnreadable(schema.AppendShardPrefix(nil, schema.KindArchive, shard)) ||
 			isUnreadable(schema.AppendShardPrefix(nil, schema.KindNoEffect, shard)) || isUnreadable(schema.AppendShardPrefix(nil, schema.KindInstalledPart, shard)),
 	}

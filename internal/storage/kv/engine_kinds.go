@@ -26,11 +26,16 @@ func ListEngineKinds() []engine.Kind {
 		},
 		{Prefix: byte(schema.KindExpiry), MergeWidth: otherMergeWidth},
 		{Prefix: byte(schema.KindInstall), MergeWidth: dataMergeWidth},
+		{
+			Prefix: byte(schema.KindLate), Separation: engine.SeparateLasting, HasFilter: true, MergeWidth: dataMergeWidth,
+			MakeExpiryTest: makeHistoryExpiryTest, GetLifetime: getUndoLifetime,
+		},
 		{Prefix: byte(schema.KindMetadata), MergeWidth: dataMergeWidth},
 		{Prefix: byte(schema.KindNoEffect), HasFilter: true, MergeWidth: otherMergeWidth},
 		{Prefix: byte(schema.KindInstalledPart), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
 		{Prefix: byte(schema.KindRequest), HasFilter: true, MergeWidth: otherMergeWidth},
 		{Prefix: byte(schema.KindShard), HasFilter: true, IsDeferred: true, IsCompressed: true, MergeWidth: otherMergeWidth},
+		{Prefix: byte(schema.KindCommit), IsCompressed: true, MergeWidth: otherMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
 		{
 			Prefix: byte(schema.KindUndo), Separation: engine.SeparateLasting, MergeWidth: dataMergeWidth, MakeExpiryTest: makeHistoryExpiryTest,
 			GetLifetime: getUndoLifetime,
@@ -41,7 +46,7 @@ func ListEngineKinds() []engine.Kind {
 }
 
 // getUndoLifetime implements engine.Kind.GetLifetime. A schema.KindUndo key is written twice only in the epoch of an undo command.
-// Its first value then equals the second, or belongs to no snapshot that can still be read.
+// Its first value then equals the second, or belongs to no snapshot that can still be read. A schema.KindLate record only gains writes.
 func getUndoLifetime(key []byte, record engine.Record) engine.Lifetime {
 	replaced, err := schema.DecodeHeader(key, record)
 	if err != nil || len(key) < schema.EpochSize {
@@ -71,7 +76,7 @@ func SetStoredRecord(writes engine.Writer, key, value []byte) {
 	switch schema.Kind(key[0]) {
 	case schema.KindArchive, schema.KindInternal:
 		body = value
-	case schema.KindData, schema.KindUndo, schema.KindRemoved:
+	case schema.KindData, schema.KindLate, schema.KindUndo, schema.KindRemoved:
 		decoded, _ := schema.DecodeValue(key, value) // A malformed value has no body.
 		body = decoded.Body
 	}

@@ -39,9 +39,9 @@ func (r *shardRecord) isExpired(key []byte) bool {
 		return false // A staged image has its own HistoryStart.
 	}
 	switch schema.Kind(key[0]) {
-	case schema.KindChanges:
+	case schema.KindChanges, schema.KindCommit:
 		return base.Epoch(binary.BigEndian.Uint64(key[schema.KeyspacePrefixSize:])) < r.getOldestEpoch()
-	case schema.KindUndo:
+	case schema.KindUndo, schema.KindLate:
 		return base.Epoch(binary.BigEndian.Uint64(key[len(key)-schema.EpochSize:])) < r.getOldestEpoch()
 	default:
 		return false

@@ -45,7 +45,7 @@ func loadShardRecord(reader engine.Reader, shard base.ShardID) (shardRecord, err
 // GetState returns the state of the shard when s was opened.
 func (s *Image) GetState() ShardState { return s.record.ShardState }
 
-// QueryAt reads the state that the applied entries below epoch produced. That is the shard's part of a cluster-wide
+// QueryAt reads the state that the applied entries below epoch produced, with its late writes. That is the shard's part of a cluster-wide
 // snapshot only if the replica has applied all such entries, which the caller must know.
 func (s *Image) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, error) {
 	page, err := pastReader{s.view, &s.record, epoch}.runQuery(query)
@@ -58,9 +58,7 @@ func (s *Image) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, e
 func (s *Image) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
 	return func(yield func(command.Item, error) bool) {
 		record := s.record.includePreUndoHistory(min(origin, target), max(origin, target))
-		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, func(key []byte, value schema.Value) bool {
-			return yield(s.record.makeItem(key, value), nil)
-		})
+		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, func(item command.Item) bool { return yield(item, nil) })
 		if err != nil {
 			yield(command.Item{}, s.damage.observeError(s.record.Shard, err))
 		}
@@ -99,7 +97,7 @@ func (r *shardRecord) includePreUndoHistory(first, last base.Epoch) *shardRecord
 // isCurrent reports whether no key has changed since p.epoch.
 func (p pastReader) isCurrent() bool { return p.record.lastChangeEpoch < p.epoch }
 
-// getValue returns version zero for an absent key. The caller owns the body.
+// getValue omits late writes, and returns version zero for an absent key. The caller owns the body.
 func (p pastReader) getValue(userKey []byte) (value schema.Value, err error) {
 	key := make([]byte, 0, schema.KeyspacePrefixSize+len(userKey))
 	key = append(schema.AppendKeyspacePrefix(key, schema.KindData, p.record.Shard, p.record.keyspace), userKey...)
@@ -159,22 +157,22 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 	return builder.page, err
 }
 
-// visitDifferences implements Image.IterateDifferences with the target p.epoch. visit owns its arguments.
-func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, visit func([]byte, schema.Value) bool) error {
+// visitDifferences implements Image.IterateDifferences with the target p.epoch. visit owns its argument.
+func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, visit func(command.Item) bool) error {
 	keys, err := p.listChangedKeys(min(origin, p.epoch), max(origin, p.epoch), prefix)
 	if err != nil {
 		return err
 	}
 	for _, key := range keys {
-		value, err := p.getValue([]byte(key))
-		if err != nil || !visit([]byte(key), value) {
+		item, err := p.getItem([]byte(key))
+		if err != nil || !visit(item) {
 			return err
 		}
 	}
 	return nil
 }
 
-// listChangedKeys returns the sorted keys with prefix that changed in the epochs from first up to but excluding end.
+// listChangedKeys returns the sorted keys with prefix that may differ between the snapshots first and end.
 func (p pastReader) listChangedKeys(first, end base.Epoch, prefix []byte) ([]string, error) {
 	keys := map[string]struct{}{}
 	err := p.scanChanges(first, end, func(c change) {
@@ -182,6 +180,13 @@ func (p pastReader) listChangedKeys(first, end base.Epoch, prefix []byte) ([]str
 			keys[string(c.key)] = struct{}{}
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	lateChanges, err := pastReader{p.reader, p.record, end}.readLateChanges(p.makeLateRange(prefix, prefix, nil))
+	for key := range lateChanges {
+		keys[key] = struct{}{}
+	}
 	return slices.Sorted(maps.Keys(keys)), err
 }
 

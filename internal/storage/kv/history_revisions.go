@@ -35,12 +35,25 @@ func (s *Image) visitRevisions(first, end base.Epoch, visit func(Revision) bool)
 	if err != nil {
 		return err
 	}
+	lateEpochs, err := pastReader{s.view, &s.record, end}.listLateEpochs(first)
+	if err != nil {
+		return err
+	}
+	for key, epochs := range lateEpochs {
+		epochs = slices.DeleteFunc(epochs, func(epoch base.Epoch) bool { return epoch < first || epoch >= end })
+		epochsByKey[key] = slices.Sorted(slices.Values(append(epochsByKey[key], epochs...)))
+	}
 	for _, key := range slices.Sorted(maps.Keys(epochsByKey)) {
 		// A key that is deleted and created again within one epoch is listed twice.
 		epochs := slices.Compact(epochsByKey[key])
+		_, hasLateWrites := lateEpochs[key]
 		for index, epoch := range epochs {
-			value, err := s.readRevision([]byte(key), epoch, epochs[index+1:])
-			item := s.record.makeItem([]byte(key), value)
+			var item command.Item
+			if hasLateWrites || index == len(epochs)-1 {
+				item, err = pastReader{s.view, &s.record, epoch + 1}.getItem([]byte(key))
+			} else {
+				item, err = s.readReplacedItem([]byte(key), epochs[index+1])
+			}
 			if err != nil || !visit(Revision{Item: item, Epoch: epoch}) {
 				return err
 			}
@@ -49,16 +62,14 @@ func (s *Image) visitRevisions(first, end base.Epoch, visit func(Revision) bool)
 	return nil
 }
 
-// readRevision returns the value that epoch left in userKey. laterEpochs are those of its next changes, if known.
-func (s *Image) readRevision(userKey []byte, epoch base.Epoch, laterEpochs []base.Epoch) (schema.Value, error) {
-	if len(laterEpochs) == 0 {
-		return pastReader{s.view, &s.record, epoch + 1}.getValue(userKey)
-	}
-	// getValue would find the same record with a scan. That bypasses the block cache, so it reads a block for each value.
-	key := schema.AppendUndoKey(nil, s.record.Shard, s.record.keyspace, userKey, laterEpochs[0])
+// readReplacedItem returns the value of userKey that replacedEpoch has replaced. getItem would find the same record with a scan.
+// That bypasses the block cache, so it reads a block for each value.
+func (s *Image) readReplacedItem(userKey []byte, replacedEpoch base.Epoch) (command.Item, error) {
+	key := schema.AppendUndoKey(nil, s.record.Shard, s.record.keyspace, userKey, replacedEpoch)
 	stored, found, err := s.view.Get(key, nil)
 	if err != nil || !found {
-		return schema.Value{}, err
+		return command.Item{Key: userKey}, err
 	}
-	return schema.DecodeValue(key, stored)
+	value, err := schema.DecodeValue(key, stored)
+	return s.record.makeItem(userKey, value), err
 }

@@ -247,6 +247,12 @@ func isValidRecord(r *schema.ChunkRecord, period uint32) bool {
 		_, _, keyErr := schema.DecodeUndoKey(r.Key)
 		_, valueErr := schema.DecodeValue(nil, r.Value)
 		return keyErr == nil && valueErr == nil
+	case schema.KindLate:
+		_, _, keyErr := schema.DecodeUndoKey(r.Key)
+		_, valueErr := decodeLateRecord(r.Value)
+		return keyErr == nil && valueErr == nil
+	case schema.KindCommit:
+		return commitRecord{key: r.Key}.isValid()
 	case schema.KindRemoved:
 		_, err := schema.DecodeValue(nil, r.Value)
 		return err == nil && len(r.Key) == removedKeySize

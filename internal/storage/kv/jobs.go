@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
-// ErrShardLocked refuses a read that would see a part of a running job, or a key that a prepared job may replace.
+// ErrShardLocked refuses a read that would see a part of a running job or of a transaction across shards, or a key that a prepared job may replace.
 var ErrShardLocked = errors.New("the shard is installing a staged change")
 
 // GetJobs returns the committed jobs of shard, from memory. It is safe on any goroutine.
@@ -26,11 +26,11 @@ func (s *Store) GetJobs(shard base.ShardID) (jobs *staging.Table, appliedIndex b
 // GetJobs returns the jobs of the image.
 func (s *Image) GetJobs() *staging.Table { return s.record.jobs }
 
-// IsLockedAt reports whether the state at epoch includes a job or a removal that is still running.
+// IsLockedAt reports whether the state at epoch includes a job or a removal that is still running, or an intent without an outcome.
 func (s *Image) IsLockedAt(epoch base.Epoch) bool { return s.record.checkUnlocked(epoch) != nil }
 
 func (r *shardRecord) checkUnlocked(epoch base.Epoch) error {
-	if r.jobs.IsLockedAt(epoch) || r.removals.IsRunning() && r.removals.Target < epoch {
+	if r.jobs.IsLockedAt(epoch) || r.removals.IsRunning() && r.removals.Target < epoch || r.transactionSummary.HasIntentInSnapshot(epoch) {
 		return fmt.Errorf("%w: shard=%d", ErrShardLocked, r.Shard)
 	}
 	return nil

@@ -46,11 +46,12 @@ func (p pastReader) runQuery(query *command.Query) (command.Page, error) {
 	}
 	switch query.Kind {
 	case command.QueryGet:
-		value, err := p.getValue(query.Key)
-		if err != nil || value.Version == 0 {
+		item, err := p.getItem(query.Key)
+		if err != nil || item.Version == 0 {
 			return command.Page{}, err
 		}
-		return command.Page{Items: []command.Item{p.record.makeItem(nil, value)}}, nil
+		item.Key = nil
+		return command.Page{Items: []command.Item{item}}, nil
 	case command.QueryScan:
 		return p.scanPage(query)
 	case command.QueryWorkList:
@@ -60,7 +61,6 @@ func (p pastReader) runQuery(query *command.Query) (command.Page, error) {
 	}
 }
 
-// scanPage merges the current values that are old enough with the replaced ones.
 func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
 	start, limit := query.Key, query.Limit
 	if len(query.After) > 0 && bytes.Compare(query.After, query.Key) >= 0 {
@@ -77,14 +77,19 @@ func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
 	if limit <= 0 || limit > command.MaxPageItemCount {
 		limit = command.MaxPageItemCount
 	}
-	current, err := p.scanCurrentValues(query.Key, start, last, limit)
+	return p.scanSnapshot(query.Key, start, last, limit)
+}
+
+// scanEntryState merges the current values that are old enough with the replaced ones.
+func (p pastReader) scanEntryState(prefix, start, last []byte, limit int) (command.Page, error) {
+	current, err := p.scanCurrentValues(prefix, start, last, limit)
 	if err != nil || p.isCurrent() {
 		return current, err
 	}
 	if current.HasMore {
 		last = current.Items[len(current.Items)-1].Key
 	}
-	replaced, err := p.scanReplacedValues(query.Key, start, last, limit)
+	replaced, err := p.scanReplacedValues(prefix, start, last, limit)
 	if err != nil || len(replaced.Items) == 0 {
 		return current, err
 	}

@@ -54,8 +54,9 @@ type RemovalPlanner struct {
 	phase command.RemovalPhase
 	set   removal.Set
 	// reader is used with command.RemovalStoring, and the other fields afterwards.
-	reader  *RemovalReader
-	changes changeScanner
+	reader       *RemovalReader
+	changes      changeScanner
+	transactions transactionUndo
 	// nextRequest is the engine key at which the deletion of request IDs continues.
 	nextRequest []byte
 }
@@ -85,6 +86,9 @@ func newRemovalPlanner(image *Image) (*RemovalPlanner, error) {
 	}
 	record.removals.SetPhase(command.RemovalDone) // The lock does not apply to this view.
 	err := record.checkReadable(p.target)
+	if err == nil {
+		p.transactions, err = makeTransactionUndo(image, p.target)
+	}
 	if err == nil && p.phase == command.RemovalStoring {
 		p.reader, err = newRemovalReader(image, p.target, p.set.LastVersion, false)
 	}
@@ -98,7 +102,7 @@ func (p *RemovalPlanner) Close() error { return p.image.Close() }
 // No call may follow that step or an error.
 func (p *RemovalPlanner) PlanStep(maxSize int) (step *command.RemovalStep, size int, err error) {
 	step, remainingSize := &command.RemovalStep{}, max(maxSize, 1)
-	for _, extendStep := range []func(*command.RemovalStep, *int) error{p.addPart, p.addRestorations, p.addRequestDeletions} {
+	for _, extendStep := range []func(*command.RemovalStep, *int) error{p.addPart, p.addRestorations, p.transactions.extendStep, p.addRequestDeletions} {
 		if err := extendStep(step, &remainingSize); err != nil {
 			return nil, 0, p.image.damage.observeError(p.image.record.Shard, err)
 		}
@@ -189,7 +193,8 @@ func (p *RemovalPlanner) addRequestDeletions(step *command.RemovalStep, remainin
 		if err != nil {
 			return false, schema.MakeRecordError(key)
 		}
-		if record.epoch >= p.target && !isTombstoneFrom(key, p.set.Generation) {
+		isRemoved := record.epoch >= p.target || p.transactions.removesRequest(key[schema.KeyspacePrefixSize+schema.PeriodSize:], &record)
+		if isRemoved && !isTombstoneFrom(key, p.set.Generation) {
 			step.DeletedRequests = append(step.DeletedRequests, bytes.Clone(key[schema.KeyspacePrefixSize:]))
 		}
 		return true, nil

@@ -69,6 +69,13 @@ func (b *Batch) applyRemovalStep(handle *shardHandle, step *command.RemovalStep)
 	if err != nil {
 		return err
 	}
+	restoredRecords, err := b.loadRestoredRecords(handle, step)
+	if err != nil {
+		return err
+	}
+	if err := b.undoTransactions(handle, step, restoredRecords); err != nil {
+		return err
+	}
 	if step.Part != nil {
 		b.storeRemovalPart(handle, step.Part, removedValues)
 	}
@@ -99,6 +106,7 @@ func (b *Batch) finishUndo(handle *shardHandle, target, epoch base.Epoch) {
 	start := max(handle.HistoryStart, 1)
 	handle.dropSnapshotsThrough(epoch)
 	handle.undoneTo = target
+	b.deleteCommitRecords(handle, target)
 	handle.updateReapplyState(func(state *reapply.State) { state.UndoFrom(target) })
 	if start <= target {
 		handle.preUndoStart = start

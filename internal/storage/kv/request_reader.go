@@ -43,7 +43,9 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 			for start := schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period); start != nil; {
 				page, next, err := s.readRequestPage(period, start)
 				for _, record := range page {
-					highestEpoch = min(highestEpoch, record.Epoch)
+					if !s.record.transactionSummary.IsUsed { // Such a transaction has its commit epoch, which precedes that of its entry.
+						highestEpoch = min(highestEpoch, record.Epoch)
+					}
 					if record.Epoch >= first && record.Epoch < end && !yield(record, nil) {
 						return
 					}

@@ -34,14 +34,19 @@ func makeSlotID(requestID []byte, slot uint32) []byte {
 
 const paddedSlotIDSize = command.MaxRequestIDSize + 2 + 4
 
+// trimSlotID returns the request ID of a result of makeSlotID.
+func trimSlotID(slotID []byte) []byte {
+	if len(slotID) != paddedSlotIDSize {
+		return slotID
+	}
+	return slotID[:min(binary.BigEndian.Uint16(slotID[command.MaxRequestIDSize:]), command.MaxRequestIDSize)]
+}
+
 // decodeSlot returns a record that aliases neither argument.
 func decodeSlot(slotID, value []byte) (command.RequestRecord, error) {
-	if len(slotID) == paddedSlotIDSize {
-		slotID = slotID[:min(binary.BigEndian.Uint16(slotID[command.MaxRequestIDSize:]), command.MaxRequestIDSize)]
-	}
 	stored, err := decodeRequestRecord(value)
 	record := command.RequestRecord{
-		RequestID: bytes.Clone(slotID), Fingerprint: stored.fingerprint, Result: stored.result, Epoch: stored.epoch,
+		RequestID: bytes.Clone(trimSlotID(slotID)), Fingerprint: stored.fingerprint, Result: stored.result, Epoch: stored.epoch,
 	}
 	if err == nil {
 		err = record.DecodeAnnotation([]byte(stored.annotation))

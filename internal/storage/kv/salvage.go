@@ -183,7 +183,7 @@ func makeLossRewind(lostKeys recordloss.Loss, lastEpoch base.Epoch) *command.Rew
 func (b *Batch) discardHistory(handle *shardHandle) {
 	handle.dropSnapshotsThrough(handle.Applied.Epoch)
 	handle.recentChanges = nil
-	for _, kind := range [...]schema.Kind{schema.KindChanges, schema.KindUndo} {
+	for _, kind := range schema.HistoryKinds {
 		schema.DeletePrefix(b.writes, schema.AppendKeyspacePrefix(nil, kind, handle.Shard, handle.keyspace))
 	}
 }

@@ -157,7 +157,7 @@ func (s *transactionShard) WritePart(commit *transaction.Commit) (isWritten bool
 		return false, err
 	}
 	handle.transactionSummary.LastCommitEpoch = max(handle.transactionSummary.LastCommitEpoch, commit.CommitEpoch)
-	return true, nil
+	return true, b.recordCommit(handle, commit)
 }
 
 // writeWithSharedCounters leaves the sums of intent in s.keys.
@@ -225,7 +225,10 @@ func (s *transactionShard) StoreRecord(key, header, body []byte) {
 	}
 }
 
-func (s *transactionShard) DeleteRecord(key []byte, _ transaction.Record) {
+func (s *transactionShard) DeleteRecord(key []byte, record transaction.Record) {
+	if decision, isDecision := record.(*transaction.Decision); isDecision {
+		s.batch.recordForgottenDecision(s.handle, key, decision)
+	}
 	s.batch.key = s.handle.appendTransactionKey(s.batch.key[:0], key)
 	s.batch.writes.Delete(s.batch.key)
 }

@@ -38,9 +38,9 @@ func FinishChunk(chunk, next []byte) []byte {
 // GetHistoryEpoch returns the epoch by which a valid history record expires, and base.MaxEpoch for any other record.
 func (r *ChunkRecord) GetHistoryEpoch() base.Epoch {
 	switch r.Kind {
-	case KindChanges:
+	case KindChanges, KindCommit:
 		return base.Epoch(binary.BigEndian.Uint64(r.Key))
-	case KindUndo:
+	case KindUndo, KindLate:
 		return base.Epoch(binary.BigEndian.Uint64(r.Key[len(r.Key)-EpochSize:]))
 	default:
 		return base.MaxEpoch

@@ -23,6 +23,9 @@ const (
 	KindExpiry Kind = 'e'
 	// KindInstall is followed by the shard and a keyspace that holds an incomplete image.
 	KindInstall Kind = 'i'
+	// KindLate has keys like KindUndo, with the epoch of an entry that has written a part of a transaction across shards after its
+	// commit epoch. The value is a Value with the late writes. These records exist from version.V5 on.
+	KindLate Kind = 'l'
 	// KindMetadata is the key of the storeRecord.
 	KindMetadata Kind = 'm'
 	// KindNoEffect is followed by the shard and the index of a command. The value is empty if that wrote nothing, and
@@ -34,6 +37,9 @@ const (
 	KindRequest Kind = 'r'
 	// KindShard is followed by the shard. The value is a shardRecord.
 	KindShard Kind = 's'
+	// KindCommit is followed by the shard, the keyspace, the epoch of an entry and a suffix. The value is a written part of a
+	// transaction across shards, or a forgotten decision. These records exist from version.V5 on.
+	KindCommit Kind = 't'
 	// KindUndo is followed by the shard, the keyspace, the user's escaped key, keyTerminator and the epoch in which the
 	// Value was replaced. See also AppendIntermediateKey.
 	KindUndo Kind = 'u'
@@ -76,7 +82,10 @@ const (
 )
 
 // KeyspaceKinds are the kinds that an image transfers, in key order.
-var KeyspaceKinds = [...]Kind{KindChanges, KindData, KindRequest, KindUndo, KindInternal, KindRemoved}
+var KeyspaceKinds = [...]Kind{KindChanges, KindData, KindLate, KindRequest, KindCommit, KindUndo, KindInternal, KindRemoved}
+
+// HistoryKinds are those of KeyspaceKinds that expire by epoch, and differ between replicas.
+var HistoryKinds = [...]Kind{KindChanges, KindLate, KindCommit, KindUndo}
 
 // LocalKeyspaceKinds add the kind that each replica derives by itself.
 var LocalKeyspaceKinds = append(KeyspaceKinds[:], KindExpiry)
@@ -116,8 +125,12 @@ func AppendEscaped(buffer, userKey []byte) []byte {
 }
 
 func AppendUndoKey(buffer []byte, shard base.ShardID, keyspace KeyspaceID, userKey []byte, replacedEpoch base.Epoch) []byte {
-	buffer = append(AppendEscaped(AppendKeyspacePrefix(buffer, KindUndo, shard, keyspace), userKey), keyTerminator...)
-	return binary.BigEndian.AppendUint64(buffer, uint64(replacedEpoch))
+	return AppendEpochKey(AppendKeyspacePrefix(buffer, KindUndo, shard, keyspace), userKey, replacedEpoch)
+}
+
+// AppendEpochKey appends the part of a KindUndo or KindLate key after the keyspace.
+func AppendEpochKey(buffer, userKey []byte, epoch base.Epoch) []byte {
+	return binary.BigEndian.AppendUint64(append(AppendEscaped(buffer, userKey), keyTerminator...), uint64(epoch))
 }
 
 // AppendIntermediateKey appends the KindUndo key of a value that epoch has both written, with version, and replaced. No snapshot
@@ -127,7 +140,7 @@ func AppendIntermediateKey(buffer []byte, shard base.ShardID, keyspace KeyspaceI
 	return binary.BigEndian.AppendUint64(append(buffer, userKey...), uint64(epoch))
 }
 
-// DecodeUndoKey decodes the part of a KindUndo key after the keyspace.
+// DecodeUndoKey decodes the part of a KindUndo or KindLate key after the keyspace.
 func DecodeUndoKey(suffix []byte) (userKey []byte, replacedEpoch base.Epoch, err error) {
 	escaped, epoch, _ := bytes.Cut(suffix, []byte(keyTerminator))
 	if len(escaped) == 0 && len(epoch) > versionSize+EpochSize {
