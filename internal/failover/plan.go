@@ -40,12 +40,19 @@ func unpackPlanWithRecord(proposal *failoverpb.Proposal, record *controlpb.Promo
 	return plan, amendPlan(plan, record)
 }
 
+// withdrawConsistency follows a change of the retained writes of some shard.
+func withdrawConsistency(report *twinkvv1.PromotionReport, reason string) {
+	report.Consistent, report.Snapshot, report.ConsistentBeforeStateId, report.Consistency = false, "", 0, reason
+	if report.MultiTagTransactions != "" {
+		report.MultiTagTransactions = verdict.TransactionsPossiblyPartial
+	}
+}
+
 // amendPlan applies the amendments of record to the report of plan.
 func amendPlan(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 	report := plan.Report
 	if shards := record.SkippedRemovalShards; len(shards) > 0 {
-		report.Consistent, report.Snapshot, report.ConsistentBeforeStateId = false, "", 0
-		report.Consistency = fmt.Sprintf("A salvage has skipped the removal in shards %v, so a retained write may depend on a missing one.", shards)
+		withdrawConsistency(report, fmt.Sprintf("A salvage has skipped the removal in shards %v, so a retained write may depend on a missing one.", shards))
 	}
 	if len(record.Amendments) == 0 {
 		return nil

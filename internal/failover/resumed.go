@@ -61,8 +61,7 @@ func replaceLostChoices(plan *failoverpb.Plan, resumed []*lineage.ReplicaLog) er
 		}
 		failoverpb.AddChoices(plan.Choices, []lineage.Choice{{Log: *log}})
 		if log.GetLastID() != planned[shard].Log.GetLastID() || planned[shard].Undo.Target != 0 {
-			report.Consistent, report.Snapshot, report.ConsistentBeforeStateId = false, "", 0
-			report.Consistency = "A shard has been continued from another log than the promotion chose."
+			withdrawConsistency(report, "A shard has been continued from another log than the promotion chose.")
 		}
 	}
 	for index, affected := range report.Shards {

@@ -84,7 +84,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 				c.Counts["salvage of a large shard"]++
 				options.CreateExport = nil
 			}
-		case errors.Is(err, promotion.ErrShardsUncovered):
+		case errors.Is(err, promotion.ErrShardsUncovered), errors.Is(err, promotion.ErrPartialTransactions):
 			evidence.ConfirmDataLoss = ClusterName
 		case attemptCount > 60 && (errors.Is(err, failover.ErrNoMajority) || errors.Is(err, failover.ErrUnreachable)) &&
 			!c.hasIntactMajority(site):

@@ -49,6 +49,11 @@ func (c *Cluster) ExportRemovedWrites(generation base.Generation) ([]reconcile.T
 	return recorder[summary.ExportPath], summary, err
 }
 
+// CreateRemovalExport implements promotion.ExportLocation.
+func (r RemovalRecorder) CreateRemovalExport(name string, cluster *topology.Topology) (promotion.RemovalExport, error) {
+	return r.CreateExport(name, cluster)
+}
+
 // HasExport implements promotion.ExportLocation.
 func (r RemovalRecorder) HasExport(plan *failoverpb.Plan) bool {
 	_, exists := r[plan.Report.Removal.ExportPath]

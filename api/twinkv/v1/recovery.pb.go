@@ -337,6 +337,9 @@ type PromotionReport struct {
 	Consistency string `protobuf:"bytes,51,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// The token of the snapshot that equals the retained writes, or empty.
 	Snapshot string `protobuf:"bytes,52,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Empty if no survivor has had a multi-tag transaction. Otherwise "whole" if each is retained in all its shards or in none,
+	// or "possibly-partial". Without flags, a promotion of such a cluster is consistent.
+	MultiTagTransactions string `protobuf:"bytes,230,opt,name=multi_tag_transactions,json=multiTagTransactions,proto3" json:"multi_tag_transactions,omitempty"`
 	// What --consistent removed. In every dry run, what it would remove. Otherwise unset.
 	Removal *Removal `protobuf:"bytes,53,opt,name=removal,proto3" json:"removal,omitempty"`
 	// Whether the new generation starts with client writes held.
@@ -586,6 +589,13 @@ func (x *PromotionReport) GetConsistency() string {
 func (x *PromotionReport) GetSnapshot() string {
 	if x != nil {
 		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *PromotionReport) GetMultiTagTransactions() string {
+	if x != nil {
+		return x.MultiTagTransactions
 	}
 	return ""
 }
@@ -1268,7 +1278,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x90\f\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xc7\f\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -1309,7 +1319,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"consistent\x182 \x01(\bR\n" +
 	"consistent\x12 \n" +
 	"\vconsistency\x183 \x01(\tR\vconsistency\x12\x1a\n" +
-	"\bsnapshot\x184 \x01(\tR\bsnapshot\x12,\n" +
+	"\bsnapshot\x184 \x01(\tR\bsnapshot\x125\n" +
+	"\x16multi_tag_transactions\x18\xe6\x01 \x01(\tR\x14multiTagTransactions\x12,\n" +
 	"\aremoval\x185 \x01(\v2\x12.twinkv.v1.RemovalR\aremoval\x12\x1f\n" +
 	"\vhold_writes\x186 \x01(\bR\n" +
 	"holdWrites\x12<\n" +

@@ -103,6 +103,8 @@ func explainRecoveryError(err error) error {
 	switch {
 	case errors.Is(err, promotion.ErrMinorityUnconfirmed):
 		return fmt.Errorf("%w\nStart those nodes, or pass --confirm-data-loss CLUSTER_NAME", err)
+	case errors.Is(err, promotion.ErrPartialTransactions):
+		return fmt.Errorf("%w\nTo keep every surviving write anyway, pass --confirm-data-loss CLUSTER_NAME, and then run 'twinkv dr audit'", err)
 	case errors.Is(err, failover.ErrUnreachable):
 		return cmdutil.AttachExitCode(cmdutil.ExitUnreachable, err)
 	case errors.Is(err, promotion.ErrNotFenced):

@@ -56,8 +56,20 @@ func listStepsAfterFence(command *cobra.Command) []nextStep {
 
 func listPromotionChoices(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
 	isChosen := command.Flags().Changed("consistent") || command.Flags().Changed("hold-writes")
+	if report.MultiTagTransactions == verdict.TransactionsPossiblyPartial && !command.Flags().Changed("confirm-data-loss") {
+		return []nextStep{{
+			"only if no missing node can return, keep every surviving write, and hold client writes until the audit of partial transactions",
+			formatWithoutDryRun(command, "--consistent=false", "--hold-writes", "--confirm-data-loss", report.ClusterName),
+		}}
+	}
 	if isChosen || report.Verdict != verdict.PossibleDataLoss {
 		return []nextStep{{"promote site " + report.PromotedSite, formatWithoutDryRun(command)}}
+	}
+	if report.MultiTagTransactions != "" {
+		return []nextStep{
+			{"promote site " + report.PromotedSite + ", and let clients write at once; the dropped writes can return later", formatWithoutDryRun(command)},
+			{"hold client writes until the dropped ones are applied", formatWithoutDryRun(command, "--hold-writes")},
+		}
 	}
 	plain := nextStep{"keep every surviving write, and let clients write at once; the dropped writes can return later", formatWithoutDryRun(command)}
 	if !report.Consistent {

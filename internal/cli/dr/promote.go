@@ -97,14 +97,17 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 	flags.addOperatorFlag(command)
 	var options promotion.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
-	isConsistent := command.Flags().Bool("consistent", false, "return to the newest consistent point and export the later writes, or else promote nothing")
+	isConsistent := command.Flags().Bool("consistent", false,
+		"return to the newest consistent point and export the later writes, or else promote nothing;\n"+
+			"the default in a cluster that has had multi-tag transactions, unless --consistent=false")
 	var exports exportfile.Directory
 	cmdutil.AddEncryptFlag(command, &exports.Recipients)
 	command.Flags().StringVar(&exports.Path, "export-directory", "",
 		"directory for the export of --consistent; the default is that of an earlier run, or else the working directory")
 	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
-	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards, or an earlier promotion is unfinished")
+	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards, an earlier promotion is unfinished,\n"+
+		"or multi-tag transactions may be kept in part")
 	command.Flags().BoolVar(&options.ConfirmDisksIntact, "confirm-disks-intact", false,
 		"state that no restarted node runs on an older copy of its disk; the verdict is then attested")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -115,11 +118,11 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 		if *isConsistent {
 			options.CreateExport = exports.CreateRemovalExport
 		}
-		options.Exports = exports
+		options.Exports, options.KeepsAllWrites = exports, command.Flags().Changed("consistent") && !*isConsistent
 		options.WaitForRetry = retry.MakeWaitFunc(command.Context(), removalRetryInterval, removalTimeout)
 		report, err := promotion.PromoteSecondary(coordinator, options)
 		if errors.Is(err, proof.ErrInconsistent) {
-			return fmt.Errorf("%w\n'twinkv dr promote --hold-writes' keeps every surviving write, and lets no client write", err)
+			return fmt.Errorf("%w\n'twinkv dr promote --hold-writes' needs no such proof, and lets no client write", err)
 		}
 		if err != nil {
 			return explainRecoveryError(err)
@@ -188,8 +191,13 @@ func fillPromotionTable(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 func addConsistencyRows(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 	t.AddRow("Consistent:", map[bool]string{true: "yes", false: "not proven"}[report.Consistent])
 	addSentenceRows(t, "", report.Consistency)
+	if state := report.MultiTagTransactions; state != "" {
+		t.AddRow("Multi-tag transactions:", state)
+	}
 	removal, label := report.Removal, "Removed:"
-	if report.DryRun {
+	if report.DryRun && report.MultiTagTransactions == verdict.TransactionsWhole {
+		label = "Would remove:"
+	} else if report.DryRun {
 		label = "--consistent would remove:"
 	}
 	switch {

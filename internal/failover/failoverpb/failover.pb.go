@@ -1674,9 +1674,11 @@ type ReplicaEpochs struct {
 	// Each command below the first epoch of Survey.async_state_id arrived before that state started.
 	HasLeaseProof bool `protobuf:"varint,30,opt,name=has_lease_proof,json=hasLeaseProof,proto3" json:"has_lease_proof,omitempty"`
 	// Whether the replica is known to have unreadable data.
-	Damaged       bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Damaged bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Whether the log has had a step of a transaction across shards.
+	HasTransactions bool `protobuf:"varint,80,opt,name=has_transactions,json=hasTransactions,proto3" json:"has_transactions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaEpochs) Reset() {
@@ -1761,6 +1763,13 @@ func (x *ReplicaEpochs) GetHasLeaseProof() bool {
 func (x *ReplicaEpochs) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *ReplicaEpochs) GetHasTransactions() bool {
+	if x != nil {
+		return x.HasTransactions
 	}
 	return false
 }
@@ -2797,7 +2806,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0eempty_replicas\x18\x10 \x03(\v2\x1d.twinkv.recovery.EmptyReplicaR\remptyReplicasJ\x04\b\x04\x10\x05\"4\n" +
 	"\fEmptyReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\x87\x02\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xb2\x02\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
@@ -2806,7 +2815,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12\x18\n" +
-	"\adamaged\x18F \x01(\bR\adamagedJ\x04\b\x1f\x10 \"\xc1\v\n" +
+	"\adamaged\x18F \x01(\bR\adamaged\x12)\n" +
+	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactionsJ\x04\b\x1f\x10 \"\xc1\v\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +

@@ -1,6 +1,7 @@
 package promotion
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,53 +17,106 @@ import (
 
 // The retained writes are consistent (I12) if none of them was sent after a missing write had been acknowledged or
 // read. There are two proofs: no such write is missing, or the retained writes end at a consistent point (point.go).
+//
+// Transactions across shards are whole if the retained writes end at such a point, even without the proof of its order. So a
+// cluster that has had one returns to the point by default. Any other result needs the confirmation of a data loss.
 
-// planConsistency adds the consistency to report. For a consistent promotion it also exports the writes after the
-// point, and records their removal in choices and report, or else it fails.
-func planConsistency(
-	c *failover.Coordinator, view *failover.ClusterView, survivors []failover.NodeResponse, assessment *proof.Assessment, choices []lineage.Choice,
-	report *twinkvv1.PromotionReport, options PromoteOptions,
-) error {
-	point, found, err := assessment.FindRemovals()
+// ErrPartialTransactions refuses a promotion that may keep a transaction in only some of its shards.
+var ErrPartialTransactions = errors.New("the promotion may keep multi-tag transactions in only some of their shards")
+
+// consistencyPlanner adds the consistency to the report of one ballot.
+type consistencyPlanner struct {
+	coordinator *failover.Coordinator
+	view        *failover.ClusterView
+	survivors   []failover.NodeResponse
+	assessment  *proof.Assessment
+	report      *twinkvv1.PromotionReport
+	options     PromoteOptions
+}
+
+// planConsistency adds the consistency to the report. For a consistent promotion it also exports the writes after the
+// point, and records their removal in choices and the report, or else it fails.
+func (p *consistencyPlanner) planConsistency(choices []lineage.Choice) error {
+	report, isRequested, hasTransactions := p.report, p.options.CreateExport != nil, p.assessment.HasTransactions()
+	isDefault := hasTransactions && !isRequested && !p.options.KeepsAllWrites
+	findRemovals := p.assessment.FindRemovals
+	if hasTransactions && !isRequested {
+		findRemovals = p.assessment.FindAtomicRemovals
+	}
+	point, found, err := findRemovals()
+	if errors.Is(err, failover.ErrSurvivorLost) {
+		return err
+	}
 	removals := makeShardRemovals(point, found, choices)
+	describeSurvivingWrites(report, point, len(removals), err)
+	isWhole := err == nil && len(removals) == 0 || report.Verdict == verdict.NoDataLoss && !p.assessment.HasAsyncCommands()
+	needsRemoval := !report.Consistent && !(isDefault && isWhole) || hasTransactions && !isWhole
+	if isRequested || p.options.DryRun || isDefault && needsRemoval {
+		report.Removal = &twinkvv1.Removal{}
+	}
+	if report.Removal != nil && needsRemoval {
+		removals, err = p.surveyRemovals(point, removals, err)
+		switch {
+		case err == nil && (isRequested || isDefault):
+			recordRemovals(report, removals, p.assessment.ListRemovableStateIDs(point))
+			point.DescribeConsistency(report)
+			isWhole = true
+		case err == nil:
+		case !errors.Is(err, proof.ErrInconsistent):
+			return err
+		case isRequested && !p.options.DryRun:
+			return fmt.Errorf("%w; nothing is promoted", err)
+		default:
+			report.Removal = &twinkvv1.Removal{Refusal: strings.Replace(err.Error(), proof.ErrInconsistent.Error()+": ", "", 1)}
+		}
+	}
+	if !hasTransactions {
+		return nil
+	}
+	return p.describeTransactions(isWhole)
+}
+
+// describeSurvivingWrites describes a promotion that removes nothing. It takes the results of proof.Assessment.FindRemovals.
+func describeSurvivingWrites(report *twinkvv1.PromotionReport, point *proof.ConsistentPoint, removalCount int, findError error) {
 	const risk = ", so a retained write may depend on a missing one."
 	switch {
-	case errors.Is(err, failover.ErrSurvivorLost):
-		return err
-	case err == nil && len(removals) == 0:
-		point.DescribeConsistency(report)
 	case report.Verdict == verdict.NoDataLoss:
 		report.Consistent, report.Consistency = true, "No write that was acknowledged or read is missing."
-	case err != nil:
+	case findError != nil:
 		report.Consistency = "The surviving replicas have no proven consistent point" + risk
 	default:
-		report.Consistency = fmt.Sprintf("%d shards retain writes after %s%s", len(removals), point, risk)
+		report.Consistency = fmt.Sprintf("%d shards retain writes after %s%s", removalCount, point, risk)
 	}
-	isRequested := options.CreateExport != nil
-	if !isRequested && !options.DryRun {
-		return nil
-	}
-	report.Removal = &twinkvv1.Removal{}
-	if report.Consistent {
-		return nil
-	}
-	if err = assessment.CheckRemovals(err); err == nil {
-		removals, err = surveyRemovals(c, view, survivors, removals, report.Removal, options)
-	}
-	switch {
-	case errors.Is(err, proof.ErrInconsistent) && options.DryRun:
-		report.Removal = &twinkvv1.Removal{Refusal: strings.Replace(err.Error(), proof.ErrInconsistent.Error()+": ", "", 1)}
-		return nil
-	case errors.Is(err, proof.ErrInconsistent):
-		return fmt.Errorf("%w; nothing is promoted", err)
-	case err != nil:
-		return err
-	case !point.Snapshot.IsZero():
-		report.Removal.SnapshotTime = timestamppb.New(point.Snapshot.GetTime())
-	}
-	if isRequested {
-		recordRemovals(report, removals, assessment.ListRemovableStateIDs(point))
+	if findError == nil && removalCount == 0 {
 		point.DescribeConsistency(report)
 	}
-	return nil
+}
+
+// surveyRemovals returns those of removals that have any write, or the reason why no write may be removed.
+func (p *consistencyPlanner) surveyRemovals(point *proof.ConsistentPoint, removals []*shardRemoval, findError error) ([]*shardRemoval, error) {
+	if err := p.assessment.CheckRemovals(findError); err != nil {
+		return nil, err
+	}
+	if !point.Snapshot.IsZero() {
+		p.report.Removal.SnapshotTime = timestamppb.New(point.Snapshot.GetTime())
+	}
+	options := p.options
+	if options.CreateExport == nil && options.Exports != nil {
+		options.CreateExport = options.Exports.CreateRemovalExport
+	}
+	return surveyRemovals(p.coordinator, p.view, p.survivors, removals, p.report.Removal, options)
+}
+
+func (p *consistencyPlanner) describeTransactions(isWhole bool) error {
+	if isWhole {
+		p.report.MultiTagTransactions = verdict.TransactionsWhole
+		return nil
+	}
+	p.report.MultiTagTransactions = verdict.TransactionsPossiblyPartial
+	isConfirmed, err := p.view.ParseConfirmation(p.options.ConfirmDataLoss)
+	if err != nil || isConfirmed || p.options.DryRun {
+		return err
+	}
+	reason := cmp.Or(p.report.Removal.GetRefusal(), "it would keep the writes after the consistent point")
+	return fmt.Errorf("%w: %s; nothing is promoted", ErrPartialTransactions, reason)
 }

@@ -12,6 +12,7 @@
 //     on it, so a procedure can be rerun after a crash at any step, or concurrently.
 //   - A plan removes surviving writes only if their shards store them, and none that may have been acknowledged in
 //     sync or as in both sites. The undo is forced together with the configuration, so it precedes every write.
+//   - Only a confirmation of data loss lets a promotion keep a transaction across shards in some of them.
 //   - State IDs and key versions of the old generation are never reused.
 //   - Only a confirmation of data loss lets a fence or a promotion leave a shard without a replica (coverage.go).
 //     Such a shard never becomes empty. It is unavailable until it is imported from a stopped store.

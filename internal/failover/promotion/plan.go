@@ -59,7 +59,8 @@ func buildPlan(
 	report.StateId, report.SkippedStateIds = uint64(firstStateID), controlpb.EncodeStateIDGaps(next.StateIDGaps)
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.ListMissing(site, survivors)
-	if err := planConsistency(c, view, survivors, assessment, choices, report, options); err != nil {
+	planner := consistencyPlanner{coordinator: c, view: view, survivors: survivors, assessment: assessment, report: report, options: options}
+	if err := planner.planConsistency(choices); err != nil {
 		return nil, err
 	}
 	plan := &failoverpb.Plan{Choices: failoverpb.AddChoices(&failoverpb.Choices{}, choices), Report: report, RetainedSnapshots: assessment.FindRetainedSnapshots()}

@@ -35,13 +35,15 @@ type PromoteOptions struct {
 	DryRun bool
 	// AllowMissingNodes proceeds without nodes that have stopped answering since the fence.
 	AllowMissingNodes bool
-	// ConfirmDataLoss is the cluster's name, to proceed although the secondary site lacks shards.
+	// ConfirmDataLoss is the cluster's name, to proceed although the secondary site lacks shards, or with ErrPartialTransactions.
 	ConfirmDataLoss string
 	// ConfirmDisksIntact attests that no restarted node has an older disk than before. It does not apply to a
 	// disk that a witness contradicts.
 	ConfirmDisksIntact bool
 	// HoldWrites starts the new generation with topology.Settings.WritesHeld.
 	HoldWrites bool
+	// KeepsAllWrites removes no write in a cluster that has had transactions across shards. It excludes CreateExport.
+	KeepsAllWrites bool
 	// CreateExport, unless it is nil, requests a consistent promotion. name is unique to one attempt.
 	CreateExport func(name string, cluster *topology.Topology) (RemovalExport, error)
 	// Exports, unless it is nil, lets the promotion create its export from the shards after they have started. It does

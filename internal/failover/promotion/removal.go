@@ -9,6 +9,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/proof"
@@ -21,6 +22,8 @@ var errUnreadable = errors.New("the chosen replica is damaged or lacks the histo
 
 // ExportLocation is where one machine keeps the exports of consistent promotions.
 type ExportLocation interface {
+	// CreateRemovalExport is the PromoteOptions.CreateExport of a promotion that is consistent by default.
+	CreateRemovalExport(name string, cluster *topology.Topology) (RemovalExport, error)
 	// HasExport reports whether the export that the report of plan names exists.
 	HasExport(plan *failoverpb.Plan) bool
 	// RecreateExport starts that export again.
@@ -80,7 +83,7 @@ func surveyRemovals(
 	c *failover.Coordinator, view *failover.ClusterView, survivors []failover.NodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal, options PromoteOptions,
 ) (_ []*shardRemoval, err error) {
 	reader := removalReader{coordinator: c, view: view, nodes: survivors, options: options, summary: summary}
-	if options.DryRun || len(removals) == 0 {
+	if options.DryRun || len(removals) == 0 || options.CreateExport == nil {
 		err = reader.readRemovals(removals)
 	} else if err = reader.exportRemovals(removals); err != nil {
 		err = fmt.Errorf("export the writes after the snapshot; none is removed: %w", err)

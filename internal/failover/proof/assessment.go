@@ -2,6 +2,7 @@ package proof
 
 import (
 	"errors"
+	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -65,8 +66,28 @@ func (a *Assessment) ChooseFirstStateID() (base.StateIDGaps, base.StateID) {
 
 // FindRemovals returns the newest consistent point, and the shards that have commands from there on. The error wraps
 // ErrInconsistent or ErrSurvivorLost.
-func (a *Assessment) FindRemovals() (*ConsistentPoint, []Removal, error) {
-	point, err := a.survey.choosePoint(a.facts, a.logsByShard, a.syncID)
+func (a *Assessment) FindRemovals() (*ConsistentPoint, []Removal, error) { return a.findRemovals(true) }
+
+// FindAtomicRemovals is FindRemovals, except that without a proof of the order it returns a point that only keeps transactions
+// across shards whole.
+func (a *Assessment) FindAtomicRemovals() (*ConsistentPoint, []Removal, error) {
+	point, removals, err := a.findRemovals(true)
+	if errors.Is(err, ErrUnprovenOrder) {
+		return a.findRemovals(false)
+	}
+	return point, removals, err
+}
+
+// HasTransactions reports whether any survivor has had a transaction across shards.
+func (a *Assessment) HasTransactions() bool { return a.survey.hasTransactions }
+
+// HasAsyncCommands reports whether a chosen log has a command from after the last sync state, or a shard has no log.
+func (a *Assessment) HasAsyncCommands() bool {
+	return slices.Contains(a.survey.chosen, nil) || len(a.survey.listLaterShards((a.syncID+1).GetFirstEpoch())) > 0
+}
+
+func (a *Assessment) findRemovals(needsOrderProof bool) (*ConsistentPoint, []Removal, error) {
+	point, err := a.survey.choosePoint(a.facts, a.logsByShard, a.syncID, needsOrderProof)
 	if err != nil {
 		return point, nil, err
 	}

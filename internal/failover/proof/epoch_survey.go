@@ -24,6 +24,8 @@ type epochSurvey struct {
 	hasIntactCopy map[uint32]bool
 	// nextEpochs has a lower bound of the epoch of each chosen replica's next entry.
 	nextEpochs map[uint32]uint64
+	// hasTransactions is set if any survivor has had a step of a transaction across shards.
+	hasTransactions bool
 	// floorEpoch is the highest floor of any survivor. Requests that required both sites have returned entries below it.
 	floorEpoch base.Epoch
 	// findSnapshot returns the newest snapshot up to maxEpoch, or the zero value.
@@ -66,6 +68,7 @@ func surveyEpochs(
 		}
 		newest, _ := base.ParseSnapshot(node.Survey.GetSnapshot()) // It is zero without a snapshot.
 		for _, epochs := range node.Survey.GetReplicas() {
+			survey.hasTransactions = survey.hasTransactions || epochs.HasTransactions
 			if int(epochs.Shard) < len(logsByShard) {
 				survey.addReplica(epochs, node.GetStore(), logsByShard[epochs.Shard])
 				survey.noteIntactCopy(epochs, node.GetStore(), logsByShard[epochs.Shard])

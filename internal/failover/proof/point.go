@@ -26,6 +26,8 @@ import (
 //     missing disk can break the coverage.
 //  3. The newest snapshot of the shards for which a fact is not proven, if no surviving command lies between it and k.
 //     The state at k then equals that snapshot.
+//
+// At each of these points a transaction across shards has all its prepares, or no written part. That needs only the coverage.
 
 var (
 	// ErrInconsistent refuses a consistent promotion. Each of the other errors wraps it.
@@ -61,6 +63,8 @@ type ConsistentPoint struct {
 	asyncID base.StateID
 	// refusal applies if a command lies between epoch and the first epoch of asyncID.
 	refusal error
+	// lacksOrderProof is set if the point keeps transactions whole, but is not proven consistent.
+	lacksOrderProof bool
 }
 
 // CheckRemovable refuses to remove a command that may have been acknowledged in sync.
@@ -99,7 +103,9 @@ func (f *siteFacts) holdsSyncWrites(logs []lineage.ReplicaLog, syncID base.State
 }
 
 // choosePoint returns the newest consistent point, or an error that wraps ErrInconsistent or ErrSurvivorLost.
-func (s *epochSurvey) choosePoint(facts *siteFacts, logsByShard [][]lineage.ReplicaLog, syncID base.StateID) (*ConsistentPoint, error) {
+func (s *epochSurvey) choosePoint(
+	facts *siteFacts, logsByShard [][]lineage.ReplicaLog, syncID base.StateID, needsOrderProof bool,
+) (*ConsistentPoint, error) {
 	if shard := slices.Index(s.chosen, nil); shard >= 0 {
 		return nil, fmt.Errorf("%w: shard=%d has no surviving replica", ErrIncompleteShard, shard)
 	}
@@ -126,10 +132,10 @@ func (s *epochSurvey) choosePoint(facts *siteFacts, logsByShard [][]lineage.Repl
 	}
 	hasOrderProof := facts.completeBarrierID == point.asyncID || s.hasLeaseProofs(max(snapshot.Epoch, 1))
 	switch {
-	case snapshot.Epoch >= asyncEpoch || !hasOrderProof:
+	case snapshot.Epoch >= asyncEpoch || needsOrderProof && !hasOrderProof:
 	case syncID != facts.consentedSyncID: // Nothing proves that its markers have committed.
 	case coveredEpoch >= asyncEpoch:
-		point.Epoch = asyncEpoch
+		point.Epoch, point.lacksOrderProof = asyncEpoch, !hasOrderProof
 	default:
 		point.Snapshot, err = s.findSnapshot(coveredEpoch)
 		point.Epoch = point.Snapshot.Epoch
@@ -198,6 +204,12 @@ func (p *ConsistentPoint) String() string {
 
 // DescribeConsistency states that the retained writes end at p.
 func (p *ConsistentPoint) DescribeConsistency(report *twinkvv1.PromotionReport) {
+	if p.lacksOrderProof {
+		if !report.Consistent { // The verdict can be a proof by itself.
+			report.Consistency = fmt.Sprintf("The retained writes end at %s, but nothing proves that each preceded the switch to async.", p)
+		}
+		return
+	}
 	report.Consistent = true
 	if p.isSnapshot() {
 		report.Snapshot, report.Consistency = p.Snapshot.String(), fmt.Sprintf("The retained writes are %s.", p)

@@ -40,12 +40,12 @@ func TestEmptyLearnerHoldsNoSyncWrite(t *testing.T) {
 		chosen:       []*failoverpb.ReplicaEpochs{{Complete: 5, LastCommand: 5, HasLeaseProof: true}},
 		findSnapshot: func(maxEpoch base.Epoch) (base.Snapshot, error) { return base.Snapshot{Epoch: maxEpoch}, nil },
 	}
-	point, err := survey.choosePoint(facts, logs, 1)
+	point, err := survey.choosePoint(facts, logs, 1, true)
 	require.NoError(t, err)
 	require.ErrorIs(t, point.CheckRemovable(5), ErrMissingSyncWrite)
 
 	survey.emptyLogs = map[uint32][]lineage.ReplicaLog{0: {{ID: learner}}}
-	point, err = survey.choosePoint(facts, logs, 1)
+	point, err = survey.choosePoint(facts, logs, 1, true)
 	require.NoError(t, err)
 	require.Equal(t, point.asyncID.GetFirstEpoch(), point.Epoch)
 }

@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -58,6 +59,10 @@ func findRecoveredEpoch(state *kv.ShardState, unapplied []raft.Entry) base.Epoch
 	return epoch
 }
 
+func hasTransactionSteps(entry raft.Entry) bool {
+	return entry.Kind == raft.EntryNormal && command.HasSteps(entry.Data)
+}
+
 func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs {
 	state, _ := r.partition.store.GetShardState(r.shard)
 	epochs := &failoverpb.ReplicaEpochs{
@@ -66,6 +71,8 @@ func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs
 		HasLeaseProof: r.partition.lease.HasProof(r.shard, asyncID), Damaged: r.damage != nil || state.Fault != kv.FaultNone,
 	}
 	unapplied := r.listUnappliedEntries(&state)
+	summary, _ := r.partition.store.GetTransactionSummary(r.shard)
+	epochs.HasTransactions = summary.IsUsed || slices.ContainsFunc(unapplied, hasTransactionSteps)
 	epochs.Recovered = uint64(findRecoveredEpoch(&state, unapplied))
 	for _, entry := range unapplied {
 		// The step of a job writes with the epoch of its commit.

@@ -122,7 +122,7 @@ func TestVerifyDetectsDamage(t *testing.T) {
 
 func TestVerifyRefusesNewerFormat(t *testing.T) {
 	directory, m, _ := buildBackup(t)
-	m.FormatVersion = encryptedFormatVersion + 1
+	m.FormatVersion = multiTagFormatVersion + 1
 	require.NoError(t, writeManifest(wrapMemory(directory), m))
 	_, err := verifyDirectory(t, directory)
 	require.ErrorContains(t, err, "format_version=7")

@@ -47,6 +47,7 @@ type creator struct {
 	// createdAt is the local time of the snapshot.
 	createdAt         time.Time
 	primaryShardCount atomic.Int64
+	multiTagUsage     multiTagUsage
 	rewinds           rewindHistory
 }
 
@@ -165,6 +166,7 @@ func (c *creator) copySnapshot(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	m.HasMultiTagCommit = c.multiTagUsage.hasCommit.Load()
 	m.PartialRewinds = c.rewinds.listPartialRewinds(cmp.Or(baseSnapshot, snapshot).Epoch, snapshot.Epoch)
 	if err := checkPartialRewinds(m.PartialRewinds, snapshot.Epoch, nil); err != nil && c.nodes.options.ReportWarning != nil {
 		c.nodes.options.ReportWarning(fmt.Errorf("`backup verify` and `restore` will refuse this backup: %w", err))
@@ -194,6 +196,7 @@ func (c *creator) copyShard(attempt *nodeAttempt) error {
 		response, err := receive()
 		if summary := response.GetSummary(); summary != nil {
 			c.rewinds.addShard(shard, summary.InstalledRewinds)
+			c.multiTagUsage.addSummary(summary)
 		}
 		return response, err
 	})

@@ -31,7 +31,9 @@ const (
 	rewindFormatVersion = 5
 	// encryptedFormatVersion is that of a manifest with IsEncrypted.
 	encryptedFormatVersion = 6
-	manifestName           = "manifest.json"
+	// multiTagFormatVersion is that of a manifest with HasMultiTagCommit.
+	multiTagFormatVersion = 7
+	manifestName          = "manifest.json"
 	// unfinishedName is an empty file that exists until the manifest does. It tells a backup that was killed from one
 	// that has lost its manifest.
 	unfinishedName = "unfinished"
@@ -126,6 +128,8 @@ type manifest struct {
 	EarlierSnapshots []string `json:"earlier_snapshots,omitempty"`
 	// PartialRewinds each concern at least one snapshot of this backup.
 	PartialRewinds []partialRewind `json:"partial_rewinds,omitempty"`
+	// HasMultiTagCommit is adminpb.CopySummary.HasMultiTagCommit of any shard.
+	HasMultiTagCommit bool `json:"has_multi_tag_commit,omitempty"`
 	// Checksum is the result of computeChecksum.
 	Checksum string `json:"checksum,omitempty"`
 
@@ -166,6 +170,9 @@ func writeManifest(directory filestore.Directory, m *manifest) (err error) {
 	if m.IsEncrypted {
 		m.FormatVersion = encryptedFormatVersion
 	}
+	if m.HasMultiTagCommit {
+		m.FormatVersion = multiTagFormatVersion
+	}
 	m.Checksum, err = m.computeChecksum()
 	if err != nil {
 		return err
@@ -193,8 +200,8 @@ func readManifest(directory filestore.Directory) (*manifest, error) {
 	if err := json.Unmarshal(data, m); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
 	}
-	if m.FormatVersion < 1 || m.FormatVersion > encryptedFormatVersion {
-		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, encryptedFormatVersion)
+	if m.FormatVersion < 1 || m.FormatVersion > multiTagFormatVersion {
+		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, multiTagFormatVersion)
 	}
 	if m.ShardCount < 1 || len(m.Shards) != m.ShardCount || m.computeTotals() != m.Totals {
 		return nil, fmt.Errorf("%w: the shards of %s do not add up to its totals", ErrDamaged, manifestName)

@@ -74,6 +74,8 @@ type restorer struct {
 	promotedSource base.Snapshot
 	// plans is indexed by the target's shard.
 	plans []shardPlan
+	// targetUsage describes the shards of the target that the restore has compared.
+	targetUsage multiTagUsage
 
 	keyRecorder
 	report RestoreReport
@@ -142,6 +144,10 @@ func (r *restorer) checkPreconditions(ctx context.Context) (err error) {
 	}
 	if r.DiscardRequestIDs {
 		r.report.RequestCount = 0
+	}
+	hasMultiTagCommit := r.chain.getNewest().HasMultiTagCommit || r.Overwrite && r.targetUsage.hasCommit.Load()
+	if hasMultiTagCommit && !r.AllowPartialTransactions && (len(r.Prefix) > 0 || r.keepsExtraKeys()) {
+		return errMultiTagSplit
 	}
 	return errors.Join(r.report.Split.checkSplit(r.AllowPartialTransactions), checkRequestCopies(&r.report.Summary, len(r.plans)))
 }

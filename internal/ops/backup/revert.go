@@ -93,6 +93,7 @@ type reverter struct {
 	// rewinds and isPartlyRewound describe the shards of job. The latter is adminpb.CopySummary.IsPartlyRewound.
 	rewinds         rewindHistory
 	isPartlyRewound atomic.Bool
+	multiTagUsage   multiTagUsage
 
 	keyRecorder
 	report RevertReport
@@ -197,6 +198,9 @@ func (r *reverter) compareShards(ctx context.Context) error {
 	if r.AllowPartialTransactions {
 		return nil
 	}
+	if r.multiTagUsage.hasCommit.Load() && (len(r.Prefix) > 0 || len(skipped) > 0) {
+		return errMultiTagSplit
+	}
 	for _, shard := range skipped { // Their state at that time is unknown, and stays out of the result.
 		r.rewinds.addShard(shard, &adminpb.InstalledRewinds{ForgottenEpoch: uint64(base.MaxEpoch)})
 	}
@@ -224,6 +228,7 @@ func (r *reverter) compareShard(ctx context.Context, shard int) (Totals, error) 
 		r.recordKey(&r.report.Split, summary.SplitKey)
 	}
 	r.rewinds.addShard(shard, summary.InstalledRewinds)
+	r.multiTagUsage.addSummary(summary)
 	r.reportChanges(&changes)
 	return totals, nil
 }

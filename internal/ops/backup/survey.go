@@ -65,6 +65,7 @@ func (r *restorer) visitTargetKeys(ctx context.Context, group int, listsDeletedK
 		if err != nil {
 			return err
 		}
+		r.targetUsage.addSummary(summary)
 		if listsDeletedKeys {
 			r.plans[shard].historyStart = base.Epoch(summary.HistoryStartEpoch)
 		}

@@ -88,6 +88,12 @@ const (
 	PossibleDataLoss = "possible-data-loss"
 )
 
+// The values of a report's multi_tag_transactions.
+const (
+	TransactionsWhole           = "whole"
+	TransactionsPossiblyPartial = "possibly-partial"
+)
+
 func SummarizeReport(report *twinkvv1.PromotionReport) string {
 	state := fmt.Sprintf("The last state that the secondary site persisted is %d (%s).",
 		report.LastStateId, report.LastMode)

@@ -155,6 +155,7 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 		refusesExpiry: !request.KeepsExpiry && s.node.GetTopology().ClusterVersion >= version.V4,
 	}
 	export.summary.InstalledRewinds = encodeInstalledRewinds(view)
+	export.summary.HasMultiTagCommit = view.GetTransactionSummary().IsUsed
 	defer adminpb.ReleasePageEncoder(export.encoder)
 	switch err := run(export); {
 	case errors.Is(err, errExpiryDropped), errors.Is(err, errRequestsLost), errors.Is(err, errRewindsIgnored):

@@ -493,6 +493,8 @@ type CopySummary struct {
 	// For lists_deleted_keys: the list lacks the deletes before this epoch, which requests that a client may retry precede.
 	HistoryStartEpoch uint64            `protobuf:"varint,7,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
 	InstalledRewinds  *InstalledRewinds `protobuf:"bytes,10,opt,name=installed_rewinds,json=installedRewinds,proto3" json:"installed_rewinds,omitempty"`
+	// Whether the shard has ever had a step of a multi-tag transaction.
+	HasMultiTagCommit bool `protobuf:"varint,30,opt,name=has_multi_tag_commit,json=hasMultiTagCommit,proto3" json:"has_multi_tag_commit,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -602,6 +604,13 @@ func (x *CopySummary) GetInstalledRewinds() *InstalledRewinds {
 		return x.InstalledRewinds
 	}
 	return nil
+}
+
+func (x *CopySummary) GetHasMultiTagCommit() bool {
+	if x != nil {
+		return x.HasMultiTagCommit
+	}
+	return false
 }
 
 type ListSnapshotsResponse struct {
@@ -1777,7 +1786,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\tkey_count\x18\x02 \x01(\x03R\bkeyCount\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x03R\frequestCount\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\x9e\x04\n" +
+	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\xcf\x04\n" +
 	"\vCopySummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x122\n" +
@@ -1790,7 +1799,8 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x12last_partial_epoch\x18\t \x01(\x04R\x10lastPartialEpoch\x12.\n" +
 	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\x12L\n" +
 	"\x11installed_rewinds\x18\n" +
-	" \x01(\v2\x1f.twinkv.backup.InstalledRewindsR\x10installedRewinds\"5\n" +
+	" \x01(\v2\x1f.twinkv.backup.InstalledRewindsR\x10installedRewinds\x12/\n" +
+	"\x14has_multi_tag_commit\x18\x1e \x01(\bR\x11hasMultiTagCommit\"5\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
 	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"-\n" +
 	"\x0fSnapshotRequest\x12\x1a\n" +
