@@ -39,7 +39,12 @@ func (l *Leader) repeatNodeChange(fenced *controlpb.Node) (change *controlpb.Cha
 	// A node of the promoted site can have taken part in the promotion, or hold the last copy of an unavailable shard.
 	record := proto.CloneOf(l.state.FindRecord(node.ID))
 	hasAllShards := !l.hasUnplacedShards() && len(l.state.Stored.Promotion.GetUnimportedShards()) == 0
-	if record.DiskId != 0 || node.Site == l.state.Topology.PrimarySite && (!l.isLate(node) || !hasAllShards) {
+	isInPrimarySite := node.Site == l.state.Topology.PrimarySite
+	if isInPrimarySite && (record.DiskId != 0 || !l.isLate(node) || !hasAllShards) {
+		return nil, ""
+	}
+	// A node of the fenced site can be admitted before any of its controllers returns.
+	if record.DiskId != 0 && (node.Role != topology.RoleStorage || l.isAssigned(node.ID) || l.checkStorageRemoval(node, "") != nil) {
 		return nil, ""
 	}
 	record.Node.State = uint32(topology.NodeRemoved)
