@@ -19,9 +19,15 @@ type commitRecorder struct {
 	shards []base.ShardID
 }
 
+func (p *Partition) saveDueCommitIndexes() {
+	if p.now.Sub(p.commits.savedAt) >= commitRecordInterval {
+		p.saveCommitIndexes()
+	}
+}
+
 func (p *Partition) saveCommitIndexes() {
 	c := &p.commits
-	if len(c.shards) == 0 || p.now.Sub(c.savedAt) < commitRecordInterval {
+	if len(c.shards) == 0 {
 		return
 	}
 	slices.Sort(c.shards)

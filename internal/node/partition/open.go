@@ -161,6 +161,7 @@ func (p *Partition) recoverReplicas(logged map[base.ShardID]*raftlog.Replica) er
 		}
 		isAheadOfLog := isAppliedAheadOfLog(replica)
 		r := p.addReplica(shard, replica.ID, replica.InitialState)
+		r.observeSteps(replica.Previous.Index, replica.Entries)
 		if isAheadOfLog {
 			r.recordArrival(0)
 		}

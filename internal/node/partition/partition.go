@@ -104,7 +104,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.saveDamagedReplicas()
 	p.advanceCopies()
 	p.requestMissedCommits()
-	p.saveCommitIndexes()
+	p.saveDueCommitIndexes()
 	p.heldUndos.resumeRemovals(p.alarms)
 	p.removals.RunTick()
 	p.removalReader.ExpireSessions(p.now)

@@ -59,10 +59,6 @@ func findRecoveredEpoch(state *kv.ShardState, unapplied []raft.Entry) base.Epoch
 	return epoch
 }
 
-func hasTransactionSteps(entry raft.Entry) bool {
-	return entry.Kind == raft.EntryNormal && command.HasSteps(entry.Data)
-}
-
 func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs {
 	state, _ := r.partition.store.GetShardState(r.shard)
 	epochs := &failoverpb.ReplicaEpochs{

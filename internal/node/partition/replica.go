@@ -34,6 +34,8 @@ type replica struct {
 	recoveryClock recoverytoken.ShardClock
 	// trimmedIndex is the index through which the archive has been trimmed.
 	trimmedIndex base.LogIndex
+	// unappliedSteps is in log order, and may start with applied ones.
+	unappliedSteps []stepRun
 	// lastJobIndex is that of the last job command that has entered the apply queue.
 	lastJobIndex base.LogIndex
 	shard        base.ShardID
@@ -124,6 +126,7 @@ func (r *replica) SaveEntries(previous raft.EntryID, entries []raft.Entry) {
 	if r.group.GetRole() != raft.RoleLeader { // acceptWrite has recorded those of a leader.
 		r.recordArrival(findFirstCommandEpoch(entries))
 	}
+	r.observeSteps(previous.Index, entries)
 	r.getStripe().records.SaveEntries(r.shard, previous, entries)
 }
 

@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -29,6 +30,8 @@ type snapshotState struct {
 	floor     floorState
 	// isSnapshotOnly is the last argument of SetSnapshotOnly.
 	isSnapshotOnly bool
+	// hasTransactions implements epoch.Host.HasTransactions. Parallel steps set it.
+	hasTransactions atomic.Bool
 }
 
 type heldResponse struct {

@@ -125,7 +125,7 @@ func TestVerifyRefusesNewerFormat(t *testing.T) {
 	m.FormatVersion = multiTagFormatVersion + 1
 	require.NoError(t, writeManifest(wrapMemory(directory), m))
 	_, err := verifyDirectory(t, directory)
-	require.ErrorContains(t, err, "format_version=7")
+	require.ErrorContains(t, err, "format_version=8")
 }
 
 func TestOnlyPartialEpochsRaiseFormatVersion(t *testing.T) {

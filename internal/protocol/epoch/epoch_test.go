@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -22,8 +23,9 @@ const (
 
 // testNode has one replica, which is the only voter of shard 0. It is the Host of a Machine.
 type testNode struct {
-	machine *Machine
-	replica Replica
+	unfinishedEpoch base.Epoch
+	machine         *Machine
+	replica         Replica
 	// records are durable, and pendingSaves become so at syncRecords.
 	records      map[string][]byte
 	pendingSaves []func()
@@ -44,7 +46,12 @@ func (*raftHost) SaveHardState(raft.HardState)           {}
 func (*raftHost) SaveEntries(raft.EntryID, []raft.Entry) {}
 func (h *raftHost) SendMessageAfterSync(m *raft.Message) { h.messages = append(h.messages, *m) }
 
-func (*testNode) GetWallTime() time.Time                               { return time.Unix(0, 0) }
+func (*testNode) GetWallTime() time.Time  { return time.Unix(0, 0) }
+func (n *testNode) HasTransactions() bool { return n.unfinishedEpoch != 0 }
+func (n *testNode) FindUnfinishedEpoch(*Replica) base.Epoch {
+	return cmp.Or(n.unfinishedEpoch, base.MaxEpoch)
+}
+func (*testNode) SaveCommitIndexes()                                   {}
 func (*testNode) HasUnfinishedChange() bool                            { return false }
 func (*testNode) GetStateID() base.StateID                             { return base.InitialStateID }
 func (*testNode) ListReachableNodes() []base.NodeID                    { return nil }
@@ -180,6 +187,23 @@ func TestProgressSurvivesRestart(t *testing.T) {
 		expected := Progress{Snapshot: base.Snapshot{Cluster: 1, Generation: 1, Epoch: 5, UnixMilli: 100}, Missing: Bitmap{0b10}}
 		require.Equal(t, expected, n.machine.GetProgress())
 		n.restartNode(t)
+	}
+}
+
+func TestProgressEndsAtUnfinishedPrepare(t *testing.T) {
+	n := startNode(t)
+	n.deliverMessages(t,
+		message{kind: kindClaims, epoch: 8, id: 7, data: appendClaim(nil, claim{serial: 1, term: 9})},
+		message{kind: kindClosure, epoch: 8, id: 7},
+		message{kind: kindRecords, data: appendRecords(nil, []record{{5, 100, 1}, {7, 200, 2}})})
+	// The last epoch is that of a replay, during which the replica still holds the stored snapshot.
+	for index, epochs := range []struct{ unfinished, expected base.Epoch }{{6, 5}, {7, 7}, {2, 7}} {
+		n.unfinishedEpoch = epochs.unfinished
+		now := env.Instant(1).Add(time.Duration(index) * time.Second)
+		n.machine.UpdateProgress(now, &topology.Topology{Layouts: []topology.Layout{{2: selfNode}}}, n.FindReplica)
+		n.syncRecords()
+		require.Equal(t, epochs.expected, n.machine.GetProgress().Snapshot.Epoch)
+		require.Empty(t, n.machine.GetProgress().Missing)
 	}
 }
 

@@ -43,6 +43,13 @@ type Host interface {
 	GetReplicaVersion() uint64
 	// HasUnfinishedChange reports whether the log of a leader may end within a change of several entries or shards.
 	HasUnfinishedChange() bool
+	// HasTransactions reports whether FindUnfinishedEpoch may be below base.MaxEpoch for a replica, if no replica version has
+	// changed since the last such call for all of them.
+	HasTransactions() bool
+	// SaveCommitIndexes logs, before any later record, the commit indexes that cover the applied entries.
+	SaveCommitIndexes()
+	// FindUnfinishedEpoch returns a lower bound of the epochs of the prepares in the log of replica that have no applied outcome.
+	FindUnfinishedEpoch(replica *Replica) base.Epoch
 	// ReleaseResponses sends the responses that were held because of Machine.MustHold.
 	ReleaseResponses()
 	// PublishSnapshot reports the result of the round that this node coordinated with roundNumber.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -24,7 +25,7 @@ const (
 // Progress says which snapshot a node holds completely.
 type Progress struct {
 	// Snapshot is the newest one whose entries are durable in the log of every shard that the layouts assign to the node,
-	// except for the Missing shards.
+	// except for the Missing shards. Each of their prepares has its decide or resolve below a durable commit index.
 	Snapshot base.Snapshot
 	// Missing has the shards whose replica is still being built. They do not hold Snapshot back.
 	Missing Bitmap
@@ -58,14 +59,12 @@ func (m *Machine) loadProgress() error {
 // ResetReplicas reduces the knowledge about replicas to what is stored for the current generation. The Host calls it with
 // all its replicas, in shard order, after the first SetIdentity and whenever the generation changes.
 func (m *Machine) ResetReplicas(replicas iter.Seq[*Replica]) {
-	saved, serials := m.progress.saved.Snapshot, map[base.ShardID]uint32{}
+	saved := m.progress.saved.Snapshot
 	if saved.Generation != m.catalog.generation {
 		m.progress = progressState{}
 	}
 	m.leader.confirmed, m.progress.witnessVersion = nil, 0
-	for _, c := range iterateClaims(m.progress.savedReplicas) {
-		serials[c.shard] = c.serial
-	}
+	serials := collectSerials(m.progress.savedReplicas)
 	for replica := range replicas {
 		if replica.closure != nil {
 			replica.closure.list.acceptedVersion = 0
@@ -91,6 +90,7 @@ func (m *Machine) UpdateProgress(now env.Instant, current *topology.Topology, fi
 	p.updateAt = now.Add(timing.SnapshotInterval / 2) // In any phase, the result is less than two intervals old.
 	next, replicas := Progress{Snapshot: p.saved.Snapshot, TopologyVersion: current.Version}, p.savedReplicas
 	lowest, isKnown := m.findLowestByWitnesses()
+	isKnown = isKnown && !m.host.HasTransactions()
 	if !isKnown || invariants.Enabled {
 		expected := lowest
 		lowest, replicas, next.Missing = m.examineReplicas(current.Layouts, findReplica)
@@ -99,6 +99,9 @@ func (m *Machine) UpdateProgress(now env.Instant, current *topology.Topology, fi
 	}
 	if found := m.catalog.FindByEpoch(lowest); len(replicas) > 0 && found.Epoch > next.Snapshot.Epoch {
 		next.Snapshot = found
+	}
+	if m.host.HasTransactions() {
+		m.host.SaveCommitIndexes()
 	}
 	// The list is true for the earlier snapshot too, so a crash between the two records is harmless.
 	isListChanged := !bytes.Equal(replicas, p.savedReplicas)
@@ -134,21 +137,43 @@ func (m *Machine) examineReplicas(
 	p := &m.progress
 	lowest, replicas = base.MaxEpoch, make([]byte, 0, len(p.savedReplicas))
 	p.witnessVersion, p.witnesses = m.host.GetReplicaVersion(), nil
+	savedSerials := sync.OnceValue(func() map[base.ShardID]uint32 { return collectSerials(p.savedReplicas) })
 	for shard := range layouts {
 		if !slices.Contains(layouts[shard][:], m.self) {
 			continue
 		}
 		replica := findReplica(base.ShardID(shard))
-		if replica == nil || replica.GetCompleteEpoch() < max(p.saved.Snapshot.Epoch, 1) {
+		var finished base.Epoch
+		if replica != nil {
+			finished = m.findFinishedEpoch(replica, savedSerials)
+		}
+		if finished < max(p.saved.Snapshot.Epoch, 1) {
 			missing.Add(shard)
 			p.witnessVersion = 0
 			continue
 		}
 		p.offerWitness(replica)
-		lowest = min(lowest, replica.GetCompleteEpoch())
+		lowest = min(lowest, finished)
 		replicas = appendClaim(replicas, claim{shard: replica.Shard, serial: replica.Group.GetID().GetSerial()})
 	}
 	return lowest, replicas, missing
+}
+
+// findFinishedEpoch is Replica.GetCompleteEpoch, except that it ends at a prepare without an outcome.
+func (m *Machine) findFinishedEpoch(replica *Replica, getSavedSerials func() map[base.ShardID]uint32) base.Epoch {
+	unfinished, saved := m.host.FindUnfinishedEpoch(replica), m.progress.saved.Snapshot.Epoch
+	if unfinished < saved && getSavedSerials()[replica.Shard] == replica.Group.GetID().GetSerial() {
+		unfinished = saved // It is replaying its log after a restart.
+	}
+	return min(replica.GetCompleteEpoch(), unfinished)
+}
+
+func collectSerials(claims []byte) map[base.ShardID]uint32 {
+	serials := map[base.ShardID]uint32{}
+	for _, c := range iterateClaims(claims) {
+		serials[c.shard] = c.serial
+	}
+	return serials
 }
 
 func (p *progressState) offerWitness(replica *Replica) {
