@@ -50,7 +50,10 @@ func (p *consistencyPlanner) planConsistency(choices []lineage.Choice) error {
 	removals := makeShardRemovals(point, found, choices)
 	describeSurvivingWrites(report, point, len(removals), err)
 	isWhole := err == nil && len(removals) == 0 || report.Verdict == verdict.NoDataLoss && !p.assessment.HasAsyncCommands()
-	needsRemoval := !report.Consistent && !(isDefault && isWhole) || hasTransactions && !isWhole
+	needsRemoval := !report.Consistent
+	if hasTransactions {
+		needsRemoval = !isWhole || isRequested && needsRemoval
+	}
 	if isRequested || p.options.DryRun || isDefault && needsRemoval {
 		report.Removal = &twinkvv1.Removal{}
 	}

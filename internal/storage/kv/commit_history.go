@@ -63,8 +63,6 @@ func (r commitRecord) isValid() bool {
 
 func (r commitRecord) getKind() commitRecordKind { return commitRecordKind(r.key[schema.EpochSize]) }
 
-func (r commitRecord) getEpoch() base.Epoch { return base.Epoch(binary.BigEndian.Uint64(r.key)) }
-
 func (r commitRecord) decodeCommit() (transaction.Commit, error) {
 	commit, err := transaction.DecodeCommit(r.value)
 	if err != nil {
