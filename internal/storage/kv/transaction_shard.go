@@ -157,7 +157,7 @@ func (s *transactionShard) WritePart(commit *transaction.Commit) (isWritten bool
 		return false, err
 	}
 	handle.transactionSummary.LastCommitEpoch = max(handle.transactionSummary.LastCommitEpoch, commit.CommitEpoch)
-	return true, b.recordCommit(handle, commit)
+	return true, s.batch.recordCommit(handle, commit)
 }
 
 // writeWithSharedCounters leaves the sums of intent in s.keys.
