@@ -127,11 +127,24 @@ func (f *historyFixture) finishAllAttempts() {
 	}
 }
 
+// applyWrites gives a deleted key the empty value.
+func applyWrites(values map[string]string, writes []command.Write) {
+	for _, write := range writes {
+		text := string(write.Value)
+		if write.Add != nil {
+			counter, _ := command.ParseCounter([]byte(values[string(write.Key)]))
+			text = fmt.Sprint(counter + write.Add.Amount)
+		}
+		values[string(write.Key)] = text
+	}
+}
+
 func (f *historyFixture) computeSnapshot(epoch base.Epoch) (values map[string]string, requestIDs []string) {
 	values = map[string]string{}
 	for _, c := range f.committed {
 		if c.epoch < epoch {
-			values, requestIDs = executeModelWrites(values, c.writes), append(requestIDs, c.requestID)
+			applyWrites(values, c.writes)
+			requestIDs = append(requestIDs, c.requestID)
 		}
 	}
 	maps.DeleteFunc(values, func(_, value string) bool { return value == "" })
