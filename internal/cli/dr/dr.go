@@ -23,6 +23,7 @@ func NewCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{Use: "dr", Short: "Recover from the loss of a site, or exchange the sites' roles"}
 	command.AddCommand(
 		newAcceptLossCommand(globals),
+		newAuditCommand(globals),
 		newConfirmNoPromotionCommand(globals),
 		newConflictsCommand(globals),
 		newCoverageCommand(globals),

@@ -84,6 +84,14 @@ func (c *Catalog) FindAfterEpoch(epoch base.Epoch) base.Snapshot {
 	return base.Snapshot{}
 }
 
+// FindEpochTime returns the time of the oldest snapshot from epoch on, in this generation or the one before, or zero.
+func (c *Catalog) FindEpochTime(epoch base.Epoch) (unixMilli int64) {
+	if c.previous != nil && c.previous.GetNewest().Epoch >= epoch {
+		c = c.previous
+	}
+	return c.FindAfterEpoch(epoch - 1).UnixMilli
+}
+
 // computeNextUnixMilli returns the time of a snapshot that is taken at now. It exceeds the newest one's, so a past
 // time keeps selecting the same snapshot after a node with a slower clock has become the coordinator. Beyond
 // maxClockSkew it follows now: otherwise one clock that was years ahead would determine all later times.

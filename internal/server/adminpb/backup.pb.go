@@ -256,7 +256,9 @@ type CopyShardRequest struct {
 	// For ListKeys: list the absent keys that a remembered request may have written instead, with ITEM_KIND_ABSENT.
 	ListsDeletedKeys bool `protobuf:"varint,7,opt,name=lists_deleted_keys,json=listsDeletedKeys,proto3" json:"lists_deleted_keys,omitempty"`
 	// The caller keeps the expiry of each item. From cluster version 4 on, a call without it fails at a key with a ttl.
-	KeepsExpiry   bool `protobuf:"varint,20,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
+	KeepsExpiry bool `protobuf:"varint,20,opt,name=keeps_expiry,json=keepsExpiry,proto3" json:"keeps_expiry,omitempty"`
+	// For ListCommits.
+	CommitEpochs  []uint64 `protobuf:"varint,30,rep,packed,name=commit_epochs,json=commitEpochs,proto3" json:"commit_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *CopyShardRequest) GetKeepsExpiry() bool {
 		return x.KeepsExpiry
 	}
 	return false
+}
+
+func (x *CopyShardRequest) GetCommitEpochs() []uint64 {
+	if x != nil {
+		return x.CommitEpochs
+	}
+	return nil
 }
 
 type CopyShardResponse struct {
@@ -491,8 +500,11 @@ type CopySummary struct {
 	FirstPartialEpoch uint64 `protobuf:"varint,8,opt,name=first_partial_epoch,json=firstPartialEpoch,proto3" json:"first_partial_epoch,omitempty"`
 	LastPartialEpoch  uint64 `protobuf:"varint,9,opt,name=last_partial_epoch,json=lastPartialEpoch,proto3" json:"last_partial_epoch,omitempty"`
 	// For lists_deleted_keys: the list lacks the deletes before this epoch, which requests that a client may retry precede.
-	HistoryStartEpoch uint64            `protobuf:"varint,7,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
-	InstalledRewinds  *InstalledRewinds `protobuf:"bytes,10,opt,name=installed_rewinds,json=installedRewinds,proto3" json:"installed_rewinds,omitempty"`
+	// For SumCommits and ListCommits: earlier parts may be missing.
+	HistoryStartEpoch uint64 `protobuf:"varint,7,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
+	// For those two: the time of the first snapshot from history_start_epoch on that the node knows, or zero.
+	HistoryStartUnixMs int64             `protobuf:"varint,31,opt,name=history_start_unix_ms,json=historyStartUnixMs,proto3" json:"history_start_unix_ms,omitempty"`
+	InstalledRewinds   *InstalledRewinds `protobuf:"bytes,10,opt,name=installed_rewinds,json=installedRewinds,proto3" json:"installed_rewinds,omitempty"`
 	// Whether the shard has ever had a step of a multi-tag transaction.
 	HasMultiTagCommit bool `protobuf:"varint,30,opt,name=has_multi_tag_commit,json=hasMultiTagCommit,proto3" json:"has_multi_tag_commit,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -595,6 +607,13 @@ func (x *CopySummary) GetLastPartialEpoch() uint64 {
 func (x *CopySummary) GetHistoryStartEpoch() uint64 {
 	if x != nil {
 		return x.HistoryStartEpoch
+	}
+	return 0
+}
+
+func (x *CopySummary) GetHistoryStartUnixMs() int64 {
+	if x != nil {
+		return x.HistoryStartUnixMs
 	}
 	return 0
 }
@@ -1768,7 +1787,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"\x98\x02\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xbd\x02\n" +
 	"\x10CopyShardRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12#\n" +
@@ -1776,7 +1795,8 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12 \n" +
 	"\vunthrottled\x18\x06 \x01(\bR\vunthrottled\x12,\n" +
 	"\x12lists_deleted_keys\x18\a \x01(\bR\x10listsDeletedKeys\x12!\n" +
-	"\fkeeps_expiry\x18\x14 \x01(\bR\vkeepsExpiryJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
+	"\fkeeps_expiry\x18\x14 \x01(\bR\vkeepsExpiry\x12#\n" +
+	"\rcommit_epochs\x18\x1e \x03(\x04R\fcommitEpochsJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
 	"\x11CopyShardResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.twinkv.backup.ItemR\x05items\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.twinkv.backup.CopySummaryR\asummary\x12+\n" +
@@ -1786,7 +1806,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\tkey_count\x18\x02 \x01(\x03R\bkeyCount\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x03R\frequestCount\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\xcf\x04\n" +
+	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\x82\x05\n" +
 	"\vCopySummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x122\n" +
@@ -1797,7 +1817,8 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x11is_partly_rewound\x18\x14 \x01(\bR\x0fisPartlyRewound\x12.\n" +
 	"\x13first_partial_epoch\x18\b \x01(\x04R\x11firstPartialEpoch\x12,\n" +
 	"\x12last_partial_epoch\x18\t \x01(\x04R\x10lastPartialEpoch\x12.\n" +
-	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\x12L\n" +
+	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\x121\n" +
+	"\x15history_start_unix_ms\x18\x1f \x01(\x03R\x12historyStartUnixMs\x12L\n" +
 	"\x11installed_rewinds\x18\n" +
 	" \x01(\v2\x1f.twinkv.backup.InstalledRewindsR\x10installedRewinds\x12/\n" +
 	"\x14has_multi_tag_commit\x18\x1e \x01(\bR\x11hasMultiTagCommit\"5\n" +
@@ -1893,7 +1914,8 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\bItemKind\x12\x13\n" +
 	"\x0fITEM_KIND_VALUE\x10\x00\x12\x14\n" +
 	"\x10ITEM_KIND_ABSENT\x10\x01\x12\x17\n" +
-	"\x13ITEM_KIND_UNCHANGED\x10\x022\xf1\b\n" +
+	"\x13ITEM_KIND_UNCHANGED\x10\x022\x98\n" +
+	"\n" +
 	"\x06Backup\x12P\n" +
 	"\tCopyShard\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12O\n" +
@@ -1907,7 +1929,10 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\tSubmitJob\x12\x1f.twinkv.backup.SubmitJobRequest\x1a .twinkv.backup.SubmitJobResponse\x12N\n" +
 	"\tRaiseTerm\x12\x1f.twinkv.backup.RaiseTermRequest\x1a .twinkv.backup.RaiseTermResponse\x12G\n" +
 	"\x0eReadLossMarker\x12\x1a.twinkv.backup.ShardTarget\x1a\x19.twinkv.backup.LossMarker\x12X\n" +
-	"\x14ListInstalledRewinds\x12\x1f.twinkv.backup.CopyShardRequest\x1a\x1f.twinkv.backup.InstalledRewindsB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
+	"\x14ListInstalledRewinds\x12\x1f.twinkv.backup.CopyShardRequest\x1a\x1f.twinkv.backup.InstalledRewinds\x12Q\n" +
+	"\n" +
+	"SumCommits\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12R\n" +
+	"\vListCommits\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01B2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
 
 var (
 	file_internal_server_adminpb_backup_proto_rawDescOnce sync.Once
@@ -1980,21 +2005,25 @@ var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
 	22, // 24: twinkv.backup.Backup.RaiseTerm:input_type -> twinkv.backup.RaiseTermRequest
 	3,  // 25: twinkv.backup.Backup.ReadLossMarker:input_type -> twinkv.backup.ShardTarget
 	4,  // 26: twinkv.backup.Backup.ListInstalledRewinds:input_type -> twinkv.backup.CopyShardRequest
-	5,  // 27: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
-	5,  // 28: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
-	5,  // 29: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
-	8,  // 30: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
-	10, // 31: twinkv.backup.Backup.RegisterBackup:output_type -> twinkv.backup.RegisterBackupResponse
-	11, // 32: twinkv.backup.Backup.DescribeSnapshot:output_type -> twinkv.backup.DescribeSnapshotResponse
-	13, // 33: twinkv.backup.Backup.FindRetainedSnapshot:output_type -> twinkv.backup.FindRetainedSnapshotResponse
-	15, // 34: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
-	17, // 35: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
-	21, // 36: twinkv.backup.Backup.SubmitJob:output_type -> twinkv.backup.SubmitJobResponse
-	23, // 37: twinkv.backup.Backup.RaiseTerm:output_type -> twinkv.backup.RaiseTermResponse
-	24, // 38: twinkv.backup.Backup.ReadLossMarker:output_type -> twinkv.backup.LossMarker
-	25, // 39: twinkv.backup.Backup.ListInstalledRewinds:output_type -> twinkv.backup.InstalledRewinds
-	27, // [27:40] is the sub-list for method output_type
-	14, // [14:27] is the sub-list for method input_type
+	4,  // 27: twinkv.backup.Backup.SumCommits:input_type -> twinkv.backup.CopyShardRequest
+	4,  // 28: twinkv.backup.Backup.ListCommits:input_type -> twinkv.backup.CopyShardRequest
+	5,  // 29: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	5,  // 30: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
+	5,  // 31: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
+	8,  // 32: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
+	10, // 33: twinkv.backup.Backup.RegisterBackup:output_type -> twinkv.backup.RegisterBackupResponse
+	11, // 34: twinkv.backup.Backup.DescribeSnapshot:output_type -> twinkv.backup.DescribeSnapshotResponse
+	13, // 35: twinkv.backup.Backup.FindRetainedSnapshot:output_type -> twinkv.backup.FindRetainedSnapshotResponse
+	15, // 36: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
+	17, // 37: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
+	21, // 38: twinkv.backup.Backup.SubmitJob:output_type -> twinkv.backup.SubmitJobResponse
+	23, // 39: twinkv.backup.Backup.RaiseTerm:output_type -> twinkv.backup.RaiseTermResponse
+	24, // 40: twinkv.backup.Backup.ReadLossMarker:output_type -> twinkv.backup.LossMarker
+	25, // 41: twinkv.backup.Backup.ListInstalledRewinds:output_type -> twinkv.backup.InstalledRewinds
+	5,  // 42: twinkv.backup.Backup.SumCommits:output_type -> twinkv.backup.CopyShardResponse
+	5,  // 43: twinkv.backup.Backup.ListCommits:output_type -> twinkv.backup.CopyShardResponse
+	29, // [29:44] is the sub-list for method output_type
+	14, // [14:29] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name

@@ -32,6 +32,8 @@ const (
 	Backup_RaiseTerm_FullMethodName            = "/twinkv.backup.Backup/RaiseTerm"
 	Backup_ReadLossMarker_FullMethodName       = "/twinkv.backup.Backup/ReadLossMarker"
 	Backup_ListInstalledRewinds_FullMethodName = "/twinkv.backup.Backup/ListInstalledRewinds"
+	Backup_SumCommits_FullMethodName           = "/twinkv.backup.Backup/SumCommits"
+	Backup_ListCommits_FullMethodName          = "/twinkv.backup.Backup/ListCommits"
 )
 
 // BackupClient is the client API for Backup service.
@@ -69,6 +71,10 @@ type BackupClient interface {
 	ReadLossMarker(ctx context.Context, in *ShardTarget, opts ...grpc.CallOption) (*LossMarker, error)
 	// ListInstalledRewinds describes a shard at a snapshot or later. Any replica serves it.
 	ListInstalledRewinds(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*InstalledRewinds, error)
+	// SumCommits streams an Item for each commit epoch below a snapshot. Its version is the shard's commitaudit.Checksums.
+	SumCommits(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
+	// ListCommits streams an Item for each written part with one of commit_epochs. Its value is a transaction.Commit.
+	ListCommits(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
 }
 
 type backupClient struct {
@@ -236,6 +242,44 @@ func (c *backupClient) ListInstalledRewinds(ctx context.Context, in *CopyShardRe
 	return out, nil
 }
 
+func (c *backupClient) SumCommits(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[3], Backup_SumCommits_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CopyShardRequest, CopyShardResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_SumCommitsClient = grpc.ServerStreamingClient[CopyShardResponse]
+
+func (c *backupClient) ListCommits(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[4], Backup_ListCommits_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CopyShardRequest, CopyShardResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ListCommitsClient = grpc.ServerStreamingClient[CopyShardResponse]
+
 // BackupServer is the server API for Backup service.
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
@@ -271,6 +315,10 @@ type BackupServer interface {
 	ReadLossMarker(context.Context, *ShardTarget) (*LossMarker, error)
 	// ListInstalledRewinds describes a shard at a snapshot or later. Any replica serves it.
 	ListInstalledRewinds(context.Context, *CopyShardRequest) (*InstalledRewinds, error)
+	// SumCommits streams an Item for each commit epoch below a snapshot. Its version is the shard's commitaudit.Checksums.
+	SumCommits(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
+	// ListCommits streams an Item for each written part with one of commit_epochs. Its value is a transaction.Commit.
+	ListCommits(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -319,6 +367,12 @@ func (UnimplementedBackupServer) ReadLossMarker(context.Context, *ShardTarget) (
 }
 func (UnimplementedBackupServer) ListInstalledRewinds(context.Context, *CopyShardRequest) (*InstalledRewinds, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListInstalledRewinds not implemented")
+}
+func (UnimplementedBackupServer) SumCommits(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error {
+	return status.Error(codes.Unimplemented, "method SumCommits not implemented")
+}
+func (UnimplementedBackupServer) ListCommits(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error {
+	return status.Error(codes.Unimplemented, "method ListCommits not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -554,6 +608,28 @@ func _Backup_ListInstalledRewinds_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_SumCommits_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CopyShardRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).SumCommits(m, &grpc.GenericServerStream[CopyShardRequest, CopyShardResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_SumCommitsServer = grpc.ServerStreamingServer[CopyShardResponse]
+
+func _Backup_ListCommits_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CopyShardRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).ListCommits(m, &grpc.GenericServerStream[CopyShardRequest, CopyShardResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ListCommitsServer = grpc.ServerStreamingServer[CopyShardResponse]
+
 // Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -616,6 +692,16 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListKeys",
 			Handler:       _Backup_ListKeys_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "SumCommits",
+			Handler:       _Backup_SumCommits_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListCommits",
+			Handler:       _Backup_ListCommits_Handler,
 			ServerStreams: true,
 		},
 	},

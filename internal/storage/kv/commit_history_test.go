@@ -127,8 +127,8 @@ func (f *historyFixture) finishAllAttempts() {
 	}
 }
 
-// applyWrites gives a deleted key the empty value.
-func applyWrites(values map[string]string, writes []command.Write) {
+// applyModelWrites gives a deleted key the empty value.
+func applyModelWrites(values map[string]string, writes []command.Write) {
 	for _, write := range writes {
 		text := string(write.Value)
 		if write.Add != nil {
@@ -143,7 +143,7 @@ func (f *historyFixture) computeSnapshot(epoch base.Epoch) (values map[string]st
 	values = map[string]string{}
 	for _, c := range f.committed {
 		if c.epoch < epoch {
-			applyWrites(values, c.writes)
+			applyModelWrites(values, c.writes)
 			requestIDs = append(requestIDs, c.requestID)
 		}
 	}
