@@ -8,6 +8,7 @@
 # CORES_PER_NODE (pins each storage node to its own cores; pass --gomaxprocs in DEV_FLAGS too),
 # KILLED_NODE (a node that is killed 15 s before the load starts),
 # KILLED_LEADER_TAG (a tag whose shard's leader is killed 10 s after the load starts),
+# CERTIFICATE_PREFIX (limits the generator to that key prefix; pass --tls in DEV_FLAGS too),
 # GENERATOR (the binary that generates the load; TWINKV),
 # GENERATOR_GOGC (GOGC of the load generator, whose garbage collections count as latency),
 # TIMELINE (a file for the per-second figures). The data goes below TMPDIR, which must be on a real disk.
@@ -17,6 +18,10 @@ directory=$(mktemp -d)
 trap '"$twinkv" dev down --dir "$directory/cluster" --delete >/dev/null; rm -rf "$directory"' EXIT
 # shellcheck disable=SC2086
 "$twinkv" dev up --dir "$directory/cluster" --nodes "${NODES:-60}" --shards "${SHARDS:-20000}" --detach ${DEV_FLAGS:-} >/dev/null
+if [[ ${CERTIFICATE_PREFIX:-} ]]; then
+	"$twinkv" cert issue generator --role write --prefix "$CERTIFICATE_PREFIX" --config "$directory/cluster/cluster.toml" >/dev/null
+	set -- --identity generator "$@"
+fi
 if [[ ${KILLED_NODE:-} ]]; then
 	"$twinkv" dev kill --dir "$directory/cluster" "$KILLED_NODE" >/dev/null
 	sleep 15 # Its shards elect leaders and add third voters.
