@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
+	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/node/traffic"
 )
 
@@ -13,13 +14,14 @@ type Measurements struct {
 	IsServing    bool
 	Report       agent.ShardReport
 	WriteLatency traffic.LatencyHistogram
+	Transactions partition.TransactionCounters
 }
 
 // CollectMeasurements returns a copy that any goroutine may read.
 func (n *Node) CollectMeasurements() Measurements {
 	return Measurements{
 		Storage: n.partition.MeasureStorage(), Identity: n.describeIdentity(), IsServing: n.isServing,
-		Report: n.CollectReport(), WriteLatency: n.partition.GetWriteLatencies(),
+		Report: n.CollectReport(), WriteLatency: n.partition.GetWriteLatencies(), Transactions: n.partition.GetTransactionCounters(),
 	}
 }
 

@@ -51,6 +51,20 @@ func (p *Partition) HasTransactionWork() bool {
 	return p.transactions.exchange.HasLocalMessages() || p.transactions.participant.HasChanges()
 }
 
+// TransactionCounters describe a node's part in transactions across shards.
+type TransactionCounters struct {
+	Attempts txcoordinator.Counters
+	Waits    txparticipant.Counters
+	// RunningCount is the number of attempts that lack a vote, a decide or a resolve.
+	RunningCount int
+}
+
+// GetTransactionCounters returns the counts since the process started.
+func (p *Partition) GetTransactionCounters() TransactionCounters {
+	h := p.transactions
+	return TransactionCounters{Attempts: h.coordinator.Counters, Waits: h.participant.Counters, RunningCount: h.coordinator.CountAttempts()}
+}
+
 func (h *transactionHost) GetInstant() env.Instant         { return h.partition.now }
 func (h *transactionHost) GetWallTime() time.Time          { return h.partition.environment.GetWallTime() }
 func (h *transactionHost) GetStateID() base.StateID        { return h.partition.identity.StateID }

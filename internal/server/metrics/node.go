@@ -13,6 +13,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/traffic"
+	"github.com/puvela/twinkv/internal/node/txcoordinator"
 	"github.com/puvela/twinkv/internal/server/hotspot"
 )
 
@@ -44,6 +45,7 @@ func NewNodeRegistry(source NodeSource) *prometheus.Registry {
 			emitNodeState(output, &measurements)
 			emitStorage(output, &measurements.Storage)
 			emitNodeTraffic(output, &measurements)
+			emitTransactions(output, &measurements)
 		}
 	}), collector(func(ctx context.Context, output emitter) {
 		status, err := source.GetStatus(ctx)
@@ -86,6 +88,21 @@ func emitHotspots(output emitter, report hotspot.Report) {
 		hotspot.GetHighestRate(report.Shards))
 	output.emitGauge("node_hottest_key_requests_per_second", "Sampled request rate of the node's hottest key.",
 		hotspot.GetHighestRate(report.Keys))
+}
+
+func emitTransactions(output emitter, measurements *node.Measurements) {
+	attempts, waits := &measurements.Transactions.Attempts, &measurements.Transactions.Waits
+	output.emitCounter("transaction_attempts_total", "Attempts of multi-tag transactions that the node began or inherited.", attempts.AttemptCount)
+	output.emitCounter("transaction_recoveries_total", "Undecided attempts that the node inherited from an earlier leader.", attempts.RecoveredCount)
+	output.emitCounter("transaction_commits_total", "Attempts that had all votes.", attempts.CommitCount)
+	output.emitCounter("transaction_rejections_total", "Attempts that met a failed condition or addition.", attempts.RejectionCount)
+	aborts := describeMetric("transaction_aborts_total", "Attempts that ended without a result.", "reason")
+	for reason, count := range attempts.AbortCounts {
+		output <- prometheus.MustNewConstMetric(aborts, prometheus.CounterValue, float64(count), txcoordinator.AbortReason(reason).String())
+	}
+	output.emitGauge("transaction_running_attempts", "Attempts that lack a vote, a decide or a resolve.", float64(measurements.Transactions.RunningCount))
+	output.emitCounter("transaction_lock_waits_total", "Prepares and single-tag writes that waited for a locked key.", waits.LockWaitCount)
+	output.emitCounter("transaction_read_waits_total", "Gets and scan pages that waited for a transaction.", waits.ReadWaitCount)
 }
 
 func emitNodeTraffic(output emitter, measurements *node.Measurements) {

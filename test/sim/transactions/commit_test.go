@@ -5,7 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
 func TestTransferIsAcknowledgedBeforeItsDecide(t *testing.T) {
@@ -34,5 +38,23 @@ func TestRejectionNamesWriteOfWholeTransaction(t *testing.T) {
 		result.Replayed = true
 		require.Equal(t, result, f.retryRequest(rejected.request).Result)
 		f.requireBalances(100, 101, 100)
+	})
+}
+
+// Each node shares shards with only some others of its site, and exchanges no heartbeats with the rest.
+func TestTransferReachesNodeWithoutCommonShard(t *testing.T) {
+	runScheduleWithOptions(t, sim.Options{Seed: 1, NodeCount: 10, ShardCount: 10}, func(f *fixture) {
+		for shard := range base.ShardID(f.Options.ShardCount) {
+			f.requireApplied(f.startTransfer(f.third, shard, 1))
+		}
+		f.requireBalances(101, 101, 91)
+	})
+}
+
+func TestTransactionNeedsClusterVersion5(t *testing.T) {
+	simtest.RunScenario(t, sim.Options{Seed: 1, Versions: version.Range{Min: version.V4, Max: version.V4}}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		f := &fixture{Cluster: c, t: t}
+		require.Equal(t, command.CodeInvalid, f.waitForResponse(f.startTransfer(0, 1, 0)).Code)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -18,11 +19,13 @@ import (
 const initialBalance = 100
 
 // fixture is a settled cluster in which each shard has one account. Shards home, other and third have different leaders.
+// The first two still do after the failure of either leader, so a rule sees all their messages.
 type fixture struct {
 	*sim.Cluster
 	t                  *testing.T
 	home, other, third base.ShardID
 	requestCount       int
+	rules              []*rule
 }
 
 func runSchedule(t *testing.T, script func(f *fixture)) {
@@ -35,8 +38,11 @@ func runScheduleWithOptions(t *testing.T, options sim.Options, script func(f *fi
 	simtest.RunScenario(t, options, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		f := &fixture{Cluster: c, t: t}
-		f.other = f.findShardLedElsewhere(f.home)
-		f.third = f.findShardLedElsewhere(f.home, f.other)
+		homeLayout := f.GetLayout(f.home)
+		f.other = f.findShard(func(leader, successor *sim.Process) bool {
+			return leader != homeLayout[0] && leader != homeLayout[1] && successor != homeLayout[0]
+		})
+		f.third = f.findShard(func(leader, _ *sim.Process) bool { return leader != homeLayout[0] && leader != f.FindLeader(f.other) })
 		for _, shard := range []base.ShardID{f.home, f.other, f.third} {
 			f.requireApplied(f.startWrite(f.makeAddition(shard, initialBalance)))
 		}
@@ -50,16 +56,12 @@ func runScheduleWithOptions(t *testing.T, options sim.Options, script func(f *fi
 	})
 }
 
-func (f *fixture) findShardLedElsewhere(excluded ...base.ShardID) base.ShardID {
-	for shard := base.ShardID(0); ; shard++ {
-		isElsewhere := true
-		for _, other := range excluded {
-			isElsewhere = isElsewhere && f.FindLeader(shard) != f.FindLeader(other)
-		}
-		if isElsewhere {
-			return shard
-		}
+// findShard passes the two primary voters of each shard to isSuitable.
+func (f *fixture) findShard(isSuitable func(leader, successor *sim.Process) bool) (shard base.ShardID) {
+	for !isSuitable(f.GetLayout(shard)[0], f.GetLayout(shard)[1]) {
+		shard++
 	}
+	return shard
 }
 
 func (f *fixture) getAccount(shard base.ShardID) []byte {
@@ -167,6 +169,10 @@ func (f *fixture) loadTable(shard base.ShardID) *transaction.Table {
 	table, err := leader.GetNode().GetStore().LoadTransactions(shard)
 	require.NoError(f.t, err)
 	return table
+}
+
+func (f *fixture) getCounters(shard base.ShardID) partition.TransactionCounters {
+	return f.FindLeader(shard).GetNode().CollectMeasurements().Transactions
 }
 
 func (f *fixture) waitUntilForgotten() {

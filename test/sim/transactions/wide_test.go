@@ -1,0 +1,109 @@
+package transactions
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+var wideOptions = sim.Options{Seed: 1, ShardCount: 600, CheckpointSize: 4 << 20}
+
+func makeEmployeeKey(number int) []byte { return fmt.Appendf(nil, "employee-%d", number) }
+
+// startPayroll debits the home's account, and credits 1 to each of count others.
+func (f *fixture) startPayroll(count int) *call {
+	writes := []command.Write{f.makeAddition(f.home, -int64(count))}
+	for number := range count {
+		writes = append(writes, command.Write{Key: makeEmployeeKey(number), Add: &command.Addition{Amount: 1, Max: math.MaxInt64}})
+	}
+	return f.startWrite(writes...)
+}
+
+// requireEmployeeValues reads the applied state, once no intent is left.
+func (f *fixture) requireEmployeeValues(count int, expected string) {
+	f.waitUntilForgotten()
+	for number := range count {
+		query := command.Query{Kind: command.QueryGet, Key: makeEmployeeKey(number)}
+		shard := topology.ComputeShard(query.Key, f.Options.ShardCount)
+		page, err := f.FindLeader(shard).GetNode().GetStore().Query(shard, &query)
+		require.NoError(f.t, err)
+		require.Equal(f.t, expected, string(page.Items[0].Value))
+	}
+}
+
+func (f *fixture) sumLogIndexes() (sum base.LogIndex) {
+	for shard := range base.ShardID(f.Options.ShardCount) {
+		sum += f.FindLeader(shard).GetGroup(shard).GetLastID().Index
+	}
+	return sum
+}
+
+func TestWideTransactionsRunBesideTransfers(t *testing.T) {
+	runScheduleWithOptions(t, wideOptions, func(f *fixture) {
+		const count = command.MaxOperationCount - 1
+		s := f.startStream()
+		first, second := f.startPayroll(count), f.startPayroll(count)
+		f.requireApplied(first)
+		f.requireApplied(second)
+		require.Empty(t, first.response.Result.Parts)
+		f.stopStream(s)
+		f.requireEmployeeValues(count, "2")
+		f.requireBalances(streamBalance - 2*count - s.countAnswers())
+
+		indexSum := f.sumLogIndexes()
+		require.True(t, f.retryRequest(first.request).Result.Replayed)
+		f.RunFor(100 * time.Millisecond)
+		require.EqualValues(t, 2, f.sumLogIndexes()-indexSum, "a replay has entries in other shards")
+	})
+}
+
+func TestWideTransactionHasMaxRequestSize(t *testing.T) {
+	runScheduleWithOptions(t, wideOptions, func(f *fixture) {
+		value := fmt.Sprintf("%0402d", 7)
+		var writes []command.Write
+		for number := range command.MaxOperationCount {
+			writes = append(writes, command.Write{Key: makeEmployeeKey(number), Value: []byte(value)})
+		}
+		puts := f.startWrite(writes...)
+		require.Greater(t, len(puts.request.Command), command.MaxRequestSize-16<<10)
+		f.requireApplied(puts)
+		f.requireEmployeeValues(command.MaxOperationCount, value)
+	})
+}
+
+func TestWideTransactionSurvivesHomeLeader(t *testing.T) {
+	runScheduleWithOptions(t, wideOptions, func(f *fixture) {
+		f.requireApplied(f.startWrite(f.makePut(f.home, 5000)))
+		payroll := f.startPayroll(5000)
+		f.blockLog(f.home, func() bool { return payroll.response != nil })
+		f.requireApplied(payroll)
+		f.replaceLeader(f.home)
+		require.True(t, f.retryRequest(payroll.request).Result.Replayed)
+		f.WaitUntilSettled()
+		f.requireEmployeeValues(5000, "1")
+	})
+}
+
+func TestWideTransactionReleasesKeysWhileShardIsSilent(t *testing.T) {
+	runScheduleWithOptions(t, wideOptions, func(f *fixture) {
+		f.requireApplied(f.startWrite(f.makePut(f.home, 5000)))
+		prepares := f.dropSteps(f.other, transaction.StepPrepare)
+		payroll := f.startPayroll(5000)
+		f.waitForDrop(prepares)
+		get := f.startGet(f.home)
+		require.EqualValues(t, 5000, f.parseBalance(f.waitForResponse(get)))
+		require.Less(t, get.endedAt-get.startedAt, 200*time.Millisecond)
+		prepares.release()
+		f.requireApplied(payroll)
+		f.requireEmployeeValues(5000, "1")
+	})
+}
