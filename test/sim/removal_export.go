@@ -74,7 +74,7 @@ type recordedExport struct {
 
 func (e *recordedExport) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
 	last := len(e.transactions) - 1
-	if last < 0 || e.transactions[last].Shard != shard || e.transactions[last].Version != removed.Version {
+	if last < 0 || e.transactions[last].Shard != shard || e.transactions[last].Version != removed.Version || e.transactions[last].Part != removed.Part {
 		e.transactions = append(e.transactions, reconcile.Transaction{Shard: shard, Reapplication: *removed})
 		return nil
 	}

@@ -124,7 +124,7 @@ func listConflicts(list *reconcile.WorkList, ids []reconcile.ConflictID, include
 	if err != nil {
 		return nil, err
 	}
-	var keys []reconcile.ShardKey
+	var keys [][]byte
 	err = list.VisitTransactions(items, func(item *reconcile.WorkItem, transaction *reconcile.Transaction) error {
 		conflict := describeWorkItem(item)
 		if transaction != nil {
@@ -133,7 +133,7 @@ func listConflicts(list *reconcile.WorkList, ids []reconcile.ConflictID, include
 			}
 		}
 		for _, write := range conflict.Writes {
-			keys = append(keys, reconcile.ShardKey{Shard: item.Shard, Key: write.key})
+			keys = append(keys, write.key)
 		}
 		conflicts = append(conflicts, conflict)
 		return nil

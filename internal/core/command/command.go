@@ -148,6 +148,10 @@ const (
 	StatusJobPrepared
 	// StatusCounterChanged means that a resolution would replace a counter with a sum that lacks its later additions, and nothing was written.
 	StatusCounterChanged
+	// StatusPartRecovered means that the promotion has retained the intent of an exported part, and nothing was written now.
+	StatusPartRecovered
+	// StatusPartsMissing is the conflict of a multi-tag transaction of which the exports have only some parts.
+	StatusPartsMissing
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

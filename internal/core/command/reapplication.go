@@ -87,6 +87,13 @@ const (
 	ReapplyForce
 	// ReapplyDiscard resolves that conflict without a write. It needs only the fields of GetID, and Resolution.
 	ReapplyDiscard
+	// ReapplyCheckPart is the dry run of the prepare of a part. It waits for a retained intent of that part.
+	ReapplyCheckPart
+	// ReapplyListParts adds a multi-tag transaction to the work list of its home, with the Writes of all shards, unless it is
+	// present. WithheldStatus and FirstWriteIndex are its conflict. With IsTentative a later run may still execute it.
+	ReapplyListParts
+	// ReapplyBlockPart makes the transactions that depend on a part conflicts.
+	ReapplyBlockPart
 )
 
 // TransactionID identifies an exported transaction within its shard, also in the exports of later promotions.
@@ -95,6 +102,8 @@ type TransactionID struct {
 	Version    base.Version
 	// IsMerged distinguishes a merged transaction from the last one that it includes.
 	IsMerged bool
+	// Sequence is set only for a multi-tag transaction. See Attempt.GetID.
+	Sequence uint64
 }
 
 // MaxResolutionTextSize bounds each string of a Resolution, in bytes.
@@ -161,6 +170,10 @@ type ReapplicationRules struct {
 	// promotion. Generation has only put it back.
 	OriginalGeneration base.Generation
 	OriginalVersion    base.Version
+	OriginalSequence   uint64
+	Part               ExportedPart
+	// Rank orders the transactions that one run executes in different shards. A WorkItem keeps it.
+	Rank int
 	// IsCommand is set if the transaction is exactly one command of a client.
 	IsCommand bool
 	// IsRejection is set if the transaction has no write, and Generation may have rejected its request. See also IsDroppedDiscard.
@@ -189,7 +202,10 @@ type ReapplicationRules struct {
 
 // GetID returns the identity of the transaction.
 func (r *Reapplication) GetID() TransactionID {
-	return TransactionID{cmp.Or(r.OriginalGeneration, r.Generation), cmp.Or(r.OriginalVersion, r.Version), r.IsMerged}
+	if r.Part.Term != 0 && r.OriginalGeneration == 0 {
+		return r.Part.GetID()
+	}
+	return TransactionID{cmp.Or(r.OriginalGeneration, r.Generation), cmp.Or(r.OriginalVersion, r.Version), r.IsMerged, r.OriginalSequence}
 }
 
 // IsDroppedDiscard reports whether the transaction stands for a ReapplyDiscard of the original one.
@@ -204,7 +220,7 @@ func (r *Reapplication) IsResolution() bool {
 
 // IsDecision reports whether r can advance the position of its Generation.
 func (r *Reapplication) IsDecision() bool {
-	return r.Action == ReapplyTransaction && !r.IsDryRun && r.WithheldStatus == 0
+	return r.Action == ReapplyTransaction && !r.IsDryRun && r.WithheldStatus == 0 && (!r.IsMultiTag() || r.IsRejection)
 }
 
 // IsReapplication reports whether the encoded command in data has a Reapplication and no Stamp.
@@ -237,6 +253,7 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	if buffer = codec.AppendUvarint(buffer, r.OriginalGeneration); r.IsResolution() || r.IsDroppedDiscard() {
 		buffer = codec.AppendBool(r.Resolution.AppendTo(buffer), r.OverridesRejection)
 	}
+	buffer = r.Part.appendTo(codec.AppendUvarint(codec.AppendUvarint(buffer, r.OriginalSequence), r.Rank))
 	for _, version := range r.listVersions() {
 		buffer = codec.AppendUvarint(buffer, *version)
 	}
@@ -255,7 +272,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	if format != reapplicationFormat {
 		return readLegacyReapplication(reader, format)
 	}
-	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyDiscard)))}
+	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyBlockPart)))}
 	flags := reader.ReadBounded(1<<len(r.listFlags()) - 1)
 	for bit, flag := range r.listFlags() {
 		*flag = flags&(1<<bit) != 0
@@ -267,6 +284,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	if r.WithheldStatus == StatusApplied || r.WithheldStatus == StatusApplicable {
 		reader.Fail()
 	}
+	r.OriginalSequence, r.Rank, r.Part = reader.ReadUvarint(), int(reader.ReadBounded(math.MaxInt32)), readExportedPart(reader)
 	for _, version := range r.listVersions() {
 		*version = base.Version(reader.ReadUvarint())
 	}
@@ -376,6 +394,9 @@ type RebasedSum struct {
 	Sum        int64
 }
 
+// AllWrites is the WriteIndex of a RebasedSum which only says that every write has the version of the entry.
+const AllWrites = -1
+
 // EncodeRebasedSums returns the Result.Counters of an applied Reapplication.
 func EncodeRebasedSums(sums []RebasedSum) Counters {
 	var values []int64
@@ -393,6 +414,12 @@ func (r *Reapplication) ComputeInstalledForm(sums Counters, version base.Version
 	installed := *r
 	installed.Writes = slices.Clone(r.Writes)
 	for pair := range slices.Chunk(sums.ListValues(), 2) {
+		if pair[0] == AllWrites {
+			for index := range installed.Writes {
+				installed.Writes[index].Version = version
+			}
+			continue
+		}
 		installed.Writes[pair[0]].SetCounter(pair[1])
 		installed.Writes[pair[0]].Version = version
 	}

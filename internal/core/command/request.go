@@ -17,6 +17,9 @@ type Request struct {
 	Query   Query
 	// IsMultiTag is the result of Command.IsMultiTag. Shard is then the home. No frame has this field: ValidateRequest sets it.
 	IsMultiTag bool
+	// ReappliedParts, unless it is nil, is an exported multi-tag transaction to execute again, starting with the part of Shard.
+	// Command is then the Header of that part. No frame has this field.
+	ReappliedParts []ReappliedPart
 	// HasManyAdditions is set likewise if Command exceeds Version4MaxAdditionCount.
 	HasManyAdditions bool
 	// RequireBothSites withholds the Response until each promotion would keep every entry that it reflects.

@@ -1122,8 +1122,10 @@ type ShardCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// An encoded command.Reapplication. If it is empty, the result has the page of read.
-	Data          []byte     `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Read          *ShardRead `protobuf:"bytes,4,opt,name=read,proto3" json:"read,omitempty"`
+	Data []byte     `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Read *ShardRead `protobuf:"bytes,4,opt,name=read,proto3" json:"read,omitempty"`
+	// The parts of a multi-tag transaction that the shard, its home, executes again. data is the header of the first.
+	Parts         []*ReappliedPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,6 +1181,74 @@ func (x *ShardCommand) GetRead() *ShardRead {
 	return nil
 }
 
+func (x *ShardCommand) GetParts() []*ReappliedPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// ReappliedPart is a command.ReappliedPart.
+type ReappliedPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Header        []byte                 `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReappliedPart) Reset() {
+	*x = ReappliedPart{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReappliedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReappliedPart) ProtoMessage() {}
+
+func (x *ReappliedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReappliedPart.ProtoReflect.Descriptor instead.
+func (*ReappliedPart) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReappliedPart) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReappliedPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ReappliedPart) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
 // ShardRead is a command.Query of the current state.
 type ShardRead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1194,7 +1264,7 @@ type ShardRead struct {
 
 func (x *ShardRead) Reset() {
 	*x = ShardRead{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1276,7 @@ func (x *ShardRead) String() string {
 func (*ShardRead) ProtoMessage() {}
 
 func (x *ShardRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1289,7 @@ func (x *ShardRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRead.ProtoReflect.Descriptor instead.
 func (*ShardRead) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardRead) GetKind() uint32 {
@@ -1268,7 +1338,7 @@ type ReapplyResult struct {
 
 func (x *ReapplyResult) Reset() {
 	*x = ReapplyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1350,7 @@ func (x *ReapplyResult) String() string {
 func (*ReapplyResult) ProtoMessage() {}
 
 func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1363,7 @@ func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReapplyResult.ProtoReflect.Descriptor instead.
 func (*ReapplyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReapplyResult) GetResults() []*CommandResult {
@@ -1327,7 +1397,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1409,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1422,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1422,7 +1492,7 @@ type ListedKey struct {
 
 func (x *ListedKey) Reset() {
 	*x = ListedKey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1504,7 @@ func (x *ListedKey) String() string {
 func (*ListedKey) ProtoMessage() {}
 
 func (x *ListedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1517,7 @@ func (x *ListedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedKey.ProtoReflect.Descriptor instead.
 func (*ListedKey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListedKey) GetKey() []byte {
@@ -1483,7 +1553,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1565,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1578,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Survey) GetMaxSnapshotEpoch() uint64 {
@@ -1541,7 +1611,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1623,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1636,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SurveyResult) GetSnapshot() string {
@@ -1615,7 +1685,7 @@ type EmptyReplica struct {
 
 func (x *EmptyReplica) Reset() {
 	*x = EmptyReplica{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1697,7 @@ func (x *EmptyReplica) String() string {
 func (*EmptyReplica) ProtoMessage() {}
 
 func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1710,7 @@ func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyReplica.ProtoReflect.Descriptor instead.
 func (*EmptyReplica) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EmptyReplica) GetShard() uint32 {
@@ -1683,7 +1753,7 @@ type ReplicaEpochs struct {
 
 func (x *ReplicaEpochs) Reset() {
 	*x = ReplicaEpochs{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1765,7 @@ func (x *ReplicaEpochs) String() string {
 func (*ReplicaEpochs) ProtoMessage() {}
 
 func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1778,7 @@ func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
 func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaEpochs) GetShard() uint32 {
@@ -1838,7 +1908,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1920,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1933,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -2121,7 +2191,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2203,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2216,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -2201,7 +2271,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2283,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2296,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -2280,7 +2350,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2362,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2375,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -2355,7 +2425,7 @@ type RetainedSnapshots struct {
 
 func (x *RetainedSnapshots) Reset() {
 	*x = RetainedSnapshots{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2437,7 @@ func (x *RetainedSnapshots) String() string {
 func (*RetainedSnapshots) ProtoMessage() {}
 
 func (x *RetainedSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2450,7 @@ func (x *RetainedSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedSnapshots.ProtoReflect.Descriptor instead.
 func (*RetainedSnapshots) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetainedSnapshots) GetFirst() []uint64 {
@@ -2419,7 +2489,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2501,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[25]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2514,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{25}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -2527,7 +2597,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2609,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[26]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2622,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{26}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -2629,7 +2699,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[27]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2711,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[27]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2724,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{27}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -2765,11 +2835,16 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x10topology_version\x18\x02 \x01(\x04R\x0ftopologyVersion\x12\x18\n" +
 	"\alayouts\x18\x03 \x01(\fR\alayouts\"D\n" +
 	"\aReapply\x129\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"n\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"\xa4\x01\n" +
 	"\fShardCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12.\n" +
-	"\x04read\x18\x04 \x01(\v2\x1a.twinkv.recovery.ShardReadR\x04readJ\x04\b\x03\x10\x04\"\x83\x01\n" +
+	"\x04read\x18\x04 \x01(\v2\x1a.twinkv.recovery.ShardReadR\x04read\x124\n" +
+	"\x05parts\x18\x05 \x03(\v2\x1e.twinkv.recovery.ReappliedPartR\x05partsJ\x04\b\x03\x10\x04\"Q\n" +
+	"\rReappliedPart\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
+	"\x06header\x18\x03 \x01(\fR\x06header\"\x83\x01\n" +
 	"\tShardRead\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2926,7 +3001,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*RequestPart)(nil),                // 1: twinkv.recovery.RequestPart
@@ -2940,100 +3015,102 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*KnownLayouts)(nil),               // 9: twinkv.recovery.KnownLayouts
 	(*Reapply)(nil),                    // 10: twinkv.recovery.Reapply
 	(*ShardCommand)(nil),               // 11: twinkv.recovery.ShardCommand
-	(*ShardRead)(nil),                  // 12: twinkv.recovery.ShardRead
-	(*ReapplyResult)(nil),              // 13: twinkv.recovery.ReapplyResult
-	(*CommandResult)(nil),              // 14: twinkv.recovery.CommandResult
-	(*ListedKey)(nil),                  // 15: twinkv.recovery.ListedKey
-	(*Survey)(nil),                     // 16: twinkv.recovery.Survey
-	(*SurveyResult)(nil),               // 17: twinkv.recovery.SurveyResult
-	(*EmptyReplica)(nil),               // 18: twinkv.recovery.EmptyReplica
-	(*ReplicaEpochs)(nil),              // 19: twinkv.recovery.ReplicaEpochs
-	(*NodeState)(nil),                  // 20: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 21: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 22: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 23: twinkv.recovery.Plan
-	(*RetainedSnapshots)(nil),          // 24: twinkv.recovery.RetainedSnapshots
-	(*Choices)(nil),                    // 25: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 26: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 27: twinkv.recovery.ClientState
-	nil,                                // 28: twinkv.recovery.UnerasedReplicas.SerialsEntry
-	(*v1.Fence)(nil),                   // 29: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 30: twinkv.control.PromotionRecord
-	(*ReadChanges)(nil),                // 31: twinkv.recovery.ReadChanges
-	(*ReadRemovedWrites)(nil),          // 32: twinkv.recovery.ReadRemovedWrites
-	(*SecondVoters)(nil),               // 33: twinkv.recovery.SecondVoters
-	(*controlpb.Witness)(nil),          // 34: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 35: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 36: twinkv.recovery.ChangePage
-	(*RemovedWrites)(nil),              // 37: twinkv.recovery.RemovedWrites
-	(*v1.NodeSpec)(nil),                // 38: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 39: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 40: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 41: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 42: twinkv.recovery.Undo
+	(*ReappliedPart)(nil),              // 12: twinkv.recovery.ReappliedPart
+	(*ShardRead)(nil),                  // 13: twinkv.recovery.ShardRead
+	(*ReapplyResult)(nil),              // 14: twinkv.recovery.ReapplyResult
+	(*CommandResult)(nil),              // 15: twinkv.recovery.CommandResult
+	(*ListedKey)(nil),                  // 16: twinkv.recovery.ListedKey
+	(*Survey)(nil),                     // 17: twinkv.recovery.Survey
+	(*SurveyResult)(nil),               // 18: twinkv.recovery.SurveyResult
+	(*EmptyReplica)(nil),               // 19: twinkv.recovery.EmptyReplica
+	(*ReplicaEpochs)(nil),              // 20: twinkv.recovery.ReplicaEpochs
+	(*NodeState)(nil),                  // 21: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 22: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 23: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 24: twinkv.recovery.Plan
+	(*RetainedSnapshots)(nil),          // 25: twinkv.recovery.RetainedSnapshots
+	(*Choices)(nil),                    // 26: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 27: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 28: twinkv.recovery.ClientState
+	nil,                                // 29: twinkv.recovery.UnerasedReplicas.SerialsEntry
+	(*v1.Fence)(nil),                   // 30: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 31: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 32: twinkv.recovery.ReadChanges
+	(*ReadRemovedWrites)(nil),          // 33: twinkv.recovery.ReadRemovedWrites
+	(*SecondVoters)(nil),               // 34: twinkv.recovery.SecondVoters
+	(*controlpb.Witness)(nil),          // 35: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 36: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 37: twinkv.recovery.ChangePage
+	(*RemovedWrites)(nil),              // 38: twinkv.recovery.RemovedWrites
+	(*v1.NodeSpec)(nil),                // 39: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 40: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 41: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 42: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 43: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	29, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	30, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	2,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	22, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	22, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	23, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	23, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	5,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	25, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	30, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	26, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	31, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	4,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	3,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
-	16, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	31, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	32, // 11: twinkv.recovery.Request.read_removed_writes:type_name -> twinkv.recovery.ReadRemovedWrites
+	17, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
+	32, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	33, // 11: twinkv.recovery.Request.read_removed_writes:type_name -> twinkv.recovery.ReadRemovedWrites
 	10, // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
-	30, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
-	33, // 15: twinkv.recovery.Request.second_voters:type_name -> twinkv.recovery.SecondVoters
-	34, // 16: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	29, // 17: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	35, // 18: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	20, // 19: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	22, // 20: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	17, // 21: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	36, // 22: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	37, // 23: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
-	13, // 24: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	31, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
+	34, // 15: twinkv.recovery.Request.second_voters:type_name -> twinkv.recovery.SecondVoters
+	35, // 16: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	30, // 17: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	36, // 18: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	21, // 19: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	23, // 20: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	18, // 21: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	37, // 22: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	38, // 23: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
+	14, // 24: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	6,  // 25: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
 	9,  // 26: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
 	8,  // 27: twinkv.recovery.Response.unerased:type_name -> twinkv.recovery.UnerasedReplicas
-	30, // 28: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
-	28, // 29: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
+	31, // 28: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
+	29, // 29: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
 	11, // 30: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
-	12, // 31: twinkv.recovery.ShardCommand.read:type_name -> twinkv.recovery.ShardRead
-	14, // 32: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	15, // 33: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	19, // 34: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	18, // 35: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	38, // 36: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	21, // 37: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	29, // 38: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	39, // 39: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	40, // 40: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	34, // 41: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	3,  // 42: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	30, // 43: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	35, // 44: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	35, // 45: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	39, // 46: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	25, // 47: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	41, // 48: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	24, // 49: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
-	42, // 50: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	29, // 51: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	27, // 52: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	3,  // 53: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 54: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	7,  // 55: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	55, // [55:56] is the sub-list for method output_type
-	54, // [54:55] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	13, // 31: twinkv.recovery.ShardCommand.read:type_name -> twinkv.recovery.ShardRead
+	12, // 32: twinkv.recovery.ShardCommand.parts:type_name -> twinkv.recovery.ReappliedPart
+	15, // 33: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	16, // 34: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	20, // 35: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	19, // 36: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
+	39, // 37: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	22, // 38: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	30, // 39: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	40, // 40: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	41, // 41: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	35, // 42: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	3,  // 43: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	31, // 44: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	36, // 45: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	36, // 46: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	40, // 47: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	26, // 48: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	42, // 49: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	25, // 50: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
+	43, // 51: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	30, // 52: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	28, // 53: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 54: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 55: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 56: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	56, // [56:57] is the sub-list for method output_type
+	55, // [55:56] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -3061,14 +3138,14 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_ForwardRecord)(nil),
 		(*Request_SecondVoters)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

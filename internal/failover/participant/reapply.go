@@ -28,6 +28,9 @@ func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeS
 	if len(next.Data) == 0 {
 		return validateRead(next.Read.MakeQuery())
 	}
+	if err := validateParts(next, state); err != nil {
+		return err
+	}
 	var decoded command.Command
 	if command.GetJobOperation(next.Data) == 0 || command.HasStamp(next.Data) {
 		return validateReapplication(next.Data, state.Generation)
@@ -42,6 +45,24 @@ func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeS
 	default:
 		return fmt.Errorf("job operation=%d and kind=%d, expected the begin, a part or the commit of a reapplication", job.Operation, job.Kind)
 	}
+}
+
+// validateParts refuses what would stop the replicas of a shard that cannot decode it.
+func validateParts(next *failoverpb.ShardCommand, state *failoverpb.NodeState) error {
+	var decoded command.Command
+	isListed := map[uint32]bool{}
+	for index, part := range next.Parts {
+		if shardCount := state.Membership.GetTopology().GetShardCount(); isListed[part.Shard] || part.Shard >= shardCount || index == 0 && part.Shard != next.Shard {
+			return fmt.Errorf("part index=%d has shard=%d, expected distinct shards below %d that start with the home", index, part.Shard, shardCount)
+		}
+		if isListed[part.Shard] = true; !command.IsClientCommand(part.Data) || command.DecodeCommand(part.Data, &decoded) != nil {
+			return fmt.Errorf("part index=%d has no valid command", index)
+		}
+		if err := validateReapplication(part.Header, state.Generation); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func validateRead(query command.Query) error {

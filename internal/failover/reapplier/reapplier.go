@@ -39,6 +39,25 @@ type Queue struct {
 	// read, unless it is nil, replaces the only command, and page receives its result.
 	read *Read
 	page *command.Page
+	// parts belong to the only command of a result of NewTransactionQueue.
+	parts []*failoverpb.ReappliedPart
+}
+
+// NewTransactionQueue returns the Queue that executes a multi-tag transaction. The first of parts is that of its home.
+func NewTransactionQueue(parts []command.ReappliedPart) *Queue {
+	queue := &Queue{Shard: parts[0].Shard, Commands: [][]byte{parts[0].Header}}
+	for _, part := range parts {
+		queue.parts = append(queue.parts, &failoverpb.ReappliedPart{Shard: uint32(part.Shard), Data: part.Data, Header: part.Header})
+	}
+	return queue
+}
+
+// ComputePartSize returns the size of the parts of a result of NewTransactionQueue.
+func (q *Queue) ComputePartSize() (size int) {
+	for _, part := range q.parts {
+		size += len(part.Data) + len(part.Header)
+	}
+	return size
 }
 
 func (q *Queue) isFinished() bool {
@@ -95,7 +114,7 @@ func New(c *failover.Coordinator, generation uint32, waitForRetry func(failureCo
 // AreWritesHeld reports the newest setting in the last probe and in any answer since.
 func (r *Reapplier) AreWritesHeld() bool { return r.view.Settings.WritesHeld }
 
-// RunQueues executes queues. Those with Commands are of different shards. After a round without progress it asks the nodes
+// RunQueues executes queues. Those of one shard run in any order. After a round without progress it asks the nodes
 // again which shards they lead.
 func (r *Reapplier) RunQueues(queues []*Queue) error {
 	pending := slices.Clone(queues)
@@ -296,7 +315,7 @@ func (r *Reapplier) ReadPages(reads []Read) ([]command.Page, error) {
 // makeCommand returns the element of Commands at index, and the size that it adds to a request.
 func (q *Queue) makeCommand(index int) (_ *failoverpb.ShardCommand, size int) {
 	if q.read == nil {
-		return &failoverpb.ShardCommand{Shard: uint32(q.Shard), Data: q.Commands[index]}, len(q.Commands[index])
+		return &failoverpb.ShardCommand{Shard: uint32(q.Shard), Data: q.Commands[index], Parts: q.parts}, len(q.Commands[index]) + q.ComputePartSize()
 	}
 	query := &q.read.Query
 	read := &failoverpb.ShardRead{Kind: uint32(query.Kind), Key: query.Key, After: query.After, Limit: uint32(query.Limit), MaxValueSize: uint32(q.read.MaxValueSize)}

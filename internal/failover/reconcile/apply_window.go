@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -57,19 +56,21 @@ type shardGroup struct {
 
 type resultHandler func(command.Result) error
 
-// selectGroup returns the last group, which it first adds unless that is of the shard of outline.
-func (w *applyWindow) selectGroup(outline *exportOutline) *shardGroup {
-	if len(w.groups) == 0 || w.groups[len(w.groups)-1].outline != outline {
-		w.groups = append(w.groups, &shardGroup{queue: reapplier.Queue{Shard: outline.shard}, outline: outline, previewedKeys: previewedKeys{}})
+// getGroup returns the same value for as long as the run sends commands to the shard.
+func (o *exportOutline) getGroup() *shardGroup {
+	if o.group == nil {
+		o.group = &shardGroup{queue: reapplier.Queue{Shard: o.shard}, outline: o, previewedKeys: previewedKeys{}}
 	}
-	return w.groups[len(w.groups)-1]
+	return o.group
+}
+
+func (w *applyWindow) makeRemovalError() error {
+	return fmt.Errorf("%w: %s; if that file is lost, run 'twinkv dr reconcile removed'", ErrRemovalFirst, w.removalPath)
 }
 
 // addTransaction modifies and keeps t.
 func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) error {
 	switch {
-	case outline == nil:
-		return fmt.Errorf("shard=%d has been added to an export during the run", t.Shard)
 	case t.IsRejection && (t.isRetained || t.withheldReason != ""):
 		return nil
 	case t.isRetained:
@@ -78,9 +79,9 @@ func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) err
 	case t.withheldReason == ReasonShardUnavailable: // It has no leader to ask.
 		return w.summary.addResult(t, command.Result{}, &earlierConflicts{})
 	}
-	group := w.selectGroup(outline)
+	group := outline.getGroup()
 	if outline.reviseWithheldReason(t); outline.reverts.hasRevertEnd {
-		group.timeline.isInexact = group.timeline.isInexact || w.mayPrecedeEarlierExport
+		group.timeline.isInexact = group.timeline.isInexact || w.mayPrecedeEarlierExport || outline.hasParts
 		t.Reverted = group.timeline.addTransaction(t)
 	}
 	if t.After == group.lastVersion {
@@ -98,7 +99,7 @@ func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) err
 	return w.queueTransaction(group, t, func(result command.Result) error { return w.summary.addResult(t, result, &group.conflicts) })
 }
 
-// queueTransaction takes the last group. It calls handle once the result is known, at the latest in sendCommands.
+// queueTransaction calls handle once the result is known, at the latest in sendCommands.
 func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle resultHandler) error {
 	removedVersion := t.After
 	checkResult := func(result command.Result) error {
@@ -106,7 +107,7 @@ func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle
 		case result.Status != command.StatusOutOfOrder:
 			return handle(result)
 		case result.Version < removedVersion:
-			return fmt.Errorf("%w: %s; if that file is lost, run 'twinkv dr reconcile removed'", ErrRemovalFirst, w.removalPath)
+			return w.makeRemovalError()
 		default:
 			return ErrCommandsLost
 		}
@@ -129,13 +130,8 @@ func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle
 
 // queueReapplication takes the whole of t, or a part of its dry run.
 func (w *applyWindow) queueReapplication(group *shardGroup, t *Transaction, next command.Reapplication, handle resultHandler) error {
-	if next.IsDryRun { // No check reads another value, so the log need not store them. A ttl would start the shard's expiry clock.
-		next.Writes = slices.Clone(next.Writes)
-		for index := range next.Writes {
-			if write := &next.Writes[index]; !write.IsCommutative {
-				write.Value, write.Expiry = nil, command.Expiry{}
-			}
-		}
+	if next.IsDryRun {
+		next.Writes = omitValues(next.Writes)
 	}
 	if w.isDryRun && t.withheldReason == "" {
 		group.previewedKeys.markWrites(&next)
@@ -201,14 +197,27 @@ func (w *applyWindow) queueJob(group *shardGroup, t *Transaction, handle resultH
 }
 
 func (w *applyWindow) queueCommand(group *shardGroup, data []byte, handle resultHandler) error {
+	if len(group.handlers) == 0 {
+		w.groups = append(w.groups, group)
+	}
 	group.queue.Commands, group.handlers = append(group.queue.Commands, data), append(group.handlers, handle)
-	if w.size += itemOverhead + len(data); w.size < maxWindowSize {
+	return w.addSize(itemOverhead + len(data))
+}
+
+// queueExecution takes a result of reapplier.NewTransactionQueue, which runs concurrently with all other commands.
+func (w *applyWindow) queueExecution(queue *reapplier.Queue, handle resultHandler) error {
+	w.groups = append(w.groups, &shardGroup{queue: *queue, handlers: []resultHandler{handle}})
+	return w.addSize(itemOverhead + queue.ComputePartSize())
+}
+
+func (w *applyWindow) addSize(size int) error {
+	if w.size += size; w.size < maxWindowSize {
 		return nil
 	}
 	return w.sendCommands()
 }
 
-// sendCommands empties the window. The last shard keeps its group, because it may have more transactions.
+// sendCommands empties the window.
 func (w *applyWindow) sendCommands() error {
 	var queues []*reapplier.Queue
 	for _, group := range w.groups {
@@ -221,7 +230,7 @@ func (w *applyWindow) sendCommands() error {
 	if w.reportProgress != nil {
 		w.reportProgress()
 	}
-	w.groups, w.size = slices.Delete(w.groups, 0, max(len(w.groups)-1, 0)), 0
+	w.groups, w.size = nil, 0
 	return err
 }
 

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -56,6 +57,9 @@ const (
 	// ReasonProgressLost means that a salvage may have dropped the shard's record of an earlier run, which may have applied
 	// the transaction. It also stands for one of which a cluster version below 5 has left the first parts.
 	ReasonProgressLost Reason = "progress_lost"
+	// ReasonPartsMissing means that the exports of the run have only some parts of a multi-tag transaction. The promotion has
+	// retained the others, or they are in another export.
+	ReasonPartsMissing Reason = "parts_missing"
 	// ReasonOutOfBounds means that an addition would now take its counter beyond its bounds.
 	ReasonOutOfBounds Reason = "out_of_bounds"
 )
@@ -111,6 +115,7 @@ var reasonsByStatus = map[command.Status]Reason{
 	command.StatusProgressLost:      ReasonProgressLost,
 	command.StatusDependent:         ReasonEarlierConflict,
 	command.StatusUnproven:          ReasonUnproven,
+	command.StatusPartsMissing:      ReasonPartsMissing,
 	command.StatusOutOfBounds:       ReasonOutOfBounds,
 	command.StatusOverflow:          ReasonOutOfBounds,
 	command.StatusNotInteger:        ReasonKeyChanged,
@@ -161,17 +166,17 @@ func (s *ApplySummary) addResult(t *Transaction, result command.Result, earlier 
 	}
 	conflict, err := earlier.describeConflict(t, result)
 	if conflict == nil && err == nil && result.Status == command.StatusApplicable && !result.Replayed {
-		if result = earlier.counters.applyTransaction(t, result); isConflict(result.Status) {
+		var written previewedCounters
+		if written, result = earlier.counters.computeWrites(t, result); isConflict(result.Status) {
 			conflict, err = earlier.describeConflict(t, result)
 		}
+		maps.Copy(earlier.getCounters(), written)
 	}
 	switch {
 	case err != nil:
 		return err
-	case conflict == nil && result.Replayed:
-		s.SkippedCount++
 	case conflict == nil:
-		s.AppliedCount++
+		s.countTransaction(result)
 	default:
 		if conflict.IsRemoved = t.IsRemoved; isConflict(result.Status) && result.Version != 0 {
 			conflict.ID = ConflictID{t.Shard, t.GetID()}
@@ -181,6 +186,22 @@ func (s *ApplySummary) addResult(t *Transaction, result command.Result, earlier 
 		}
 	}
 	return nil
+}
+
+// countTransaction takes the result of one that is present.
+func (s *ApplySummary) countTransaction(result command.Result) {
+	if result.Replayed {
+		s.SkippedCount++
+	} else {
+		s.AppliedCount++
+	}
+}
+
+func (e *earlierConflicts) getCounters() previewedCounters {
+	if e.counters == nil {
+		e.counters = previewedCounters{}
+	}
+	return e.counters
 }
 
 // describeConflict returns nil if t, which has result, is present or would be applied.
@@ -221,7 +242,7 @@ func (e *earlierConflicts) describeKeys(t *Transaction, result command.Result) (
 		for index := 0; index < len(piece.Writes) && !hasEarlierKey; index, writeIndex = index+1, writeIndex+1 {
 			write := &piece.Writes[index]
 			hasOnlyDeltas, isBlocked := e.hasOnlyDeltas[xxhash.Sum64(write.Key)]
-			if isBlocked && (!hasOnlyDeltas || !write.IsCommutative || !t.IsCommand || t.LastDiverged != 0) {
+			if isBlocked && (!hasOnlyDeltas || !t.isCommutative(write)) {
 				conflict.Reason, conflict.Key, hasEarlierKey = ReasonEarlierConflict, bytes.Clone(write.Key), true
 			} else if writeIndex == result.FailedCondition && slices.Contains(statusesWithKey, result.Status) {
 				conflict.Key = bytes.Clone(write.Key)

@@ -1,7 +1,7 @@
 package reconcile
 
 import (
-	"maps"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -37,33 +37,41 @@ func (k previewedKeys) markWrites(next *command.Reapplication) {
 // previewedCounters has, by the hash of its key, each integer that the earlier transactions of a dry run would have written.
 type previewedCounters map[uint64]int64
 
-// applyTransaction takes the result of a dry run without a conflict. It returns that result after adding the writes of t, or
+// computeWrites takes the result of a dry run without a conflict. It returns the integers that t would write and that result, or
 // else the failure of an addition.
-func (c *previewedCounters) applyTransaction(t *Transaction, result command.Result) command.Result {
-	storedValues, written := result.Counters.ListValues(), map[uint64]int64{}
+func (c previewedCounters) computeWrites(t *Transaction, result command.Result) (previewedCounters, command.Result) {
+	storedValues, written := result.Counters.ListValues(), previewedCounters{}
 	for index := range t.Writes {
 		write, hash := &t.Writes[index], xxhash.Sum64(t.Writes[index].Key)
 		value, isInteger := command.ParseCounter(write.Value)
-		if write.IsCommutative && len(storedValues) > 0 {
+		if t.IsPreviewed(write) && len(storedValues) > 0 {
 			current, isWritten := written[hash]
-			if earlier, isPreviewed := (*c)[hash]; !isWritten && isPreviewed {
+			if earlier, isPreviewed := c[hash]; !isWritten && isPreviewed {
 				current = earlier
 			} else if !isWritten {
 				current = storedValues[0]
 			}
 			sum, status := write.Delta.ComputeSum(current)
 			if status != command.StatusApplied {
-				return command.Result{Status: status, FailedCondition: index}
+				return nil, command.Result{Status: status, FailedCondition: index}
 			}
-			value, storedValues = sum, storedValues[1:]
+			value, isInteger, storedValues = sum, true, storedValues[1:]
 		}
 		if isInteger || write.Delete {
 			written[hash] = value
 		}
 	}
-	if *c == nil {
-		*c = previewedCounters{}
+	return written, result
+}
+
+// omitValues returns a copy of writes for a command that installs nothing. No check reads another value than a sum, so the log
+// need not store them. A ttl would start the shard's expiry clock.
+func omitValues(writes []command.ExportedWrite) []command.ExportedWrite {
+	writes = slices.Clone(writes)
+	for index := range writes {
+		if write := &writes[index]; !write.IsCommutative {
+			write.Value, write.Expiry = nil, command.Expiry{}
+		}
 	}
-	maps.Copy(*c, written)
-	return result
+	return writes
 }

@@ -120,7 +120,9 @@ func (r openReplica) applyEntries(entries []raft.Entry) error {
 func (r openReplica) replayEntry(entry *raft.Entry) error {
 	if entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
 		effect, err := r.state.ReadEffect(r.shard, entry.Index)
-		if err == nil && (effect.HasWritten || effect.Installed != nil) {
+		if err == nil && effect.HasWritten && hasSteps(*entry) {
+			err = r.exportSteps(entry)
+		} else if err == nil && (effect.HasWritten || effect.Installed != nil) {
 			decidingIndex := entry.Index
 			if effect.Installed != nil {
 				decidingIndex = effect.Installed.Job.Commit.Index
@@ -150,7 +152,11 @@ func (r openReplica) listEntries() error {
 			r.log.firstIndex = r.group.GetFirstIndex()
 		}
 		for index := 0; index < len(entries) && err == nil; index++ {
-			if entry := &entries[index]; entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
+			switch entry := &entries[index]; {
+			case entry.Kind != raft.EntryNormal || r.isRetained(entry.GetID()):
+			case hasSteps(*entry):
+				err = r.listPrepares(entry)
+			default:
 				err = r.exportEntry(entry, r.computeUnsharedEffect(entry))
 			}
 			if entries[index].Index <= r.log.sharedIndex {
@@ -185,18 +191,14 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	if err := command.DecodeCommand(entry.Data, &decoded); err != nil {
 		return err
 	}
-	template := Write{
-		Transaction: computeVersion(entry.GetID()), Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
-	}
-	template.Rules.Epoch = max(t.cursor.Epoch, entry.Epoch)
+	template := t.makeTemplate(entry)
 	var writes []Write
 	endIndex := slices.IndexFunc(decoded.Imports, func(record command.RequestRecord) bool { return record.IsRewindEnd() })
 	switch reapplied := decoded.Reapplication; {
 	case effect.Installed != nil:
 		return t.exportInstalledPart(effect.Installed, template)
 	case reapplied != nil && (reapplied.Action == command.ReapplyDiscard || reapplied.IsDecision() && reapplied.IsDroppedDiscard()):
-		id := reapplied.GetID()
-		template.Rules.OriginalGeneration, template.Rules.OriginalVersion, template.Rules.IsMerged = id.Generation, id.Version, id.IsMerged
+		template.Rules.SetID(reapplied.GetID())
 		template.Version, template.Rules.IsRejection, template.Discard = template.Transaction, true, reapplied.Resolution
 		writes = []Write{template}
 	case reapplied != nil && (reapplied.IsRejection || !reapplied.IsDecision() && reapplied.Action != command.ReapplyForce):

@@ -18,6 +18,10 @@ type exportOutline struct {
 	isOnlyUncommitted bool
 	// laterRemovedVersion is, for the export of the promotion before the last, the last version that the last one has removed.
 	laterRemovedVersion base.Version
+	// hasParts is set if an export has a part of a multi-tag transaction. lastRemovedVersion is that of the last one with IsRemoved.
+	hasParts           bool
+	lastRemovedVersion base.Version
+	group              *shardGroup
 }
 
 // exportOutlines is indexed by shard. The element of a shard without a transaction is nil.
@@ -46,7 +50,7 @@ func outlineExports(transactions TransactionSequence, reapplier *reapplier.Reapp
 
 // NeedsOutline reports whether a run must see t before it changes any shard. Of other transactions it needs only the shard.
 func (t *Transaction) NeedsOutline() bool {
-	return t.Pieces != nil || t.LacksConditions || t.ComparedAt != 0 || t.HasRewindRequest() || !t.IsCommand && !t.IsRejection
+	return t.Part.IsSet() || t.Pieces != nil || t.LacksConditions || t.ComparedAt != 0 || t.HasRewindRequest() || !t.IsCommand && !t.IsRejection
 }
 
 // MakeOutline returns t without its contents.
@@ -57,7 +61,14 @@ func (t *Transaction) MakeOutline() *Transaction {
 }
 
 func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) error {
-	if t.withheldReason == ReasonShardUnavailable {
+	if o.hasParts = o.hasParts || t.Part.IsSet(); t.withheldReason == ReasonShardUnavailable {
+		return nil
+	}
+	if t.IsRemoved {
+		o.lastRemovedVersion = t.Version
+	}
+	if t.Part.IsSet() {
+		o.needsProgress = o.needsProgress || t.After > o.lastRemovedVersion
 		return nil
 	}
 	isEarlierExport := t.Generation != promoted.endedGeneration

@@ -16,6 +16,9 @@ import (
 var ErrApplyFirst = errors.New("the deleted keys can be found only after the earlier writes are back; " +
 	"apply this export and that of the promotion while writes are held, and export again")
 
+// errPartsMerged leaves only an unproven transaction, because its values may include parts of multi-tag transactions.
+var errPartsMerged = errors.New("the replica has neither the entries nor the history to separate its multi-tag transactions")
+
 // keyDifference is what the entries from the cursor to the applied state of a replica changed together. It replaces
 // entries that no store has, and is whole only as one transaction with its deletes.
 type keyDifference struct {
@@ -48,6 +51,9 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	template.LacksConditions = !r.hasVersion4
 	difference := keyDifference{openReplica: r, start: r.findMergeStart(image), image: image, template: template}
 	visitWrites, isDivided := difference.visitWrites, kind == mergeByHistory && difference.isDivisible()
+	if !isDivided && r.partial == nil && difference.mayHaveParts() {
+		return errPartsMerged
+	}
 	switch {
 	case isDivided:
 		visitWrites = difference.visitTransactions
@@ -171,6 +177,19 @@ func (d *keyDifference) isDivisible() bool {
 		return err == nil && first.Version > d.removedVersion && (d.branch.Index == 0 || first.Version > d.computePosition(lowestEnd))
 	}
 	return false
+}
+
+// mayHaveParts reports whether the shard may have written a part of a multi-tag transaction after start.
+func (d *keyDifference) mayHaveParts() bool {
+	if !d.image.GetTransactionSummary().IsUsed {
+		return false
+	}
+	for commit, err := range d.image.IterateCommits(d.start.Epoch) {
+		if err != nil || commit.Position.Index > d.start.Index {
+			return true
+		}
+	}
+	return d.start.Epoch == 0
 }
 
 func (d *keyDifference) getHistoryStart() raft.ImageMeta {

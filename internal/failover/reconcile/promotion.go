@@ -72,7 +72,7 @@ func (p *promotion) classifyTransaction(t *Transaction) {
 	switch removedVersion := base.Version(affected.GetRemovedVersions().GetLast()); {
 	case affected.GetUnavailable():
 		t.withheldReason = ReasonShardUnavailable
-	case isLastExport && isVersionRetained(affected, t.Version):
+	case isLastExport && t.Part.WriteStep != command.UnwrittenStep && isVersionRetained(affected, t.Version):
 		t.isRetained = true
 	case hasOtherLog && cmp.Or(t.ResumedAt, resumption.PlannedEnd) > resumption.End:
 		t.withheldReason = ReasonExportOutdated
@@ -91,7 +91,9 @@ func (p *promotion) classifyTransaction(t *Transaction) {
 }
 
 // withheldStatuses has the reasons that put a withheld transaction on the work list. A later run can apply the others.
-var withheldStatuses = map[Reason]command.Status{ReasonUnproven: command.StatusUnproven, ReasonRestoreDropped: command.StatusRefused}
+var withheldStatuses = map[Reason]command.Status{
+	ReasonUnproven: command.StatusUnproven, ReasonRestoreDropped: command.StatusRefused, ReasonPartsMissing: command.StatusPartsMissing,
+}
 
 // isVersionRetained reports whether the shard has resumed, after the export, from a log that holds version.
 func isVersionRetained(affected *twinkvv1.AffectedShard, version base.Version) bool {

@@ -29,10 +29,10 @@ import (
 // Write is one dropped write or condition or, without a key, one request ID. Its slices are valid only during the call that it is
 // passed to.
 type Write struct {
-	// ExportedWrite has Add, which then equals Delta, only if IsUnproven is set and the sum is unknown.
+	// ExportedWrite has Add, which then equals Delta, only in a part of a multi-tag transaction, or if IsUnproven is set and the sum is unknown.
 	command.ExportedWrite
 	Shard base.ShardID
-	// Transaction is the same for consecutive writes that must be put back together, and at least their Version.
+	// Transaction is, with Rules.Part, the same for consecutive writes that must be put back together, and at least their Version.
 	Transaction base.Version
 	// After and Rules are those of the command.Reapplication, without Generation and IsRefused.
 	After base.Version
@@ -137,7 +137,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		return nil, err
 	}
 	summary, affectedShards := &Summary{fingerprints: map[base.StoreID]offline.Fingerprint{}}, indexAffectedShards(plan)
-	var tasks []*shardTask
+	var allTasks, tasks []*shardTask
 	logsByShard, unreadableEnds := readLogs(plan, choices, sources, summary)
 	for shard, logs := range logsByShard {
 		task := &shardTask{
@@ -160,7 +160,8 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 			summary.SupersededShards = append(summary.SupersededShards, task.shard)
 			summary.withholdStores(stores...)
 		}
-		if task.findStart() {
+		hasStart := task.findStart()
+		if allTasks, task.mayHaveDroppedEntries = append(allTasks, task), hasStart || affectedShards[shard] != nil; hasStart {
 			tasks = append(tasks, task)
 		} else if task.markUnreadableEnd(task.retained.GetLastID(), unreadableEnds[task.shard]); task.partial != nil {
 			tasks = append(tasks, task) // It has no step.
@@ -171,7 +172,14 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 	}
 	for _, task := range tasks {
 		task.markUnreadableEnd(task.cursor.EntryID, unreadableEnds[task.shard])
-		summary.addTask(task, affectedShards[task.shard] != nil)
+	}
+	if err := exportUnwrittenParts(allTasks, sources); err != nil {
+		return nil, err
+	}
+	for _, task := range allTasks {
+		if task.cursor.Index != 0 || task.partial != nil || task.writeCount > 0 {
+			summary.addTask(task, affectedShards[task.shard] != nil)
+		}
 	}
 	return summary, nil
 }

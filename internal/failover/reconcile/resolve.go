@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 )
 
 // Outcome is the result of a resolution.
 type Outcome string
 
-// The values of Outcome. The conflict stays open after the last five.
+// The values of Outcome. The conflict stays open after the last six.
 const (
 	OutcomeApplied   Outcome = "applied"
 	OutcomeDiscarded Outcome = "discarded"
@@ -25,6 +28,8 @@ const (
 	OutcomeCounterChanged Outcome = "counter_changed"
 	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
 	OutcomeRetried Outcome = "retried"
+	// OutcomePartsMissing means that the conflict has ReasonPartsMissing, so that only a part of the transaction could be executed.
+	OutcomePartsMissing Outcome = "parts_missing"
 	// OutcomeEarlierOpen means that the transaction builds on an earlier one that has stayed open in the same call.
 	OutcomeEarlierOpen Outcome = "earlier_open"
 )
@@ -38,18 +43,23 @@ type ResolvedItem struct {
 // Resolve executes each of items as a new transaction without conditions or, with command.ReapplyDiscard, drops it. Each is
 // resolved whole and once, in the order of items. After an error, the result has those whose outcome has arrived.
 func (l *WorkList) Resolve(items []WorkItem, action command.ReapplyAction, resolution command.Resolution) ([]ResolvedItem, error) {
-	r := &resolver{window: applyWindow{reapplier: l.reapplier}, action: action, resolution: resolution}
+	r := &resolver{window: applyWindow{reapplier: l.reapplier}, action: action, resolution: resolution, shardCount: l.shardCount}
+	r.outlines = map[base.ShardID]*exportOutline{}
 	var err error
 	if action == command.ReapplyForce {
 		err = l.VisitTransactions(items, r.addItem)
 	}
 	for index := 0; action == command.ReapplyDiscard && index < len(items) && err == nil; index++ {
 		t := &Transaction{Shard: items[index].Shard}
-		t.Generation, t.Version, t.IsMerged = items[index].ID.Generation, items[index].ID.Version, items[index].ID.IsMerged
+		t.Generation, t.Version = items[index].Generation, items[index].ID.Version
+		t.SetID(items[index].ID)
 		err = r.addItem(&items[index], t)
 	}
 	if err == nil {
 		err = r.window.sendCommands()
+	}
+	if err == nil {
+		err = l.reapplier.RunQueues(r.updates)
 	}
 	slices.SortFunc(r.resolved, func(a, b ResolvedItem) int { return compareIDs(a.ID, b.ID) })
 	return r.resolved, err
@@ -61,9 +71,15 @@ type resolver struct {
 	action     command.ReapplyAction
 	resolution command.Resolution
 	resolved   []ResolvedItem
-	// outline is that of the current shard. unresolved has its transactions that stay open, and pending those that still may.
-	outline             *exportOutline
-	unresolved, pending *earlierConflicts
+	shardCount int
+	outlines   map[base.ShardID]*exportOutline
+	// unresolved has the transactions that stay open, and pending those that still may.
+	unresolved, pending earlierConflicts
+	// previous is the last item in the window. hasMultiTag is set once one has had several tags.
+	previous    *WorkItem
+	hasMultiTag bool
+	// updates tell the work list what the prepare of a multi-tag transaction has found.
+	updates []*reapplier.Queue
 }
 
 // addItem takes a nil t only for a resolved item.
@@ -72,10 +88,15 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 		r.resolved = append(r.resolved, ResolvedItem{item.GetID(), outcomesByState[item.State]})
 		return nil
 	}
-	if r.outline == nil || r.outline.shard != item.Shard {
-		r.outline, r.unresolved, r.pending = &exportOutline{shard: item.Shard}, &earlierConflicts{}, &earlierConflicts{}
+	if r.hasMultiTag = r.hasMultiTag || t.IsMultiTag(); r.hasMultiTag && r.action == command.ReapplyForce && r.previous != nil && compareRanks(r.previous, item) != 0 {
+		if err := r.window.sendCommands(); err != nil { // An earlier credit may fund item.
+			return err
+		}
 	}
-	unresolved := r.unresolved
+	if r.previous = item; r.outlines[item.Shard] == nil {
+		r.outlines[item.Shard] = &exportOutline{shard: item.Shard}
+	}
+	unresolved := &r.unresolved
 	if isDependent, err := r.dependsOnOpenItem(t); err != nil {
 		return err
 	} else if isDependent {
@@ -86,7 +107,7 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 		return err
 	}
 	t.Action, t.Resolution, t.OverridesRejection = r.action, r.resolution, item.Status == command.StatusRequestIDReused
-	return r.window.queueTransaction(r.window.selectGroup(r.outline), t, func(result command.Result) error {
+	handle := func(result command.Result) error {
 		outcome, err := r.convertToOutcome(item, result)
 		if err != nil {
 			return err
@@ -95,6 +116,42 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 			return unresolved.addTransaction(t)
 		}
 		return nil
+	}
+	if t.IsMultiTag() && r.action == command.ReapplyForce {
+		return r.queueMultiTag(item, t, handle)
+	}
+	return r.window.queueTransaction(r.outlines[item.Shard].getGroup(), t, handle)
+}
+
+// queueMultiTag executes t, which has the writes of all shards, through its home.
+func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHandler) error {
+	if item.Status == command.StatusPartsMissing {
+		return handle(command.Result{Status: item.Status})
+	}
+	shards, writesByShard := []base.ShardID{item.Shard}, map[base.ShardID][]command.ExportedWrite{}
+	for _, write := range t.Writes {
+		if shard := topology.ComputeShard(write.Key, r.shardCount); !write.IsCondition {
+			if writesByShard[shard] = append(writesByShard[shard], write); len(writesByShard[shard]) == 1 && shard != item.Shard {
+				shards = append(shards, shard)
+			}
+		}
+	}
+	parts := make([]command.ReappliedPart, len(shards))
+	for index, shard := range shards {
+		header := t.Reapplication
+		if header.Writes, header.Part.PartCount = writesByShard[shard], len(shards); index > 0 {
+			header.Requests, header.Resolution, header.Part.PartCount = nil, command.Resolution{}, 0
+		}
+		parts[index] = encodePart(shard, header)
+	}
+	return r.window.queueExecution(reapplier.NewTransactionQueue(parts), func(result command.Result) error {
+		if result.Status == command.StatusRequestIDReused || result.Status == command.StatusApplied && result.Replayed {
+			update := t.Reapplication
+			update.Action, update.WithheldStatus, update.Part.PartCount = command.ReapplyListParts, command.StatusRequestIDReused, len(shards)
+			update.IsTentative, update.Epoch, update.Rank = item.IsWithheld, item.Epoch, item.Rank
+			r.updates = append(r.updates, newCommandQueue(item.Shard, &update))
+		}
+		return handle(result)
 	})
 }
 
@@ -102,7 +159,7 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 	isPending, err := r.pending.blocksTransaction(t)
 	if isPending && err == nil {
-		r.pending, err = &earlierConflicts{}, r.window.sendCommands()
+		r.pending, err = earlierConflicts{}, r.window.sendCommands()
 	}
 	if err != nil {
 		return false, err
@@ -110,7 +167,7 @@ func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 	return r.unresolved.blocksTransaction(t)
 }
 
-var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeRetried}
+var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeRetried, OutcomePartsMissing}
 
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}
 
@@ -133,6 +190,8 @@ func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outc
 		return OutcomeCounterChanged, nil
 	case command.StatusRequestIDReused:
 		return OutcomeRetried, nil
+	case command.StatusPartsMissing:
+		return OutcomePartsMissing, nil
 	case command.StatusConflictUnknown:
 		return "", fmt.Errorf("%w: a recovery has dropped ID=%s; apply its export again", ErrConflictUnknown, item.GetID())
 	default:

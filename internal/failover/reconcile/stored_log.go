@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -23,6 +24,8 @@ type storedLog struct {
 	sharedIndex base.LogIndex
 	// inferredRecovery is the result of inferRecovery, if the log has passed an unrecorded recovery that the promoted one has not.
 	inferredRecovery *raft.Recovery
+	// usesTransactions is set if the replica has ever had a step of a multi-tag transaction.
+	usesTransactions bool
 }
 
 func (l *storedLog) hasData() bool { return !l.Committed.IsLogOnly }
@@ -54,6 +57,11 @@ func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID
 	log := &storedLog{ReplicaLog: described, sourceIndex: sourceIndex, firstIndex: group.GetFirstIndex(), appliedIndex: state.Applied.Index}
 	log.logPrevious.Index = log.firstIndex - 1
 	log.logPrevious.Term, _ = group.GetEntryTerm(log.logPrevious.Index)
+	summary, _ := store.State.GetTransactionSummary(shard)
+	if log.usesTransactions = summary.IsUsed; !summary.IsUsed && max(log.appliedIndex, log.logPrevious.Index) < group.GetLastID().Index {
+		unapplied := group.GetEntries(max(log.appliedIndex, log.logPrevious.Index)+1, group.GetLastID().Index, math.MaxInt)
+		log.usesTransactions = slices.ContainsFunc(unapplied, hasSteps)
+	}
 	if state.ArchiveFirst != 0 && state.ArchiveLast+1 >= log.firstIndex {
 		log.firstIndex = min(log.firstIndex, state.ArchiveFirst)
 		// A step that needs a damaged archive reports the error.

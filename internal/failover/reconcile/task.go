@@ -109,6 +109,10 @@ type shardTask struct {
 	failures []error
 	// partial is set once no store can prove the entry after cursor. All later writes are unproven.
 	partial *PartialShardError
+	// mayHaveDroppedEntries is set if the promotion has dropped or removed an entry, or its report lists the shard.
+	mayHaveDroppedEntries bool
+	commits               commitPage
+	records               finalRecords
 	// outputError ends the export.
 	outputError error
 
@@ -328,6 +332,7 @@ func (t *shardTask) runSteps(store *offline.Store, storeName string) error {
 func (r openReplica) runStep(kind stepKind) error {
 	switch kind {
 	case replayEntries:
+		defer r.captureRecords()
 		return r.replayEntries()
 	case copyEntries:
 		return r.copyEntries()
@@ -336,6 +341,7 @@ func (r openReplica) runStep(kind stepKind) error {
 	case listEntries:
 		return r.listEntries()
 	default:
+		defer r.captureRecords()
 		return r.exportKeys(kind)
 	}
 }
@@ -376,7 +382,9 @@ func (t *shardTask) emitWrite(write Write, id raft.EntryID) error {
 
 // emitPositionedWrite is emitWrite for a write that has its Transaction.
 func (t *shardTask) emitPositionedWrite(write Write) error {
-	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil || t.isUnavailable(), write.Transaction
+	if write.Shard, write.IsUnproven = t.shard, write.IsUnproven || t.partial != nil || t.isUnavailable(); !write.Rules.Part.IsSet() {
+		t.lastTransaction = write.Transaction
+	}
 	write.FollowsRestore = !t.isUnavailable() && write.Transaction >= t.firstVersion
 	write.ResumedAt = t.resumedAt
 	if write.Transaction > t.removedVersion {

@@ -94,6 +94,11 @@ func (t *Transaction) EstimateResidentSize() int {
 	return size
 }
 
+// isCommutative reports whether a shard can add the delta of write to another value than the old site did.
+func (t *Transaction) isCommutative(write *command.ExportedWrite) bool {
+	return write.IsCommutative && t.IsCommand && (t.LastDiverged == 0 || t.IsMultiTag())
+}
+
 // makeHeader returns t without its contents.
 func (t *Transaction) makeHeader() command.Reapplication {
 	header := t.Reapplication
@@ -154,7 +159,7 @@ func mergeEqualVersions(transactions TransactionSequence) TransactionSequence {
 			case err != nil:
 				yield(nil, err)
 				return
-			case whole != nil && whole.Shard == next.Shard && whole.Version == next.Version:
+			case whole != nil && whole.Shard == next.Shard && whole.Version == next.Version && !whole.Part.IsSet() && !next.Part.IsSet():
 				whole = mergeTransactions(*whole, *next)
 			case whole != nil && !yield(whole, nil):
 				return

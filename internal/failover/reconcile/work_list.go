@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reapplier"
@@ -32,6 +34,8 @@ func (id ConflictID) String() string {
 	text := fmt.Sprintf("%d-%d-%d", id.Generation, id.Shard, id.Version)
 	if id.IsMerged {
 		return text + mergedSuffix
+	} else if id.Sequence != 0 {
+		return fmt.Sprintf("%s.%d", text, id.Sequence)
 	}
 	return text
 }
@@ -39,6 +43,8 @@ func (id ConflictID) String() string {
 // ParseConflictID is the inverse of ConflictID.String.
 func ParseConflictID(text string) (id ConflictID, _ error) {
 	id.IsMerged = strings.HasSuffix(text, mergedSuffix)
+	_, sequence, _ := strings.Cut(text, ".")
+	id.Sequence, _ = strconv.ParseUint(sequence, 10, 64) // The comparison below refuses a malformed one.
 	if _, err := fmt.Sscanf(text, "%d-%d-%d", &id.Generation, &id.Shard, &id.Version); err != nil || id.String() != text {
 		return id, fmt.Errorf("conflict ID=%.64q, expected GENERATION-SHARD-VERSION as in 'twinkv dr conflicts list'", text)
 	}
@@ -47,7 +53,7 @@ func ParseConflictID(text string) (id ConflictID, _ error) {
 
 // compareIDs orders the transactions of a shard as they were executed.
 func compareIDs(a, b ConflictID) int {
-	if order := cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Version, b.Version)); order != 0 {
+	if order := cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Version, b.Version), cmp.Compare(a.Sequence, b.Sequence)); order != 0 {
 		return order
 	}
 	return strings.Compare(a.String(), b.String())
@@ -81,6 +87,7 @@ type WorkList struct {
 	reapplier *reapplier.Reapplier
 	// shards are those that the last promotion has resumed.
 	shards         []base.ShardID
+	shardCount     int
 	lastGeneration base.Generation
 	// PartSize is ApplyOptions.PartSize.
 	PartSize int
@@ -89,7 +96,7 @@ type WorkList struct {
 // OpenWorkList takes the plan of the last promotion, and the waitForRetry of reapplier.New.
 func OpenWorkList(coordinator *failover.Coordinator, plan *failoverpb.Plan, waitForRetry func(failureCount int) bool) (*WorkList, error) {
 	leaders, err := reapplier.New(coordinator, plan.Report.Generation, waitForRetry)
-	list := &WorkList{reapplier: leaders, lastGeneration: base.Generation(plan.Report.Generation - 1)}
+	list := &WorkList{reapplier: leaders, shardCount: plan.GetShardCount(), lastGeneration: base.Generation(plan.Report.Generation - 1)}
 	for shard, affected := range indexAffectedShards(plan) {
 		if !affected.GetUnavailable() {
 			list.shards = append(list.shards, base.ShardID(shard))
@@ -152,7 +159,29 @@ func (l *WorkList) ListItems(isSelected func(*WorkItem) bool) (items []WorkItem,
 		}
 	})
 	slices.SortStableFunc(items, func(a, b WorkItem) int { return cmp.Compare(a.Shard, b.Shard) })
-	return items, err
+	return orderAcrossShards(items), err
+}
+
+// orderAcrossShards takes items in the order of compareIDs. If one has several tags, it sorts them as apply has ranked them.
+func orderAcrossShards(items []WorkItem) []WorkItem {
+	if !slices.ContainsFunc(items, func(item WorkItem) bool { return item.ID.Sequence != 0 }) {
+		return items
+	}
+	var previous *WorkItem
+	for index := range items {
+		if item := &items[index]; item.ID.Sequence == 0 {
+			if previous != nil && previous.Shard == item.Shard && compareRanks(item, previous) < 0 { // Another run has listed it.
+				item.Epoch, item.Rank = previous.Epoch, previous.Rank
+			}
+			previous = item
+		}
+	}
+	slices.SortStableFunc(items, func(a, b WorkItem) int { return compareRanks(&a, &b) })
+	return items
+}
+
+func compareRanks(a, b *WorkItem) int {
+	return cmp.Or(cmp.Compare(a.ID.Generation, b.ID.Generation), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Rank, b.Rank))
 }
 
 // FindItems returns the item of each distinct element of ids, in the order in which to resolve them.
@@ -173,7 +202,7 @@ func (l *WorkList) FindItems(ids []ConflictID) ([]WorkItem, error) {
 		items[index].Shard = ids[index].Shard
 		items[index].WorkItem, err = reapply.DecodeWorkItem(pages[index].Items[0].Key, pages[index].Items[0].Value)
 	}
-	return items, err
+	return orderAcrossShards(items), err
 }
 
 // CountConflicts returns one element for each promotion with an item.
@@ -279,7 +308,7 @@ func (l *WorkList) makeTransaction(item *WorkItem, firstPage command.Page) (*Tra
 		return nil, err
 	}
 	t := &Transaction{Shard: item.Shard, Reapplication: *first, WriteCount: item.WriteCount, partSize: l.PartSize}
-	t.OriginalGeneration, t.OriginalVersion, t.IsMerged = item.ID.Generation, item.ID.Version, item.ID.IsMerged
+	t.SetID(item.ID)
 	if item.PartCount == 1 {
 		return t, nil
 	}
@@ -294,18 +323,12 @@ func (l *WorkList) makeTransaction(item *WorkItem, firstPage command.Page) (*Tra
 	return t, nil
 }
 
-// ShardKey is a key with its shard.
-type ShardKey struct {
-	Shard base.ShardID
-	Key   []byte
-}
-
 // ReadValues returns the current state of each of keys, with at most maxValueSize bytes of its value. An absent one has version zero.
-func (l *WorkList) ReadValues(keys []ShardKey, maxValueSize int) ([]command.Item, error) {
+func (l *WorkList) ReadValues(keys [][]byte, maxValueSize int) ([]command.Item, error) {
 	reads, items := make([]reapplier.Read, len(keys)), make([]command.Item, len(keys))
-	for index, next := range keys { // A leader truncates each value as soon as it has read it.
-		query := command.Query{Kind: command.QueryGet, Key: next.Key}
-		reads[index] = reapplier.Read{Shard: next.Shard, Query: query, MaxValueSize: maxValueSize, ExpectedSize: max(maxValueSize, command.MaxValueSize/8)}
+	for index, key := range keys { // A leader truncates each value as soon as it has read it.
+		query := command.Query{Kind: command.QueryGet, Key: key}
+		reads[index] = reapplier.Read{Shard: topology.ComputeShard(key, l.shardCount), Query: query, MaxValueSize: maxValueSize, ExpectedSize: max(maxValueSize, command.MaxValueSize/8)}
 	}
 	pages, err := l.reapplier.ReadPages(reads)
 	for index, page := range pages {

@@ -36,6 +36,10 @@ func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done fu
 		if len(next.Data) == 0 {
 			request.Command, request.Query = nil, next.Read.MakeQuery()
 		}
+		for _, part := range next.Parts {
+			request.ReappliedParts = append(request.ReappliedParts, command.ReappliedPart{Shard: base.ShardID(part.Shard), Data: part.Data, Header: part.Header})
+		}
+		request.IsMultiTag = len(next.Parts) > 0
 		p.SubmitRequests(request)
 		refusals[next.Shard] = result.Results[index] // Only a refusal is answered at once.
 	}

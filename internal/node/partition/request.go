@@ -151,6 +151,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	switch code := p.checkLeader(r); {
 	case code != command.CodeOK:
 		return code
+	case request.ReappliedParts != nil && p.topology == nil:
+		return command.CodeNotServing
 	case request.IsMultiTag && (!p.options.EnableMultiTag || p.topology.ClusterVersion < version.V5):
 		return command.CodeInvalid
 	case request.HasManyAdditions && (p.topology == nil || p.topology.ClusterVersion < version.V5):

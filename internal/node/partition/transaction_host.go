@@ -212,13 +212,13 @@ func (t *transactionLeadership) CheckSteps() command.Code {
 }
 
 // CheckPrepare ignores the limiter, because the home's node has admitted the transaction, and other shards hold locks for it.
-func (t *transactionLeadership) CheckPrepare(part []byte) command.Code {
+func (t *transactionLeadership) CheckPrepare(prepare *transaction.Prepare) command.Code {
 	switch r := t.replica; {
-	case r.areWritesHeld():
+	case r.areWritesHeld() && len(prepare.Reapplication) == 0:
 		return command.CodeWritesHeld
 	case r.partition.isBackpressured():
 		return command.CodeOverloaded
-	case !r.lacksSpaceFor(part):
+	case !r.lacksSpaceFor(prepare.Part):
 		return command.CodeOK
 	case r.partition.isStallAnnounced: // Another replica is about to lead.
 		return command.CodeNotServing

@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/node/txparticipant"
 )
 
@@ -14,6 +15,14 @@ func (r *replica) acceptTransaction(w waiter, request *command.Request) command.
 	if home.GetTable() == nil {
 		return command.CodeNotServing
 	}
+	if request.ReappliedParts != nil {
+		size := 0
+		for _, part := range request.ReappliedParts {
+			size += len(part.Data) + len(part.Header)
+		}
+		p.transactions.coordinator.StartReapplication(home, request.ReappliedParts, r.acceptCall(pendingWrite{waiter: w, size: size}))
+		return command.CodeOK
+	}
 	data, code := r.checkTokenCondition(request)
 	if code != command.CodeOK {
 		return code
@@ -22,14 +31,19 @@ func (r *replica) acceptTransaction(w waiter, request *command.Request) command.
 	if !command.IsClientCommand(data) && !p.transactions.coordinator.IsRunning(home, request.Command) {
 		return r.acceptWrite(w, request)
 	}
-	call := &transactionCall{home: home, write: pendingWrite{waiter: w, size: len(data), requireBothSites: request.RequireBothSites}}
-	if !r.sendsToRemoteVoter() {
-		call.write.exemptSize = call.write.size
-	}
-	p.load.AcceptRequest(call.write.size)
-	p.load.AddExemptSize(call.write.exemptSize)
+	call := r.acceptCall(pendingWrite{waiter: w, size: len(data), requireBothSites: request.RequireBothSites})
 	p.transactions.coordinator.StartCall(home, request.Command, request.RequireBothSites, call)
 	return command.CodeOK
+}
+
+// acceptCall counts write as load.
+func (r *replica) acceptCall(write pendingWrite) *transactionCall {
+	if !r.sendsToRemoteVoter() {
+		write.exemptSize = write.size
+	}
+	r.partition.load.AcceptRequest(write.size)
+	r.partition.load.AddExemptSize(write.exemptSize)
+	return &transactionCall{home: r.getTransactions(), write: write}
 }
 
 // transactionCall implements txcoordinator.Call.
@@ -92,7 +106,7 @@ func (w *lockedWrite) Fail() { w.replica.failWrite(&w.write, command.CodeLeaders
 
 func (w *lockedWrite) Propose() {
 	r := w.replica
-	if r.leadership.transactions.CheckPrepare(w.write.data) != command.CodeOK {
+	if r.leadership.transactions.CheckPrepare(&transaction.Prepare{Part: w.write.data}) != command.CodeOK {
 		w.Fail()
 		return
 	}

@@ -143,6 +143,9 @@ func (a *attempt) rejectAttempt(p *part, result command.Result) {
 	a.rejection = &transaction.Rejection{
 		RequestID: []byte(r.requestID), Fingerprint: r.fingerprint, Result: result, WasResent: p.mayBeAppended || r.mayBeRevived,
 	}
+	if r.reappliedParts != nil {
+		a.rejection.RequestID, a.rejection.Result.Version = nil, base.Version(p.shard)
+	}
 	c.RejectionCount++
 	a.decideAttempt(transaction.OutcomeReject)
 }

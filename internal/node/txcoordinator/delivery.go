@@ -114,6 +114,9 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 	case a.stepKind == transaction.StepPrepare:
 		r := a.request
 		message.IsWide, message.RequireBothSites = r.isWide(), r.requireBothSites
+		if r.reappliedParts != nil {
+			step.Prepare.Reapplication = r.reappliedParts[index].Header
+		}
 		if step.Prepare.Priority, step.Prepare.Part = r.priority, r.parts[index].Data; index == 0 {
 			step.Prepare.Fingerprint, step.Prepare.Participants = r.fingerprint, make([]base.ShardID, len(a.parts)-1)
 			for i := range step.Prepare.Participants {

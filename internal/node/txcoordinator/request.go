@@ -33,6 +33,8 @@ type request struct {
 	data             []byte
 	parts            []transaction.Part
 	requireBothSites bool
+	// reappliedParts replace data if the request executes an exported transaction again.
+	reappliedParts []command.ReappliedPart
 	// calls have no result yet. isAnswered is set once one has had it.
 	calls      []Call
 	isAnswered bool
@@ -71,6 +73,26 @@ func (c *Coordinator) StartCall(home Home, data []byte, requireBothSites bool, c
 	if isNew {
 		r.scheduleAttempt(nil)
 	}
+}
+
+// StartReapplication executes an exported transaction of home again. Its rejection is not stored, and its Version is the
+// shard of the part that its index refers to.
+func (c *Coordinator) StartReapplication(home Home, parts []command.ReappliedPart, call Call) {
+	if command.DecodeCommand(parts[0].Data, &c.decoded) != nil {
+		call.Fail(command.CodeInvalid)
+		return
+	}
+	key := requestKey{home, string(c.decoded.RequestID)}
+	if c.requests[key] != nil {
+		call.Fail(command.CodeNotServing)
+		return
+	}
+	r := c.addRequest(key, 0, c.exchange.AllocatePriority(c.host.GetWallTime()))
+	for _, part := range parts {
+		r.parts = append(r.parts, transaction.Part{Shard: part.Shard, Data: part.Data})
+	}
+	r.reappliedParts, r.calls, r.expiresAt = parts, []Call{call}, c.host.GetInstant().Add(c.host.GetMaxWriteStall())
+	r.scheduleAttempt(nil)
 }
 
 func (c *Coordinator) addRequest(key requestKey, fingerprint uint64, priority transaction.Priority) *request {

@@ -25,8 +25,8 @@ type Leadership interface {
 	GetEpoch() base.Epoch
 	// CheckSteps returns the reason to append no step now, or command.CodeOK.
 	CheckSteps() command.Code
-	// CheckPrepare returns a further reason not to append the prepare of part, or command.CodeOK.
-	CheckPrepare(part []byte) command.Code
+	// CheckPrepare returns a further reason not to append prepare, or command.CodeOK.
+	CheckPrepare(prepare *transaction.Prepare) command.Code
 	// ProposeSteps requires that CheckSteps has passed. Shard.HandleResults follows for each entry, in order, or else Shard.End.
 	ProposeSteps(entry []byte)
 	// IsInPrimarySite reports whether the node is in sync, or the primary site is known to hold the entry at index.

@@ -91,7 +91,7 @@ func (s *Shard) proposeQueue() {
 	for _, r := range queue {
 		code := shardCode
 		if code == command.CodeOK && r.step.Kind == transaction.StepPrepare {
-			code = s.leadership.CheckPrepare(r.step.Prepare.Part)
+			code = s.leadership.CheckPrepare(&r.step.Prepare)
 		}
 		if code != command.CodeOK || r.isCanceled {
 			s.refuseRequest(r, code)

@@ -62,12 +62,16 @@ func (r *reader) parseLines() (*reconcile.Transaction, error) {
 			transaction.ReplaceContents(r.iteratePieces(offset, r.size-offset))
 		}
 		if missingCount == 0 && !next.Continued {
+			if transaction.Part.IsSet() && (len(transaction.Writes) == 0 || len(transaction.Writes) > command.MaxExportedWriteCount || len(transaction.Requests) > 1) {
+				return nil, fmt.Errorf("transaction=%d of shard=%d is a part, expected 1 to %d keys and at most one request ID",
+					transaction.Version, transaction.Shard, command.MaxExportedWriteCount)
+			}
 			return transaction, nil
 		}
 		if next, err = r.readLine(); err != nil {
 			return nil, err
 		}
-		if next == nil || next.Shard != transaction.Shard || next.Transaction != transaction.Version {
+		if next == nil || next.Shard != transaction.Shard || next.Transaction != transaction.Version || next.Part != makePart(transaction.Part) {
 			return nil, fmt.Errorf("transaction=%d of shard=%d lacks at least %d lines",
 				transaction.Version, transaction.Shard, max(missingCount, 1))
 		}
@@ -131,6 +135,12 @@ func (r *reader) checkLine(l *line) error {
 		return errors.New("discard needs rejected and original_generation, and those need discard")
 	case l.Discard != nil && max(len(l.Discard.Actor), len(l.Discard.Reason)) > command.MaxResolutionTextSize:
 		return fmt.Errorf("discard has an actor or a reason of over %d bytes", command.MaxResolutionTextSize)
+	case l.Part != part{} && (l.Part.Term == 0 || int(l.Part.Home) >= shardCount || (l.Part.ShardCount > 0) != (l.Part.Home == l.Shard)):
+		return fmt.Errorf("part=%+v, expected a term, a home below %d, and a shard_count exactly at the home", l.Part, shardCount)
+	case min(l.Part.ShardCount, l.Part.VoteStep, l.Part.WriteStep) < 0 || l.Part.CommitEpoch >= base.MaxEpoch || l.Part.Term != 0 && (!l.Command || l.Rejected || l.Merged):
+		return fmt.Errorf("part=%+v, expected a command with a valid epoch and no negative number", l.Part)
+	case l.OriginalSequence != 0 && l.Part.Term == 0 && !l.Rejected:
+		return errors.New("original_sequence needs part or discard")
 	case l.LineCount < 1:
 		return fmt.Errorf("line_count=%d, expected at least 1", l.LineCount)
 	default:
@@ -148,6 +158,7 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 			Generation: l.Generation, IsUnconditional: l.Unconditional, IsMerged: l.Merged, ComparedAt: l.ComparedAt,
 			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged, Epoch: l.Epoch, IsCommand: l.Command, IsRejection: l.Rejected,
 			OriginalGeneration: l.OriginalGeneration, OriginalVersion: l.OriginalTransaction, LacksRejections: l.LacksRejections,
+			OriginalSequence: l.OriginalSequence, Part: l.Part.convertToExportedPart(),
 		},
 	}
 	if l.Discard != nil {
@@ -155,7 +166,7 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 	}
 	return &reconcile.Transaction{
 		Shard: l.Shard, Reapplication: header, IsUnproven: l.Unproven || lacksDeletes, FollowsRestore: l.FollowsRestore, ResumedAt: l.ResumedAt,
-		LacksConditions: !l.ListsConditions && !l.Unconditional, IsRemoved: !l.Committed && l.Time.IsZero(),
+		LacksConditions: !l.ListsConditions && !l.Unconditional, IsRemoved: !l.Committed && l.Time.IsZero() && l.Part.WriteStep != command.UnwrittenStep,
 	}
 }
 
@@ -186,7 +197,7 @@ func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err
 		write.Delta = &command.Addition{Amount: *l.Add, Min: *cmp.Or(l.Min, new(int64(math.MinInt64))), Max: *cmp.Or(l.Max, new(int64(math.MaxInt64)))}
 		write.IsCommutative = l.Commutative
 	}
-	hasUnknownSum := l.Unproven && l.Add != nil
+	hasUnknownSum := (l.Unproven || l.Part.Term != 0) && l.Add != nil
 	if err == nil && (hasValue || !l.Delete && !hasUnknownSum) {
 		write.Value, err = jsonapi.DecodeBytes("value", l.Value.Text, l.Value.Binary)
 	}

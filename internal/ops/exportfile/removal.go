@@ -49,6 +49,7 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 	for index := range lines { // A history without epochs has no conditions.
 		lines[index].ListsConditions, lines[index].Epoch = removed.Epoch != 0 || len(removed.Writes) == 0, removed.Epoch
 		lines[index].Command, lines[index].Unconditional, lines[index].Merged = removed.IsCommand, removed.IsUnconditional, removed.IsMerged
+		lines[index].Part = makePart(removed.Part)
 	}
 	return w.addLines(shard, removed.Version, lines...)
 }

@@ -96,6 +96,31 @@ type transactionRules struct {
 	Rejected            bool            `json:"rejected,omitzero"`
 	OriginalGeneration  base.Generation `json:"original_generation,omitzero"`
 	OriginalTransaction base.Version    `json:"original_transaction,omitzero"`
+	OriginalSequence    uint64          `json:"original_sequence,omitzero"`
+	Part                part            `json:"part,omitzero"`
+}
+
+// part has the fields of a command.ExportedPart.
+type part struct {
+	Home        base.ShardID `json:"home"`
+	Term        base.Term    `json:"term"`
+	Sequence    uint64       `json:"sequence"`
+	ShardCount  int32        `json:"shard_count,omitzero"`
+	VoteVersion base.Version `json:"vote_version"`
+	VoteStep    int32        `json:"vote_step,omitzero"`
+	WriteStep   int32        `json:"write_step,omitzero"`
+	CommitEpoch base.Epoch   `json:"commit_epoch,omitzero,string"`
+}
+
+func makePart(p command.ExportedPart) part {
+	return part{p.Home, p.Term, p.Sequence, int32(p.PartCount), p.VoteVersion, int32(p.VoteStep), int32(p.WriteStep), p.CommitEpoch}
+}
+
+func (p *part) convertToExportedPart() command.ExportedPart {
+	return command.ExportedPart{
+		Attempt: command.Attempt{Term: p.Term, Sequence: p.Sequence, Home: p.Home}, VoteVersion: p.VoteVersion, VoteStep: int(p.VoteStep),
+		WriteStep: int(p.WriteStep), CommitEpoch: p.CommitEpoch, PartCount: int(p.ShardCount),
+	}
 }
 
 const (
@@ -131,7 +156,7 @@ func makeLine(write *command.ExportedWrite) line {
 		result.Min, result.Max = delta.GetBounds()
 	}
 	result.SumAfter, result.SumOfAbsentKey = write.SumOrigin.Version, write.SumOrigin.WasAbsent
-	if !write.Delete && write.Add == nil {
+	if hasUnknownSum := write.Delta != nil && len(write.Value) == 0; !write.Delete && !hasUnknownSum {
 		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Value))
 	}
 	return result
@@ -153,7 +178,8 @@ type Writer struct {
 	pendingSize int
 	shard       base.ShardID
 	transaction base.Version
-	// lastTransactions has the last finished one of each shard.
+	part        part
+	// lastTransactions has the last finished one of each shard that is no part.
 	lastTransactions map[base.ShardID]base.Version
 }
 
@@ -173,6 +199,7 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 		ComparedAt:      write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
 		Epoch: write.Rules.Epoch, Command: write.Rules.IsCommand, Rejected: write.Rules.IsRejection, LacksRejections: write.Rules.LacksRejections,
 		OriginalGeneration: write.Rules.OriginalGeneration, OriginalTransaction: write.Rules.OriginalVersion,
+		OriginalSequence: write.Rules.OriginalSequence, Part: makePart(write.Rules.Part),
 	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
 	if write.Rules.IsDroppedDiscard() {
@@ -181,15 +208,15 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	return w.addLines(write.Shard, write.Transaction, next)
 }
 
-// addLines continues the previous transaction if shard and transaction are the same.
+// addLines continues the previous transaction if shard, transaction and the part are the same.
 func (w *Writer) addLines(shard base.ShardID, transaction base.Version, lines ...line) error {
 	for index := range lines {
-		if isSame := shard == w.shard && transaction == w.transaction; !isSame || w.pendingSize > maxResidentSize {
+		if isSame := shard == w.shard && transaction == w.transaction && lines[index].Part == w.part; !isSame || w.pendingSize > maxResidentSize {
 			if err := w.encodePending(isSame); err != nil {
 				return err
 			}
 		}
-		w.shard, w.transaction, w.pending = shard, transaction, append(w.pending, lines[index])
+		w.shard, w.transaction, w.part, w.pending = shard, transaction, lines[index].Part, append(w.pending, lines[index])
 		w.pendingSize += lines[index].estimateSize()
 	}
 	return nil
@@ -201,14 +228,14 @@ func (w *Writer) encodePending(isContinued bool) error {
 	for _, next := range w.pending {
 		next.Shard, next.Transaction, next.Origin = w.shard, w.transaction, w.origin
 		next.LineCount, next.Continued = len(w.pending), isContinued
-		if previous := w.lastTransactions[w.shard]; previous < w.transaction {
+		if previous := w.lastTransactions[w.shard]; previous < w.transaction && w.part == (part{}) {
 			next.Previous = previous
 		}
 		if err := encoder.Encode(next); err != nil {
 			return err
 		}
 	}
-	if !isContinued && len(w.pending) > 0 {
+	if !isContinued && len(w.pending) > 0 && w.part == (part{}) {
 		w.lastTransactions[w.shard] = w.transaction
 	}
 	clear(w.pending)

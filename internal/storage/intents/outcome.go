@@ -63,7 +63,7 @@ func (m *Machine) storeCommit(step *transaction.Step, result *transaction.StepRe
 	}
 	stored := result.Result
 	stored.Version = m.entry.Version
-	m.request = Request{ID: intent.RequestID, Fingerprint: intent.Fingerprint, Writes: intent.Writes}
+	m.request = Request{ID: intent.RequestID, Fingerprint: intent.Fingerprint, Writes: intent.Writes, Reapplication: intent.Reapplication}
 	return m.shard.StoreResult(&m.request, stored, step.CommitEpoch)
 }
 
@@ -94,9 +94,6 @@ func (m *Machine) storeRejection(rejection *transaction.Rejection, result *trans
 	}
 	result.Status, result.Result = transaction.StatusAnswered, rejection.Result
 	result.Result.HasAbortedAttempt = hasAbortedAttempt
-	if status := rejection.Result.Status; status != command.StatusConditionFailed && !status.IsAdditionFailure() {
-		return nil // The conflict of a reapplication is no result that a client has seen.
-	}
 	m.request = Request{ID: requestID, Fingerprint: rejection.Fingerprint}
 	return m.shard.StoreResult(&m.request, rejection.Result, m.entry.Epoch)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func (m *Machine) loadPrepareInputs(candidate *transaction.Intent) error {
-	if _, _, err := m.findResult(candidate.RequestID, candidate.Fingerprint, candidate.Writes); err != nil {
+	if err := m.findOutcome(candidate, &transaction.StepResult{}); err != nil {
 		return err
 	}
 	for _, condition := range candidate.Conditions {
@@ -62,6 +62,21 @@ func (m *Machine) checkRequest(candidate *transaction.Intent, result *transactio
 	if m.table.FindRequestHolder(candidate.RequestID) != nil {
 		result.Status = transaction.StatusRequestLocked
 		return nil
+	}
+	return m.findOutcome(candidate, result)
+}
+
+// findOutcome leaves result unchanged unless the transaction of candidate has a result, or is an exported one with a conflict.
+func (m *Machine) findOutcome(candidate *transaction.Intent, result *transaction.StepResult) error {
+	if len(candidate.Reapplication) > 0 {
+		checked, err := m.shard.CheckReapplication(candidate)
+		if checked.Replayed {
+			result.Status, result.Result = transaction.StatusAnswered, checked
+		} else if checked.Status != command.StatusApplicable {
+			checked.FailedCondition = min(checked.FailedCondition, command.MaxOperationCount-1)
+			result.Status, result.Result = transaction.StatusRejected, checked
+		}
+		return err
 	}
 	stored, found, err := m.findResult(candidate.RequestID, candidate.Fingerprint, candidate.Writes)
 	if found {
@@ -123,6 +138,9 @@ func (m *Machine) checkSharedLock(candidate *transaction.Intent, lock *transacti
 }
 
 func (m *Machine) checkConditions(candidate *transaction.Intent, result *transaction.StepResult) error {
+	if len(candidate.Reapplication) > 0 { // Its conditions only name the keys that Shard.CheckReapplication checks.
+		return nil
+	}
 	for index, condition := range candidate.Conditions {
 		if result.Status == transaction.StatusKeyLocked && m.isBlocked(condition.Key) {
 			continue

@@ -16,6 +16,9 @@ type Shard interface {
 	IsReserved(key []byte) bool
 	// FindResult returns the answer to a repetition of request, unless that must be executed.
 	FindResult(request *Request) (result command.Result, found bool, err error)
+	// CheckReapplication takes a candidate with transaction.Prepare.Reapplication, and replaces FindResult and its conditions. Unless
+	// the result has command.StatusApplicable, it is a rejection or, with Replayed, the earlier outcome of the transaction.
+	CheckReapplication(candidate *transaction.Intent) (command.Result, error)
 	// StoreResult makes result that of request, as of epoch.
 	StoreResult(request *Request, result command.Result, epoch base.Epoch) error
 	// MarkAborted remembers, for as long as a result, that requestID has had an attempt which a promotion could commit.
@@ -43,6 +46,8 @@ type Request struct {
 	Fingerprint uint64
 	// Writes are those of the home, if they are known.
 	Writes []command.Write
+	// Reapplication, unless it is empty, is that field of the transaction.Prepare, and has the ID and the fingerprint to store.
+	Reapplication []byte
 }
 
 // Entry describes the log entry that has the steps.

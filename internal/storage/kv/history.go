@@ -105,6 +105,8 @@ const (
 	changeRewind
 	// changeTransaction changes nothing: its key is a command.Reapplication that describes the preceding changes with isRecorded.
 	changeTransaction
+	// changeParts is a changeTransaction whose key is the index of an entry with commit records.
+	changeParts
 )
 
 // These bits of the byte with a changeKind exist from version.V5 on.
@@ -158,7 +160,7 @@ func appendChange(buffer []byte, c change) []byte {
 func readChange(reader *codec.Reader) change {
 	epoch, flaggedKind, key := base.ReadEpoch(reader), reader.ReadUint8(), reader.ReadBytes()
 	flag, kind, isRecorded := flaggedKind&1 != 0, changeKind(flaggedKind%listsRewindsBit>>1), flaggedKind&recordedBit != 0
-	if kind > changeTransaction {
+	if kind > changeParts {
 		reader.Fail()
 	}
 	if len(key) == 0 {

@@ -8,7 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// HasDeltasAfter reports whether the history has a transaction with an addition after start.
+// HasDeltasAfter reports whether the history has a transaction with an addition after start, or a part of a multi-tag one.
 func (s *Image) HasDeltasAfter(start raft.ImageMeta) (bool, error) {
 	if err := s.record.checkReadable(start.Epoch); err != nil {
 		return false, err
@@ -18,6 +18,9 @@ func (s *Image) HasDeltasAfter(start raft.ImageMeta) (bool, error) {
 		next, isFound, err := changes.readNext()
 		if !isFound {
 			return false, err
+		}
+		if next.kind == changeParts {
+			return true, nil
 		}
 		if next.kind != changeTransaction {
 			continue

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -41,10 +42,7 @@ func (b *Batch) recordTransaction(handle *shardHandle, transaction *command.Reap
 	if transaction == nil || !b.recordsTransactions(handle) {
 		return performWrites()
 	}
-	handle.summary.hasTransaction, handle.isRecordingTransaction = true, true
-	err := performWrites()
-	handle.isRecordingTransaction, handle.listed = false, listedCommand{}
-	if err != nil {
+	if err := handle.performRecordedWrites(performWrites); err != nil {
 		return err
 	}
 	for index := range transaction.Writes {
@@ -55,6 +53,21 @@ func (b *Batch) recordTransaction(handle *shardHandle, transaction *command.Reap
 	b.value = command.AppendReapplication(b.value[:0], transaction)
 	handle.recordChange(change{epoch: b.epoch, key: b.value, kind: changeTransaction})
 	return nil
+}
+
+// recordParts follows an entry that has written parts of multi-tag transactions. Each has a commit record.
+func (b *Batch) recordParts(handle *shardHandle) {
+	if b.needsHistory(handle) {
+		b.value = codec.AppendUvarint(b.value[:0], b.entry.Index)
+		handle.recordChange(change{epoch: b.epoch, key: b.value, kind: changeParts})
+	}
+}
+
+func (r *shardRecord) performRecordedWrites(performWrites func() error) error {
+	r.summary.hasTransaction, r.isRecordingTransaction = true, true
+	err := performWrites()
+	r.isRecordingTransaction, r.listed = false, listedCommand{}
+	return err
 }
 
 // describeCommand returns the argument of recordTransaction for b.command. It must precede evaluateAdditions, and
@@ -88,8 +101,7 @@ func (b *Batch) describeReapplication(installed *command.Reapplication) *command
 		transaction := &command.Reapplication{
 			Version: base.ComputeVersion(b.entry.Term, b.entry.Index), Writes: slices.Clone(installed.Writes), Requests: installed.Requests,
 		}
-		id := header.GetID()
-		transaction.OriginalGeneration, transaction.OriginalVersion, transaction.IsMerged = id.Generation, id.Version, id.IsMerged
+		transaction.SetID(header.GetID())
 		transaction.IsCommand, transaction.IsUnconditional = header.IsCommand, header.IsUnconditional
 		return transaction
 	}

@@ -2,11 +2,13 @@ package kv
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -24,6 +26,9 @@ type unitReader struct {
 	listsRewinds bool
 	// The units through mergedVersion are one, because they may include a revert whose request IDs have expired.
 	mergedVersion base.Version
+	// commits are those of commitEpoch, by the index of their entry.
+	commits     map[base.LogIndex][]transaction.Commit
+	commitEpoch base.Epoch
 }
 
 // segment is a recorded transaction, or a run of other changes.
@@ -100,13 +105,15 @@ func (r *unitReader) readSegments() (segments []segment, rewindRequests []comman
 				return nil, nil, err
 			}
 			rewindRequests = append(rewindRequests, request)
-		case r.next.kind == changeTransaction:
-			transaction, err := command.DecodeReapplication(r.next.key)
+		case r.next.kind == changeTransaction || r.next.kind == changeParts:
+			transactions, err := r.decodeTransactions(r.next)
 			if err != nil {
-				return nil, nil, schema.MakeRecordError([]byte{byte(schema.KindChanges)})
+				return nil, nil, err
 			}
-			segments[last].lastVersion = transaction.Version - 1
-			segments = append(segments, segment{transaction: transaction})
+			for _, transaction := range transactions {
+				segments[last].lastVersion = transaction.Version - 1
+				segments = append(segments, segment{transaction: transaction})
+			}
 		case last < 0 || segments[last].builder == nil:
 			segments = append(segments, segment{builder: newUnitBuilder()})
 			fallthrough
@@ -119,6 +126,36 @@ func (r *unitReader) readSegments() (segments []segment, rewindRequests []comman
 	}
 	segments[len(segments)-1].lastVersion = r.computeVersionBefore(r.next)
 	return segments, rewindRequests, nil
+}
+
+// decodeTransactions takes a changeTransaction or a changeParts.
+func (r *unitReader) decodeTransactions(c change) (transactions []*command.Reapplication, _ error) {
+	if c.kind == changeTransaction {
+		if transaction, err := command.DecodeReapplication(c.key); err == nil {
+			return append(transactions, transaction), nil
+		}
+		return nil, schema.MakeRecordError([]byte{byte(schema.KindChanges)})
+	}
+	if r.commitEpoch != c.epoch {
+		r.commits, r.commitEpoch = map[base.LogIndex][]transaction.Commit{}, c.epoch
+		for commit, err := range r.image.IterateCommits(c.epoch) {
+			if err != nil {
+				return nil, err
+			} else if commit.Epoch > c.epoch {
+				break
+			}
+			r.commits[commit.Position.Index] = append(r.commits[commit.Position.Index], commit)
+		}
+	}
+	index, _ := binary.Uvarint(c.key)
+	for _, commit := range r.commits[base.LogIndex(index)] {
+		part, err := commit.Export(r.image.record.Shard)
+		if err != nil {
+			return nil, schema.MakeRecordError([]byte{byte(schema.KindCommit)})
+		}
+		transactions = append(transactions, part)
+	}
+	return transactions, nil
 }
 
 // computeVersionBefore takes the first change of an epoch, or the zero value. That epoch may be the one of the promotion's
@@ -140,9 +177,12 @@ func (r *unitReader) findMergedVersion(segments []segment) (base.Version, error)
 		if next.epoch != previous && (isProven || next.listsRewinds) {
 			return r.computeVersionBefore(next), nil
 		}
-		if next.kind == changeTransaction {
-			transaction, err := command.DecodeReapplication(next.key)
-			return transaction.Version - 1, err
+		if next.kind == changeTransaction || next.kind == changeParts {
+			transactions, err := r.decodeTransactions(next)
+			if len(transactions) == 0 {
+				return r.lastVersion, err
+			}
+			return transactions[0].Version - 1, err
 		}
 		previous, isProven = next.epoch, isProven || next.provesListedRewinds()
 		var err error
@@ -191,7 +231,7 @@ func assignRequests(segments []segment, requests []command.RequestRecord, epochV
 	}
 	for _, request := range requests {
 		version := request.Result.Version
-		if isRecorded[execution{string(request.RequestID), version}] {
+		if isRecorded[execution{string(request.RequestID), version}] || request.Result.Parts != "" {
 			continue
 		}
 		index, _ := slices.BinarySearchFunc(runs, version, func(run *segment, version base.Version) int { return cmp.Compare(run.lastVersion, version) })
@@ -266,7 +306,7 @@ func (r *unitReader) exportWrite(item *removalItem, readsValue bool) (write comm
 	view, record := r.image.view, &r.image.record
 	reader := pastReader{view, record, item.epoch + 1}
 	switch {
-	case item.write != nil && !needsValue(item.write):
+	case item.write != nil && !needsValue(item.write, &item.transaction.Part):
 		return *item.write, location, nil
 	case item.write != nil:
 		location, err = reader.locateWrittenValue(item.write.Key, item.write.Version, readsValue)
@@ -291,7 +331,7 @@ func (r *unitReader) exportWrite(item *removalItem, readsValue bool) (write comm
 	}, location, err
 }
 
-// needsValue reports whether write is a put whose value a recorded transaction or a stored piece omits.
-func needsValue(write *command.ExportedWrite) bool {
-	return !write.IsCondition && !write.Delete && len(write.Value) == 0
+// needsValue reports whether write is a put whose value a recorded transaction or a stored piece omits. A part has its values.
+func needsValue(write *command.ExportedWrite, part *command.ExportedPart) bool {
+	return !part.IsSet() && !write.IsCondition && !write.Delete && len(write.Value) == 0
 }

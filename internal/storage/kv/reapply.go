@@ -79,14 +79,7 @@ type reapplyShard struct {
 // the reapply.State only if run succeeds. The first call after an upgrade converts the progress of those generations.
 // index is that of the entry with s.term.
 func (s *reapplyShard) runTransaction(header *command.Reapplication, index base.LogIndex, run func(*reapply.Transaction) error) error {
-	clock, state := &s.handle.clock, s.handle.copyReapplyState()
-	context := reapply.Context{
-		LastGeneration: computeEndedGeneration(s.term), Epoch: s.batch.epoch, Version: base.ComputeVersion(s.term, index),
-		HasExpiredRequests: clock.hasExpiredPeriod(), HasExpiringKeys: clock.expiry.isStarted(),
-	}
-	if clock.lastTerm != 0 {
-		context.ClientGeneration = computeEndedGeneration(clock.lastTerm) + 1
-	}
+	context, state := s.describeContext(index), s.handle.copyReapplyState()
 	if err := state.ConvertLegacyProgress(s, context.LastGeneration); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 
 // A dropped addition can return hours after a client's retry, whose request ID has then expired, and whose sum looks like any
 // other. So for one deduplication window after a promotion, a shard keeps a possibleRetry tombstone for each request with
-// an addition. Its key continues with the command's fingerprint and outcome. The header of the set counts nothing.
+// an addition or with several tags. Its key continues with the command's fingerprint and outcome. The header of the set counts nothing.
 
 func makeRetryKey(buffer []byte, handle *shardHandle, promotionCount uint32, request *command.RequestRecord, isSuccess bool) []byte {
 	buffer = binary.BigEndian.AppendUint64(tombstoneSet{possibleRetry, promotionCount}.appendKey(buffer, handle, request.RequestID), request.Fingerprint)
@@ -22,13 +22,18 @@ func makeRetryKey(buffer []byte, handle *shardHandle, promotionCount uint32, req
 
 // recordPossibleRetry follows the execution of b.command, which has a request ID and fingerprint.
 func (b *Batch) recordPossibleRetry(handle *shardHandle, fingerprint uint64, result *command.Result) {
-	ended, isSuccess := computeEndedGeneration(b.entry.Term), result.Status == command.StatusApplied
-	if progress := handle.reapplyState.FindProgress(ended); progress == nil || handle.clock.period >= progress.RetryPeriodEnd {
-		return
-	}
+	isSuccess := result.Status == command.StatusApplied
 	// A success has replaced its additions by their sums.
 	if isSuccess && !result.Replayed && result.Counters != "" || !isSuccess && b.command.CountAdditions() > 0 {
-		b.key = makeRetryKey(b.key[:0], handle, uint32(ended), &command.RequestRecord{RequestID: b.command.RequestID, Fingerprint: fingerprint}, isSuccess)
+		b.storePossibleRetry(handle, &command.RequestRecord{RequestID: b.command.RequestID, Fingerprint: fingerprint}, isSuccess)
+	}
+}
+
+// storePossibleRetry does nothing after the window.
+func (b *Batch) storePossibleRetry(handle *shardHandle, request *command.RequestRecord, isSuccess bool) {
+	ended := computeEndedGeneration(b.entry.Term)
+	if progress := handle.reapplyState.FindProgress(ended); progress != nil && handle.clock.period < progress.RetryPeriodEnd {
+		b.key = makeRetryKey(b.key[:0], handle, uint32(ended), request, isSuccess)
 		b.storeTombstoneRecord(0)
 	}
 }

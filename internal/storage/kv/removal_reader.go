@@ -41,8 +41,8 @@ type RemovalReader struct {
 
 // RemovalPage is a consecutive part of a removal.
 type RemovalPage struct {
-	// Pieces have only Version, Writes, Requests, Epoch, IsCommand, IsUnconditional and IsMerged.
-	// Consecutive ones with the same Version are one unit, also across pages.
+	// Pieces have only Version, Writes, Requests, Epoch, IsCommand, IsUnconditional, IsMerged and Part.
+	// Consecutive ones with the same Version and Part are one unit, also across pages.
 	Pieces  []command.Reapplication
 	Size    int
 	HasMore bool
@@ -101,19 +101,19 @@ func (r *RemovalReader) ReadPage(maxSize int) (page RemovalPage, err error) {
 			r.items = r.items[1:]
 		}
 	}
-	if len(page.Pieces) == 0 {
-		page.Pieces = []command.Reapplication{{Version: r.lastVersion}}
+	if last := len(page.Pieces) - 1; err == nil && (last < 0 || page.Pieces[last].Version != r.lastVersion || page.Pieces[last].Part.IsSet()) {
+		page.Pieces = append(page.Pieces, command.Reapplication{Version: r.lastVersion})
 	}
 	return page, err
 }
 
 func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	last := len(page.Pieces) - 1
-	if last < 0 || page.Pieces[last].Version != item.unit ||
+	if last < 0 || page.Pieces[last].Version != item.unit || page.Pieces[last].Part != item.makePiece().Part ||
 		max(len(page.Pieces[last].Writes), len(page.Pieces[last].Requests)) == command.MaxOperationCount {
 		// The shard keeps its decision on a removed reapplication, so that returns as a transaction of its own.
 		piece := item.makePiece()
-		piece.OriginalGeneration, piece.OriginalVersion, piece.IsMerged = 0, 0, item.isMerged
+		piece.SetID(command.TransactionID{IsMerged: item.isMerged})
 		page.Pieces, last = append(page.Pieces, piece), last+1
 	}
 	piece := &page.Pieces[last]
@@ -135,7 +135,8 @@ func (r *RemovalReader) advanceEpoch() (err error) {
 	for err == nil && len(r.followingItems) == 0 && r.hasMore() {
 		r.followingItems, err = r.readEpoch()
 	}
-	if len(r.items) > 0 && len(r.followingItems) == 0 {
+	// The version of a unit orders it among the prepares of multi-tag transactions, so ReadPage then adds an empty one.
+	if len(r.items) > 0 && len(r.followingItems) == 0 && !r.image.record.transactionSummary.IsUsed {
 		lastUnit := r.items[len(r.items)-1].unit
 		for index := len(r.items) - 1; index >= 0 && r.items[index].unit == lastUnit; index-- {
 			r.items[index].unit = r.lastVersion

@@ -82,7 +82,7 @@ func (u *unitBuilder) addChange(c change) {
 	if c.kind == changeExpiration && !isWritten {
 		u.expiredKeys[string(c.key)] = true
 	}
-	if len(c.key) == 0 || c.kind == changeExpiration {
+	if len(c.key) == 0 || c.kind == changeExpiration || len(u.versions) == 0 {
 		return
 	}
 	index := len(u.versions) - 1

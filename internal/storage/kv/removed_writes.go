@@ -44,7 +44,7 @@ func decodeRemovalPieces(encoded [][]byte) (pieces []command.Reapplication, puts
 		}
 		pieces = append(pieces, *piece)
 		for index := range piece.Writes {
-			if write := &piece.Writes[index]; needsValue(write) {
+			if write := &piece.Writes[index]; needsValue(write, &piece.Part) {
 				puts = append(puts, removedPut{write, pieceIndex})
 			}
 		}

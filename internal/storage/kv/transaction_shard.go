@@ -21,12 +21,17 @@ type transactionShard struct {
 	// version is that of the entry.
 	version base.Version
 	keys    stepKeys
+	// hasWrittenPart describes the entry, and isClientWrite its last written part.
+	hasWrittenPart, isClientWrite bool
+	// renumberedKeys has the generation of the export for each key that the entry has renumbered.
+	renumberedKeys map[string]base.Generation
 }
 
 // openTransactionShard returns a value that is valid until the next call.
 func (b *Batch) openTransactionShard(handle *shardHandle) *transactionShard {
 	s := &b.transactionShard
 	s.batch, s.handle, s.preparedJob, s.version = b, handle, handle.jobs.FindPreparedJob(), base.ComputeVersion(b.entry.Term, b.entry.Index)
+	s.hasWrittenPart, s.renumberedKeys = false, nil
 	s.keys.resetKeys()
 	return s
 }
@@ -72,6 +77,15 @@ func listPossibleWrites(homeWrites []command.Write, rewinds []command.RequestRec
 
 func (s *transactionShard) StoreResult(request *intents.Request, result command.Result, epoch base.Epoch) error {
 	b := s.batch
+	if len(request.Reapplication) > 0 {
+		original, hasRequest, err := describeReappliedRequest(request.Reapplication, result)
+		if !hasRequest {
+			return err
+		}
+		request, result = &intents.Request{ID: original.RequestID, Fingerprint: original.Fingerprint}, original.Result
+	} else if s.handle.reapplyState != nil {
+		b.storePossibleRetry(s.handle, &command.RequestRecord{RequestID: request.ID, Fingerprint: request.Fingerprint}, result.Status == command.StatusApplied)
+	}
 	earlier, err := b.appendPeriodSlots(nil, s.handle, request.ID, 0)
 	if err != nil {
 		return err
@@ -114,7 +128,7 @@ func (s *transactionShard) LoadPart(intent *transaction.Intent) error {
 		}
 	}
 	for _, condition := range intent.Conditions {
-		if condition.Version == 0 && b.knownRecords.GetSize() < maxConditionCacheSize { // The lock has kept the key absent.
+		if condition.Version == 0 && len(intent.Reapplication) == 0 && b.knownRecords.GetSize() < maxConditionCacheSize { // The lock has kept the key absent.
 			b.key = handle.appendDataKey(b.key[:0], condition.Key)
 			b.knownRecords.Delete(b.key)
 		}
@@ -129,6 +143,9 @@ func (s *transactionShard) LoadPart(intent *transaction.Intent) error {
 		if err != nil {
 			return err
 		}
+	}
+	if _, err := s.recordExportedPart(intent, true); err != nil {
+		return err
 	}
 	return s.loadTombstones(intent.Conditions)
 }
@@ -148,7 +165,10 @@ func (s *transactionShard) loadTombstones(conditions []command.Condition) error 
 
 func (s *transactionShard) WritePart(commit *transaction.Commit) (isWritten bool, err error) {
 	handle, intent := s.handle, commit.Intent
-	if intent.HasExclusiveAddition {
+	if s.isClientWrite, err = s.recordExportedPart(intent, false); err != nil {
+		return false, err
+	}
+	if s.hasWrittenPart = true; intent.HasExclusiveAddition {
 		isWritten, err = s.writeExclusively(intent)
 	} else {
 		isWritten, err = s.writeWithSharedCounters(intent)
@@ -208,8 +228,10 @@ func (s *transactionShard) writeExclusively(intent *transaction.Intent) (isWritt
 			conditions = append(conditions, command.Condition{Key: lock.Key})
 		}
 	}
-	if err := b.recordCommandTombstones(handle, conditions); err != nil {
-		return false, err
+	if s.isClientWrite {
+		if err := b.recordCommandTombstones(handle, conditions); err != nil {
+			return false, err
+		}
 	}
 	return true, b.performWrites(handle, s.version, nil) // The commit record has the conditions.
 }

@@ -89,16 +89,26 @@ func (b *Batch) applySteps(handle *shardHandle, version base.Version) (command.R
 	if err != nil {
 		return command.Result{}, err
 	}
-	isHeld, err := b.startClientCommand(handle, &b.entry)
-	if err != nil {
-		return command.Result{}, err
+	isHeld, hasClientCommand := false, countPromotions(b.entry.Term) == countPromotions(handle.clock.lastTerm)
+	if hasClientCommand || hasClientPrepare(b.command.Steps) {
+		if isHeld, err = b.startClientCommand(handle, &b.entry); err != nil {
+			return command.Result{}, err
+		}
 	}
 	entry := intents.Entry{
 		Index: b.entry.Index, Version: version, Epoch: b.epoch, Stamp: b.command.Stamp, ExpiryTime: handle.clock.expiry.now, AreWritesHeld: isHeld,
 	}
-	results, err := b.machine.ApplySteps(b.openTransactionShard(handle), table, entry, b.command.Steps)
+	var results []transaction.StepResult
+	shard := b.openTransactionShard(handle)
+	err = handle.performRecordedWrites(func() (err error) {
+		results, err = b.machine.ApplySteps(shard, table, entry, b.command.Steps)
+		return err
+	})
 	if err != nil {
 		return command.Result{}, err
+	}
+	if shard.hasWrittenPart {
+		b.recordParts(handle)
 	}
 	handle.updateTransactionSummary()
 	result := command.Result{Status: command.StatusApplied, Version: version}
@@ -134,7 +144,7 @@ func (b *Batch) omitLockedKeys(handle *shardHandle) error {
 	return err
 }
 
-// isBulkCommandLocked reports whether b.command is a Reapplication, or starts a job, that may change a key with an intent.
+// isBulkCommandLocked reports whether b.command starts a job that may change a key with an intent.
 func (b *Batch) isBulkCommandLocked(handle *shardHandle) (bool, error) {
 	if b.command.Reapplication == nil && (b.command.Job == nil || !b.command.Job.Operation.MayLock()) {
 		return false, nil
@@ -143,8 +153,8 @@ func (b *Batch) isBulkCommandLocked(handle *shardHandle) (bool, error) {
 	if table == nil {
 		return false, err
 	}
-	if b.command.Reapplication != nil {
-		return isReapplicationLocked(table, b.command.Reapplication), nil
+	if b.command.Reapplication != nil { // It consults the table once it has its verdict.
+		return false, nil
 	}
 	switch job, isKnown := handle.jobs.FindJob(b.command.Job.ID); {
 	case !isKnown || job.Phase != staging.PhaseStaging: // No prepare locks a key of a prepared job.

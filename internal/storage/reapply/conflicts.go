@@ -79,7 +79,8 @@ func (t *Transaction) checkLostRecords(*command.Reapplication) (conflict, error)
 func (t *Transaction) checkEarlierConflicts(part *command.Reapplication) (conflict, error) {
 	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
 		earlier, err := t.loadKeyConflict(write.Key)
-		isIndependent := earlier.transaction == 0 || earlier.hasOnlyDeltas && t.isCommutative(write)
+		isLater := t.header.IsMultiTag() && earlier.transaction >= t.header.Version // No position orders the parts.
+		isIndependent := earlier.transaction == 0 || isLater || earlier.hasOnlyDeltas && t.isCommutative(write)
 		return selectStatus(!isIndependent, command.StatusDependent), err
 	})
 }
@@ -134,9 +135,17 @@ func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
 	}
 	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
 		current, err := t.shard.ReadVersion(write.Key)
-		switch {
+		if err != nil {
+			return 0, err
+		}
+		switch state, err := t.records.loadKeyState(write.Key, current); {
 		case err != nil:
 			return 0, err
+		case state.isRenumbered && !state.precedesWrite(write) && !t.isCommutative(write):
+			return command.StatusConditionFailed, nil
+		case state.precedesWrite(write) && current != 0 && t.canRenumber:
+			t.needsRenumbering = t.needsRenumbering || !write.IsCondition && !t.isCommutative(write)
+			return 0, nil
 		case current == 0:
 			return t.checkAbsentKey(write, retainedAttempt != 0)
 		case current > write.Version && t.isCommutative(write):
@@ -154,7 +163,7 @@ func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
 
 // mayDiverge reports whether write may have been computed without a retained entry that changed its key.
 func (t *Transaction) mayDiverge(write *command.ExportedWrite) bool {
-	return t.header.LastDiverged != 0 && !t.header.IsUnconditional && !write.IsRewritten
+	return t.header.LastDiverged != 0 && !t.header.IsUnconditional && !write.IsRewritten && !t.isCommutative(write)
 }
 
 // findRetainedAttempt returns the version of a successful attempt of the same request among the diverged entries, or zero.

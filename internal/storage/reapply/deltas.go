@@ -2,6 +2,7 @@ package reapply
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/command"
@@ -13,14 +14,21 @@ import (
 // isCommutative reports whether write may be rebased. A diverged entry or the remembered result may stand for an execution
 // that the counter already includes.
 func (t *Transaction) isCommutative(write *command.ExportedWrite) bool {
-	return write.IsCommutative && t.header.IsCommand && t.header.LastDiverged == 0 && !t.hasOriginalResult
+	return write.IsCommutative && t.header.IsCommand && (t.header.IsMultiTag() || t.header.LastDiverged == 0 && !t.hasOriginalResult)
 }
 
 // checkChangedCounter takes a commutative write whose key has a later version. That is a conflict unless the key has only
 // been added to, and none of those additions can have been a retry of t.
 func (t *Transaction) checkChangedCounter(write *command.ExportedWrite) (command.Status, error) {
 	current, err := t.shard.ReadValue(write.Key)
+	if err != nil {
+		return 0, err
+	}
 	origin := current.SumOrigin
+	exportedOrigin, err := t.records.findExportedOrigin(write.Key, cmp.Or(origin.Version, current.Version))
+	if exportedOrigin != 0 {
+		origin = command.SumOrigin{Version: exportedOrigin}
+	}
 	switch {
 	case err != nil:
 		return 0, err
@@ -69,7 +77,7 @@ func (t *Transaction) readCounter(write *command.ExportedWrite) (c counter, _ er
 	}
 	c.value, c.isInteger = command.ParseCounter(current.Body)
 	c.isAbsent = current.Version == 0
-	if c.isInteger = c.isInteger || c.isAbsent; t.header.IsResolution() || current.Version > write.Version {
+	if c.isInteger = c.isInteger || c.isAbsent; t.header.IsResolution() || t.header.IsMultiTag() || current.Version > write.Version {
 		c.isRebased = true
 		return c, nil
 	}
@@ -129,21 +137,24 @@ func findWrittenCounter(earlier []command.ExportedWrite, sums []command.RebasedS
 // checkDeltas finds a rebased sum outside its bounds, and otherwise sets t.sums. The sender of a dry run does that with
 // the result of previewCounters, because the shard lacks the earlier transactions.
 func (t *Transaction) checkDeltas(part *command.Reapplication) (found conflict, err error) {
-	if !t.header.IsDryRun {
-		t.sums, found, err = t.computeSums(part, t.isCommutative)
+	if t.header.IsDryRun || t.header.IsMultiTag() { // A prepare checks the bounds of a part against the intents.
+		return conflict{}, nil
+	}
+	if t.sums, found, err = t.computeSums(part, t.isCommutative); t.needsRenumbering {
+		t.sums = append(t.sums, command.RebasedSum{WriteIndex: command.AllWrites})
 	}
 	return found, err
 }
 
-// previewCounters returns, for each write of part with IsCommutative, the value to which the shard would now add its delta.
+// previewCounters returns, for each write of part with IsPreviewed, the value to which the shard would now add its delta.
 func (t *Transaction) previewCounters(part *command.Reapplication) (command.Counters, error) {
 	var values []int64
 	for index := range part.Writes {
 		write := &part.Writes[index]
-		if !write.IsCommutative {
+		if !part.IsPreviewed(write) {
 			continue
 		}
-		if !t.isCommutative(write) { // That applies to the whole transaction.
+		if write.IsCommutative && !t.isCommutative(write) { // That applies to the whole transaction.
 			return "", nil
 		}
 		c, err := t.readCounter(write)

@@ -75,6 +75,12 @@ type Shard interface {
 	// InstallContents performs the writes of part, and stores its request IDs. firstEpoch is Progress.FirstEpoch. With
 	// command.ReapplyForce, a delete causes KeyDeleted. After an error it has changed nothing.
 	InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error
+	// IsLocked reports whether an intent prevents InstallContents, or can still change the outcome of an addition of part.
+	IsLocked(part *command.Reapplication) (bool, error)
+	// HasIntent reports whether attempt is prepared in the shard.
+	HasIntent(attempt command.Attempt) bool
+	// IsReexecuting reports whether an attempt that executes the multi-tag transaction with id is prepared at its home.
+	IsReexecuting(id command.TransactionID) bool
 	// RecordRewindEnds notes that the shard has the writes of each restore or revert whose end is among requests.
 	RecordRewindEnds(requests []command.RequestRecord)
 }

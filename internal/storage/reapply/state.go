@@ -25,6 +25,8 @@ type Progress struct {
 	HasDroppedRejection, MayLackRejections bool
 	// HasConflict is set by any conflict, and HasRewindConflict by that of a write of a restore or a revert.
 	HasConflict, HasRewindConflict bool
+	// HasRenumberedKeys is set by the first keyState.
+	HasRenumberedKeys bool
 	// StoredRecords has each class of which a record was stored, and LostRecords each of which a salvage may have dropped one.
 	StoredRecords, LostRecords RecordClass
 	// Legacy is zero unless ConvertLegacyProgress made p.
@@ -109,10 +111,10 @@ func (p *Progress) GetInstalledPosition() base.Version {
 	return p.Position
 }
 
-func (p *Progress) listFlags() [7]*bool {
+func (p *Progress) listFlags() [8]*bool {
 	return [...]*bool{
 		&p.HasConflict, &p.HasRewindConflict, &p.HasDroppedRejection, &p.MayLackRejections,
-		&p.Legacy.LacksVersion4Records, &p.Legacy.IsReleased, &p.Legacy.HasDecisions,
+		&p.Legacy.LacksVersion4Records, &p.Legacy.IsReleased, &p.Legacy.HasDecisions, &p.HasRenumberedKeys,
 	}
 }
 

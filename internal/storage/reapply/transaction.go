@@ -73,13 +73,15 @@ type Transaction struct {
 	hasOriginalResult bool
 	// sums are the results of computeSums for the last validated part.
 	sums []command.RebasedSum
+	// canRenumber is set if one entry can give the writes new versions. needsRenumbering is set if one follows a renumbered write.
+	canRenumber, needsRenumbering bool
 }
 
 // OpenTransaction ignores the Writes and Requests of header. It returns nil unless header is a resolution, or one of the
 // last two promotions has ended its Generation. The methods of the result change state.
 func OpenTransaction(shard Shard, context Context, state *State, header *command.Reapplication) *Transaction {
 	progress := state.FindProgress(header.Generation)
-	if !header.IsResolution() && (progress == nil || header.Generation+1 < context.LastGeneration) {
+	if !header.IsResolution() && header.Action != command.ReapplyListParts && (progress == nil || header.Generation+1 < context.LastGeneration) {
 		return nil
 	}
 	return &Transaction{
@@ -99,8 +101,25 @@ func (t *Transaction) ExecuteCommand() (command.Result, error) {
 		t.progress.Legacy.IsReleased = t.progress.Legacy.IsReleased || t.header.Action == command.ReapplyRelease
 		return t.describeProgress(), nil
 	}
-	if result, isFinal, err := t.ValidatePart(t.header, true); isFinal || err != nil {
+	if t.header.Action == command.ReapplyDiscard && t.shard.IsReexecuting(t.header.GetID()) {
+		return command.Result{Status: command.StatusShardLocked}, nil
+	}
+	if t.header.IsMultiTag() && t.header.Action != command.ReapplyDiscard && !t.header.IsRejection {
+		return t.executeMultiTagCommand()
+	}
+	t.canRenumber = true
+	result, isFinal, err := t.ValidatePart(t.header, true)
+	if err != nil || isFinal && !result.Status.IsAdditionFailure() {
 		return result, err
+	}
+	// Any other conflict holds whatever becomes of the intents, which a busy key always has.
+	if !result.Replayed && (!t.Verdict.isRejected() || t.Verdict.conflict.status.IsAdditionFailure()) {
+		if isLocked, err := t.shard.IsLocked(t.header); isLocked || err != nil {
+			return command.Result{Status: command.StatusShardLocked}, err
+		}
+	}
+	if isFinal {
+		return result, nil
 	}
 	return t.GetResult(), t.installValidatedPart(t.header, true)
 }
@@ -155,13 +174,14 @@ func (t *Transaction) loadHistory(part *command.Reapplication) (err error) {
 		return err
 	}
 	request := &part.Requests[0]
-	if !t.hasClientCommand() && !t.isEarlierExport() && !part.HasDelta() {
+	isMultiTag := t.header.IsMultiTag() // A retained intent is a retry that is no client's command.
+	if !t.hasClientCommand() && !t.isEarlierExport() && !part.HasDelta() && !isMultiTag {
 		return nil
 	}
 	first, _, err := t.shard.FindRequest(request.RequestID)
 	isExecuted := first.Result.Status == command.StatusApplied && first.Fingerprint == request.Fingerprint
 	t.hasOriginalResult = isExecuted && first.Result.Version == request.Result.Version
-	if err == nil && part.HasDelta() && (t.hasClientCommand() || t.isEarlierExport()) {
+	if err == nil && (isMultiTag || part.HasDelta() && (t.hasClientCommand() || t.isEarlierExport())) {
 		t.retries, err = t.shard.FindRetries(t.header.Generation, request)
 	}
 	// The versions of a retained attempt are below those of every client since the promotion.
@@ -350,9 +370,15 @@ func (t *Transaction) installContents(part *command.Reapplication) error {
 		return err
 	}
 	if !t.Verdict.isRepeated() {
-		if err := t.shard.InstallContents(t.rebasePart(part), t.getFirstEpoch()); err != nil {
+		installed := t.rebasePart(part)
+		renumberKeys, err := t.planRenumbering(part, installed)
+		if err != nil {
 			return err
 		}
+		if err := t.shard.InstallContents(installed, t.getFirstEpoch()); err != nil {
+			return err
+		}
+		renumberKeys()
 		t.shard.RecordRewindEnds(part.Requests)
 		t.recordInstallation(part)
 		for index := range part.Writes {
@@ -361,6 +387,17 @@ func (t *Transaction) installContents(part *command.Reapplication) error {
 	}
 	t.updateOverlaps(part, overlaps)
 	return nil
+}
+
+// planRenumbering is that method of recordSet for the writes of part that have a new version in installed.
+func (t *Transaction) planRenumbering(part, installed *command.Reapplication) (func(), error) {
+	var writes []command.ExportedWrite
+	for index := 0; index < len(part.Writes) && t.records.hasRenumberedKeys(); index++ {
+		if installed.Writes[index].Version != part.Writes[index].Version {
+			writes = append(writes, part.Writes[index])
+		}
+	}
+	return t.records.planRenumbering(t.shard, writes, t.context.Version, true)
 }
 
 func (t *Transaction) getFirstEpoch() base.Epoch {

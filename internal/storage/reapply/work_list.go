@@ -33,10 +33,11 @@ const (
 	StateKey = "s"
 )
 
-const idSize = 4 + 8 + 1
+const idSize = 4 + 8 + 8 + 1
 
 func appendID(buffer []byte, id command.TransactionID) []byte {
-	return codec.AppendBool(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, uint32(id.Generation)), uint64(id.Version)), id.IsMerged)
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, uint32(id.Generation)), uint64(id.Version))
+	return codec.AppendBool(binary.BigEndian.AppendUint64(buffer, id.Sequence), id.IsMerged)
 }
 
 // MakeItemKey returns the key of the WorkItem with id.
@@ -95,6 +96,9 @@ type WorkItem struct {
 	WriteIndex int
 	// IsWithheld is set if the shard has not decided the transaction.
 	IsWithheld bool
+	// Epoch and Rank are those rules of the transaction. They order it among the items of other shards.
+	Epoch base.Epoch
+	Rank  int
 	Contents
 	// Resolution is zero unless an operator has closed the item.
 	Resolution command.Resolution
@@ -102,6 +106,7 @@ type WorkItem struct {
 
 func (w *WorkItem) encodeValue() []byte {
 	buffer := codec.AppendUvarint(codec.AppendUvarint([]byte{byte(w.State), byte(w.Status)}, w.Generation), w.Version)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, w.Epoch), w.Rank)
 	return w.Resolution.AppendTo(w.appendTo(codec.AppendBool(codec.AppendUvarint(buffer, w.WriteIndex), w.IsWithheld)))
 }
 
@@ -113,10 +118,12 @@ func DecodeWorkItem(key, value []byte) (w WorkItem, _ error) {
 	id := key[len(ItemPrefix):]
 	w.ID = command.TransactionID{
 		Generation: base.Generation(binary.BigEndian.Uint32(id)), Version: base.Version(binary.BigEndian.Uint64(id[4:])), IsMerged: id[idSize-1] != 0,
+		Sequence: binary.BigEndian.Uint64(id[12:]),
 	}
 	reader := codec.MakeReader(value)
 	w.State, w.Status = ItemState(reader.ReadBounded(uint64(ItemDiscarded))), command.Status(reader.ReadUint8())
 	w.Generation, w.Version = base.Generation(reader.ReadUvarint()), base.Version(reader.ReadUvarint())
+	w.Epoch, w.Rank = base.ReadEpoch(&reader), int(reader.ReadBounded(math.MaxInt32))
 	w.WriteIndex, w.IsWithheld = int(reader.ReadBounded(math.MaxInt32)), reader.ReadBool()
 	w.Contents, w.Resolution = readContents(&reader), command.ReadResolution(&reader)
 	return w, reader.Finish()
@@ -153,10 +160,14 @@ func (t *Transaction) storeWorkPart(part *command.Reapplication, isLast bool) {
 		return
 	}
 	t.deleteWorkParts(t.PartIndex + 1)
+	isWithheld := t.header.IsTentative
+	if !t.header.IsMultiTag() {
+		isWithheld = t.header.WithheldStatus != 0 && t.header.Version > t.progress.Position
+	}
 	t.state.hasWorkItems, t.item = true, WorkItem{
 		ID: id, State: ItemOpen, Generation: cmp.Or(t.item.Generation, t.header.Generation), Version: cmp.Or(t.item.Version, t.header.Version),
 		Status: t.Verdict.conflict.status, WriteIndex: t.Verdict.conflict.writeIndex, Contents: t.Verdict.contents,
-		IsWithheld: t.header.WithheldStatus != 0 && t.header.Version > t.progress.Position,
+		IsWithheld: isWithheld, Epoch: t.header.Epoch, Rank: t.header.Rank,
 	}
 	t.shard.StoreWorkRecord(MakeItemKey(id), t.item.encodeValue())
 }

@@ -1,0 +1,133 @@
+package reconcile
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
+)
+
+// multiTagTransaction has the exported parts of one attempt.
+type multiTagTransaction struct {
+	// parts are of different shards. That of the home is the first, unless it is missing.
+	parts []*Transaction
+	// result is that of the execution, or zero without one.
+	result command.Result
+	// checks is parallel to parts. The element of a shard that was not asked has no results.
+	checks []*reapplier.Queue
+}
+
+// addPart takes the better one of two exports of a part.
+func (m *multiTagTransaction) addPart(part *Transaction) {
+	index := slices.IndexFunc(m.parts, func(other *Transaction) bool { return other.Shard == part.Shard })
+	switch {
+	case index < 0 && part.Part.IsHome():
+		m.parts = slices.Insert(m.parts, 0, part)
+	case index < 0:
+		m.parts = append(m.parts, part)
+	case m.parts[index].withheldReason != "" || part.withheldReason == "" && part.Part.WriteStep != command.UnwrittenStep:
+		m.parts[index] = part
+	}
+}
+
+func (m *multiTagTransaction) getID() ConflictID {
+	return ConflictID{m.parts[0].Part.Home, m.parts[0].GetID()}
+}
+
+// getEpoch returns the commit epoch, or a lower bound.
+func (m *multiTagTransaction) getEpoch() (epoch base.Epoch) {
+	for _, part := range m.parts {
+		epoch = max(epoch, cmp.Or(part.Part.CommitEpoch, part.Epoch))
+	}
+	return epoch
+}
+
+// findWithheldReason returns the reason why no run may execute m now, if any. One that only postpones it takes precedence.
+func (m *multiTagTransaction) findWithheldReason() (reason Reason) {
+	if len(m.parts) != m.parts[0].Part.PartCount || slices.ContainsFunc(m.parts, func(part *Transaction) bool { return part.isRetained }) {
+		reason = ReasonPartsMissing
+	}
+	for _, part := range m.parts {
+		if part.withheldReason.GetKind() == KindPostponed {
+			return part.withheldReason
+		}
+		reason = cmp.Or(reason, part.withheldReason)
+	}
+	return reason
+}
+
+// makePartCommand returns the command with action for the part at index.
+func (m *multiTagTransaction) makePartCommand(index int, action command.ReapplyAction) command.Reapplication {
+	part := m.parts[index].Reapplication
+	part.Action, part.Version, part.After, part.Previous, part.WithheldStatus = action, part.Writes[0].Version, 0, 0, 0
+	part.SetID(m.parts[0].GetID())
+	return part
+}
+
+// makeExecution returns the queue that executes m through its home.
+func (m *multiTagTransaction) makeExecution() *reapplier.Queue {
+	parts := make([]command.ReappliedPart, len(m.parts))
+	for index := range parts {
+		parts[index] = encodePart(m.parts[index].Shard, m.makePartCommand(index, command.ReapplyTransaction))
+	}
+	return reapplier.NewTransactionQueue(parts)
+}
+
+// encodePart gives the home's part a request ID that every attempt of the transaction locks.
+func encodePart(shard base.ShardID, header command.Reapplication) command.ReappliedPart {
+	data := command.MakeCommand(header.Writes)
+	if header.Writes = nil; header.IsResolution() {
+		data.Conditions = nil
+	}
+	if len(header.Requests) > 0 {
+		data.RequestID = header.Requests[0].RequestID
+	} else if header.Part.IsHome() {
+		data.RequestID = header.GetID().MakeRequestID()
+	}
+	return command.ReappliedPart{Shard: shard, Data: command.AppendCommand(nil, &data), Header: command.AppendReapplication(nil, &header)}
+}
+
+// makeListing returns the command.ReapplyListParts for the parts of m that are absent, and the conflict of the write at
+// writeIndex in the part at partIndex.
+func (m *multiTagTransaction) makeListing(status command.Status, partIndex, writeIndex int) command.Reapplication {
+	listing := command.Reapplication{Action: command.ReapplyListParts, WithheldStatus: status}
+	listing.Generation, listing.IsCommand, listing.Epoch, listing.Part.PartCount = m.parts[0].Generation, true, m.getEpoch(), len(m.parts)
+	listing.SetID(m.parts[0].GetID())
+	for index, part := range m.parts {
+		if index == partIndex {
+			listing.FirstWriteIndex = len(listing.Writes) + writeIndex
+		}
+		if listing.Version = max(listing.Version, part.Version); !m.isPresent(index) {
+			listing.Writes, listing.Requests = append(listing.Writes, part.Writes...), append(listing.Requests, part.Requests...)
+		}
+	}
+	return listing
+}
+
+// getCheck returns the result of the command.ReapplyCheckPart at index, or the zero value.
+func (m *multiTagTransaction) getCheck(index int) command.Result {
+	if len(m.checks[index].Results) == 0 {
+		return command.Result{}
+	}
+	return m.checks[index].Results[0]
+}
+
+// isPresent reports whether the promoted shard has the part at index without this export.
+func (m *multiTagTransaction) isPresent(index int) bool {
+	return m.parts[index].isRetained || m.getCheck(index).Status == command.StatusPartRecovered
+}
+
+func (m *multiTagTransaction) countPresentParts() (count int) {
+	for index := range m.parts {
+		if m.isPresent(index) {
+			count++
+		}
+	}
+	return count
+}
+
+func newCommandQueue(shard base.ShardID, next *command.Reapplication) *reapplier.Queue {
+	return &reapplier.Queue{Shard: shard, Commands: [][]byte{command.AppendReapplication(nil, next)}}
+}

@@ -1,0 +1,271 @@
+package reconcile
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
+)
+
+// multiTagRun applies the transactions of the shards whose exports have a part of a multi-tag transaction.
+type multiTagRun struct {
+	window   *applyWindow
+	outlines exportOutlines
+	promoted *promotion
+	// transactions await their ranks. byAttempt has the multi-tag ones.
+	transactions []*scheduledTransaction
+	byAttempt    map[command.Attempt]*multiTagTransaction
+}
+
+func (r *multiTagRun) addTransaction(t *Transaction) error {
+	if !t.Part.IsSet() {
+		r.transactions = append(r.transactions, &scheduledTransaction{single: t})
+		return nil
+	}
+	if outline := r.outlines[t.Shard]; t.After > max(outline.progress.Position, outline.lastRemovedVersion) {
+		return r.window.makeRemovalError()
+	}
+	if r.byAttempt == nil {
+		r.byAttempt = map[command.Attempt]*multiTagTransaction{}
+	}
+	m := r.byAttempt[t.Part.Attempt]
+	if m == nil {
+		m = &multiTagTransaction{}
+		r.byAttempt[t.Part.Attempt], r.transactions = m, append(r.transactions, &scheduledTransaction{multiTag: m})
+	}
+	m.addPart(t)
+	return nil
+}
+
+// applyTransactions finishes those of addTransaction, one rank at a time.
+func (r *multiTagRun) applyTransactions() error {
+	ranks, err := rankTransactions(r.transactions)
+	r.transactions, r.byAttempt = nil, nil
+	for rank := 0; rank < len(ranks) && err == nil; rank++ {
+		err, ranks[rank] = r.applyRank(ranks[rank], rank), nil
+	}
+	return err
+}
+
+func (r *multiTagRun) applyRank(transactions []*scheduledTransaction, rank int) error {
+	var pending []*multiTagTransaction
+	for _, t := range transactions {
+		if t.multiTag != nil {
+			pending = append(pending, t.multiTag)
+			continue
+		}
+		t.single.Rank = rank
+		if err := r.window.addTransaction(t.single, r.outlines[t.single.Shard]); err != nil {
+			return err
+		}
+	}
+	for {
+		unfinished, err := r.executeTransactions(pending)
+		if err == nil {
+			err = r.checkParts(unfinished)
+		}
+		if err == nil {
+			pending, err = r.settleTransactions(unfinished, rank)
+		}
+		if err != nil || len(pending) == 0 {
+			return err
+		}
+	}
+}
+
+// executeTransactions also sends the other commands of the window. It returns the transactions that are not known to be present.
+func (r *multiTagRun) executeTransactions(transactions []*multiTagTransaction) (unfinished []*multiTagTransaction, _ error) {
+	for _, m := range transactions {
+		if r.window.isDryRun || r.findWithheldReason(m) != "" {
+			unfinished = append(unfinished, m)
+			continue
+		}
+		err := r.window.queueExecution(m.makeExecution(), func(result command.Result) error {
+			if m.result = result; result.Status == command.StatusApplied {
+				r.window.summary.countTransaction(result)
+			} else {
+				unfinished = append(unfinished, m)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	err := r.window.sendCommands()
+	return unfinished, err
+}
+
+func (r *multiTagRun) findWithheldReason(m *multiTagTransaction) Reason {
+	if r.promoted.affectedShards[m.getID().Shard].GetUnavailable() {
+		return ReasonShardUnavailable
+	}
+	return m.findWithheldReason()
+}
+
+// checkParts asks every shard, because the execution ends with whichever rejection arrives first.
+func (r *multiTagRun) checkParts(transactions []*multiTagTransaction) error {
+	var queues []*reapplier.Queue
+	for _, m := range transactions {
+		m.checks = make([]*reapplier.Queue, len(m.parts))
+		for index, part := range m.parts {
+			if m.checks[index] = (&reapplier.Queue{}); part.withheldReason == ReasonShardUnavailable || part.isRetained {
+				continue
+			}
+			check := m.makePartCommand(index, command.ReapplyCheckPart)
+			if check.IsDryRun, check.Writes = true, omitValues(check.Writes); r.window.isDryRun {
+				r.outlines[part.Shard].getGroup().previewedKeys.markWrites(&check)
+			}
+			m.checks[index] = newCommandQueue(part.Shard, &check)
+			queues = append(queues, m.checks[index])
+		}
+	}
+	return r.window.reapplier.RunQueues(queues)
+}
+
+// multiTagConflict is the reason why a transaction is absent.
+type multiTagConflict struct {
+	status command.Status
+	// withheldReason is set if a later run may still execute the transaction.
+	withheldReason        Reason
+	partIndex, writeIndex int
+}
+
+// settleTransactions follows checkParts. It lists the conflicts, and returns the transactions to execute again.
+func (r *multiTagRun) settleTransactions(transactions []*multiTagTransaction, rank int) (repeated []*multiTagTransaction, _ error) {
+	var absent []*multiTagTransaction
+	var conflicts []multiTagConflict
+	var listings []*reapplier.Queue
+	for _, m := range transactions {
+		if m.getCheck(0).Status == command.StatusApplied || m.countPresentParts() == len(m.parts) {
+			r.window.summary.SkippedCount++
+			continue
+		}
+		conflict, err := r.findConflict(m)
+		switch {
+		case err != nil:
+			return nil, err
+		case conflict.status == command.StatusPartRecovered: // The retained intent has aborted since.
+			repeated = append(repeated, m)
+		case conflict == multiTagConflict{}:
+			r.window.summary.AppliedCount++
+		case r.window.isDryRun || conflict.status == 0:
+			absent, conflicts, listings = append(absent, m), append(conflicts, conflict), append(listings, &reapplier.Queue{})
+		default:
+			listing := m.makeListing(conflict.status, conflict.partIndex, conflict.writeIndex)
+			listing.Rank, listing.IsTentative = rank, conflict.withheldReason != ""
+			absent, conflicts, listings = append(absent, m), append(conflicts, conflict), append(listings, newCommandQueue(m.getID().Shard, &listing))
+		}
+	}
+	if err := r.window.reapplier.RunQueues(listings); err != nil {
+		return nil, err
+	}
+	var blocks []*reapplier.Queue
+	for index, m := range absent {
+		decision := m.getCheck(0)
+		if len(listings[index].Results) > 0 {
+			decision = listings[index].Results[0]
+		}
+		if decision.Status == command.StatusApplied {
+			r.window.summary.SkippedCount++
+			continue
+		}
+		r.reportConflict(m, conflicts[index], decision)
+		queues, err := r.blockParts(m, cmp.Or(conflicts[index].status, command.StatusPartsMissing))
+		if blocks = append(blocks, queues...); err != nil {
+			return nil, err
+		}
+	}
+	return repeated, r.window.reapplier.RunQueues(blocks)
+}
+
+// findConflict returns the zero value in a dry run that would apply m. A postponed transaction has no status.
+func (r *multiTagRun) findConflict(m *multiTagTransaction) (multiTagConflict, error) {
+	reason := r.findWithheldReason(m)
+	if home := m.getCheck(0); home.Replayed {
+		return multiTagConflict{status: home.Status, writeIndex: home.FailedCondition}, nil
+	}
+	if m.countPresentParts() > 0 && reason.GetKind() != KindPostponed {
+		reason = ReasonPartsMissing
+	}
+	if reason != "" {
+		return multiTagConflict{status: withheldStatuses[reason], withheldReason: reason}, nil
+	}
+	for index, part := range m.parts {
+		check := m.getCheck(index)
+		if isConflict(check.Status) {
+			return multiTagConflict{status: check.Status, partIndex: index, writeIndex: check.FailedCondition}, nil
+		}
+		if isBlocked, err := r.outlines[part.Shard].getGroup().conflicts.blocksTransaction(part); isBlocked && r.window.isDryRun || err != nil {
+			return multiTagConflict{status: command.StatusDependent, partIndex: index}, err
+		}
+	}
+	if r.window.isDryRun {
+		return r.previewAdditions(m), nil
+	}
+	partIndex := slices.IndexFunc(m.parts, func(part *Transaction) bool { return base.Version(part.Shard) == m.result.Version })
+	if _, isKnown := reasonsByStatus[m.result.Status]; partIndex < 0 || !isKnown && m.result.Status != command.StatusPartRecovered {
+		return multiTagConflict{}, fmt.Errorf("ID=%s has the unexpected status=%d", m.getID(), m.result.Status)
+	}
+	return multiTagConflict{status: m.result.Status, partIndex: partIndex, writeIndex: m.result.FailedCondition}, nil
+}
+
+// previewAdditions adds the writes of m to the counters of a dry run, unless an addition fails.
+func (r *multiTagRun) previewAdditions(m *multiTagTransaction) multiTagConflict {
+	written := make([]previewedCounters, len(m.parts))
+	for index, part := range m.parts {
+		var result command.Result
+		if written[index], result = r.outlines[part.Shard].getGroup().conflicts.counters.computeWrites(part, m.getCheck(index)); isConflict(result.Status) {
+			return multiTagConflict{status: result.Status, partIndex: index, writeIndex: result.FailedCondition}
+		}
+	}
+	for index, part := range m.parts {
+		maps.Copy(r.outlines[part.Shard].getGroup().conflicts.getCounters(), written[index])
+	}
+	return multiTagConflict{}
+}
+
+// reportConflict takes the last answer of the home, which names the conflict in its work list if it has one.
+func (r *multiTagRun) reportConflict(m *multiTagTransaction, found multiTagConflict, decision command.Result) {
+	if decision.Status == command.StatusDiscarded {
+		r.window.summary.SkippedCount++
+		return
+	}
+	listing, id := m.makeListing(found.status, found.partIndex, found.writeIndex), m.getID()
+	conflict := Conflict{
+		Shard: id.Shard, Version: m.parts[0].Version, WriteCount: listing.CountWrites(), Reason: cmp.Or(found.withheldReason, reasonsByStatus[found.status]),
+		IsRemoved: !slices.ContainsFunc(m.parts, func(part *Transaction) bool { return !part.IsRemoved }),
+	}
+	if decision.Version != 0 {
+		item := WorkItem{Shard: id.Shard}
+		item.Status, found.status, listing.FirstWriteIndex = decision.Status, decision.Status, decision.FailedCondition
+		conflict.ID, conflict.Reason = id, item.GetReason()
+	}
+	if slices.Contains(statusesWithKey, found.status) && listing.FirstWriteIndex < len(listing.Writes) {
+		conflict.Key = bytes.Clone(listing.Writes[listing.FirstWriteIndex].Key)
+	}
+	r.window.summary.Conflicts = append(r.window.summary.Conflicts, conflict)
+}
+
+// blockParts returns the commands after which no transaction builds on the absent parts of m. A shard that postpones its
+// part also postpones all later transactions.
+func (r *multiTagRun) blockParts(m *multiTagTransaction, status command.Status) (queues []*reapplier.Queue, _ error) {
+	for index, part := range m.parts {
+		if m.isPresent(index) || part.withheldReason.GetKind() == KindPostponed {
+			continue
+		}
+		if err := r.outlines[part.Shard].getGroup().conflicts.addTransaction(part); err != nil {
+			return nil, err
+		}
+		if block := m.makePartCommand(index, command.ReapplyBlockPart); !r.window.isDryRun {
+			block.Writes, block.Requests, block.WithheldStatus = omitValues(block.Writes), nil, status
+			queues = append(queues, newCommandQueue(part.Shard, &block))
+		}
+	}
+	return queues, nil
+}

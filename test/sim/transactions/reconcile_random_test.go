@@ -1,0 +1,177 @@
+package transactions
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// payment adds to one or two accounts, and stores a receipt in each shard that it changes.
+type payment struct {
+	*call
+	writes []command.Write
+}
+
+// paymentRun has the payments of a random test.
+type paymentRun struct {
+	*disaster
+	payments []*payment
+}
+
+// startPayments submits each payment once, at random intervals of up to 2 ms.
+func (r *paymentRun) startPayments(count int) {
+	for range count {
+		r.startPayment()
+		r.RunFor(time.Duration(r.Random.Int64N(int64(2 * time.Millisecond))))
+	}
+}
+
+func (r *paymentRun) startPayment() {
+	source, target, amount := base.ShardID(r.Random.IntN(r.Options.ShardCount)), base.ShardID(r.Random.IntN(r.Options.ShardCount)), r.Random.Int64N(60)
+	name, credit := fmt.Sprint("receipt", len(r.payments)), r.makeAddition(target, amount)
+	credit.Add.Min = math.MinInt64
+	writes := []command.Write{r.makeAddition(source, amount-30), r.makeNote(source, name, "1")}
+	if source != target {
+		writes = []command.Write{r.makeAddition(source, -amount), r.makeNote(source, name, "1"), credit, r.makeNote(target, name, "1")}
+	}
+	if r.DrawChance(0.1) {
+		writes = append(writes, r.makeNote(target, "latest", name))
+	}
+	if request := r.makeRequest(command.Command{Writes: writes}); r.FindLeader(request.Shard) != nil {
+		r.payments = append(r.payments, &payment{r.startCall(request), writes})
+	}
+}
+
+func (p *payment) hasStatus(isExpected func(command.Status) bool) bool {
+	return p.response != nil && p.response.Code == command.CodeOK && isExpected(p.response.Result.Status)
+}
+
+// checkBooks requires that each payment is whole or absent, and that the balances have the present ones once. It returns
+// the number of acknowledged payments that are absent.
+func (r *paymentRun) checkBooks() (missingCount int) {
+	values, balances := r.readAllValues(), map[string]int64{}
+	for shard := range base.ShardID(3) {
+		balances[string(r.getAccount(shard))] = initialBalance
+	}
+	for index, p := range r.payments {
+		isPresent := values[string(p.writes[1].Key)] != ""
+		require.True(r.t, len(p.writes) < 4 || isPresent == (values[string(p.writes[3].Key)] != ""), "payment index=%d is partial", index)
+		if !isPresent && p.hasStatus(func(status command.Status) bool { return status == command.StatusApplied }) {
+			missingCount++
+		}
+		for _, write := range p.writes {
+			if isPresent && write.Add != nil {
+				balances[string(write.Key)] += write.Add.Amount
+			}
+		}
+	}
+	for key, balance := range balances {
+		require.Equal(r.t, fmt.Sprint(balance), values[key], "key=%s", key)
+		require.GreaterOrEqual(r.t, balance, int64(0))
+	}
+	return missingCount
+}
+
+// loseSite cuts the link shard by shard, and destroys the primary site with payments in every stage.
+func (r *paymentRun) loseSite(options promotion.PromoteOptions) {
+	if r.DrawChance(0.7) {
+		r.enterAsync()
+		r.RunFor(time.Duration(r.Random.Int64N(int64(time.Second))))
+	}
+	for _, p := range r.GetSiteNodes(1 - r.GetTopology().PrimarySite) {
+		r.startPayments(r.Random.IntN(40))
+		r.Network.Block(r.GetSite(r.GetTopology().PrimarySite), []*sim.Process{p})
+	}
+	if r.Network.CutLink(); r.DrawChance(0.7) {
+		r.RunFor(10 * time.Second)
+	}
+	r.startPayments(r.Random.IntN(150))
+	r.promoteAndExport(options)
+}
+
+// applyWithFaults interrupts the first runs, restarts nodes, and sends payments during the runs unless writes are held.
+func (r *paymentRun) applyWithFaults(areWritesHeld bool) *reconcile.ApplySummary {
+	for runIndex := 0; ; runIndex++ {
+		remainingCount := r.Random.IntN(60)
+		r.exports.BeforeStep = func(*failoverpb.Request) bool {
+			if !areWritesHeld && r.DrawChance(0.5) {
+				r.startPayment()
+			}
+			remainingCount--
+			return runIndex < 2 && remainingCount <= 0
+		}
+		summary, err := r.exports.TryApply(r.getExports(), false)
+		if r.exports.BeforeStep = nil; err == nil {
+			return summary
+		}
+		require.Less(r.t, runIndex, 2, "%v", err)
+		if nodes := r.GetSiteNodes(r.GetTopology().PrimarySite); r.DrawChance(0.5) {
+			p := nodes[r.Random.IntN(len(nodes))]
+			p.Kill()
+			p.Start()
+		}
+		r.RunFor(5 * time.Second)
+		r.checkBooks()
+	}
+}
+
+// hasRevivedAttempt reports whether the promoted site has committed retained intents that the old site may have aborted.
+func (r *paymentRun) hasRevivedAttempt() (isRevived bool) {
+	for shard := range base.ShardID(r.Options.ShardCount) {
+		image, err := r.FindLeader(shard).GetNode().GetStore().OpenView(shard)
+		require.NoError(r.t, err)
+		for commit, err := range image.IterateCommits(image.GetOldestCommitEpoch()) {
+			require.NoError(r.t, err)
+			attempt := commit.Intent.Attempt
+			isExported := bytes.Contains(r.getExports(), fmt.Appendf(nil, `"home":%d,"term":%d,"sequence":%d,`, attempt.Home, attempt.Term, attempt.Sequence))
+			isRevived = isRevived || commit.Version >= base.VersionsPerGeneration && !isExported
+		}
+		require.NoError(r.t, image.Close())
+	}
+	return isRevived
+}
+
+func (r *paymentRun) runDrill() {
+	areWritesHeld := r.DrawChance(0.5)
+	r.loseSite(promotion.PromoteOptions{HoldWrites: areWritesHeld})
+	missingCount := r.checkBooks()
+	mayConflict := !areWritesHeld || r.hasRevivedAttempt()
+	for index := 0; index < len(r.payments) && !areWritesHeld; index++ {
+		if p := r.payments[index]; r.DrawChance(0.1) {
+			p.response = r.retryRequest(p.request)
+		}
+	}
+	conflicts := r.applyWithFaults(areWritesHeld).Conflicts
+	r.RunFor(time.Second)
+	require.LessOrEqual(r.t, r.checkBooks(), len(conflicts))
+	require.False(r.t, slices.ContainsFunc(conflicts, func(conflict reconcile.Conflict) bool { return conflict.Reason == reconcile.ReasonPartsMissing }))
+	require.True(r.t, mayConflict || len(conflicts) == 0, "conflicts with held writes: %+v", conflicts)
+
+	items := slices.DeleteFunc(r.listOpenItems(), func(item reconcile.WorkItem) bool { return item.GetReason() == reconcile.ReasonRequestRepeated })
+	r.resolveItems(command.ReapplyForce, items...)
+	openCount := len(r.listOpenItems())
+	require.LessOrEqual(r.t, r.checkBooks(), openCount)
+	r.t.Logf("missing payments: %d, conflicts: %d, open after their resolution: %d", missingCount, len(conflicts), openCount)
+}
+
+func TestRandomPaymentsReturnOnce(t *testing.T) {
+	for seed := *simtest.FirstSeed; seed < *simtest.FirstSeed+*simtest.SeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 3 + int(seed%4)}, func(c *sim.Cluster) { (&paymentRun{disaster: newDisaster(t, c)}).runDrill() })
+		})
+	}
+}
