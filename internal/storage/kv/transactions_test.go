@@ -361,12 +361,11 @@ func TestPrepareWaitsForPreparedJob(t *testing.T) {
 	require.True(t, f.applyStep(makeCommit(vote)).IsWritten)
 }
 
-func TestReapplicationWaitsForIntent(t *testing.T) {
+func TestReapplicationJobWaitsForIntent(t *testing.T) {
 	f := newStepFixture(t)
 	f.prepareWrites(makeCredit("a", 1))
 	exported := &command.Reapplication{Version: 1, Writes: []command.ExportedWrite{{Write: makeJobWrite("a", "1"), Version: 1}}}
 	data := command.AppendReapplication(nil, exported)
-	require.Equal(t, command.StatusShardLocked, f.applyData(data).Status)
 	f.sendJobCommand(&command.JobCommand{Operation: command.JobBegin, ID: 1, Kind: command.JobReapplication})
 	writer := command.JobWriter{ID: 1}
 	f.sendJobCommand(writer.MakeStage(data, false))

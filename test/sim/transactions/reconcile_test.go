@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
@@ -236,5 +238,28 @@ func TestTransferReturnsOnceAfterTwoPromotions(t *testing.T) {
 		d.expireRequestIDs()
 		require.LessOrEqual(t, len(d.exports.ApplyExport(firstExports)), 1) // Only log entries have the discard.
 		d.requireBalances(99, 91, 110)
+	})
+}
+
+// A client's transfer stays prepared in shard 0, because no message reaches its other shard.
+func TestExportedWriteRespectsIntents(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitWrites(d.makeAddition(0, -30))
+			d.commitWrites(d.makeAddition(0, -30))
+		})
+		d.requireBalances(100, 100, 100)
+		other := d.findShard(func(leader, _ *sim.Process) bool { return leader != d.FindLeader(0) })
+		d.dropSteps(other, transaction.StepPrepare)
+		transfer := d.startTransfer(0, other, 50)
+		d.RunFor(50 * time.Millisecond)
+		remainingCount := 8
+		d.exports.BeforeStep = func(*failoverpb.Request) bool { remainingCount--; return remainingCount < 0 }
+		_, err := d.exports.TryApply(d.getExports(), false)
+		require.Error(t, err, "the second debit must wait for the outcome of the transfer")
+		d.Network.Filter, d.exports.BeforeStep = nil, nil
+		require.Equal(t, command.StatusApplied, d.retryRequest(transfer.request).Result.Status)
+		d.requireBalances(20)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonOutOfBounds}, d.applyExports())
 	})
 }
