@@ -26,11 +26,11 @@ type testShard struct {
 	requiresBothSites bool
 }
 
-func (s *testShard) GetEpoch() base.Epoch               { return 1 }
-func (s *testShard) CheckSteps() command.Code           { return command.CodeOK }
-func (s *testShard) CheckPrepare([]byte) command.Code   { return command.CodeOK }
-func (s *testShard) ProposeSteps(entry []byte)          { s.entry = entry }
-func (s *testShard) IsInPrimarySite(base.LogIndex) bool { return !s.lacksPrimaryCopy }
+func (s *testShard) GetEpoch() base.Epoch                           { return 1 }
+func (s *testShard) CheckSteps() command.Code                       { return command.CodeOK }
+func (s *testShard) CheckPrepare(*transaction.Prepare) command.Code { return command.CodeOK }
+func (s *testShard) ProposeSteps(entry []byte)                      { s.entry = entry }
+func (s *testShard) IsInPrimarySite(base.LogIndex) bool             { return !s.lacksPrimaryCopy }
 
 func (s *testShard) LoadTable(done func(*transaction.Table)) bool {
 	s.finishLoad = done
