@@ -95,11 +95,19 @@ func listStepsAfterPromotion(command *cobra.Command, report *twinkvv1.PromotionR
 	}
 	// The controllers of the new generation may not have a leader yet, so this is the status that they will start with.
 	loss := verdict.DescribeLoss(&controlpb.PromotionRecord{Report: report})
-	return listRecoverySteps(command, &twinkvv1.Status{
+	steps := listRecoverySteps(command, &twinkvv1.Status{
 		ClusterName: report.ClusterName, Generation: report.Generation, SecondarySite: report.Fence.FencedSite, AwaitingRejoin: true,
 		Settings:      &twinkvv1.Settings{WritesHeld: &report.HoldWrites},
 		MissingWrites: losses.Ledger{}.SetVerdict(report.Generation, loss).ListMissingWrites(),
 	})
+	if report.MultiTagTransactions == verdict.TransactionsPossiblyPartial { // The history that it needs expires.
+		return append([]nextStep{makeAuditStep(command)}, steps...)
+	}
+	return steps
+}
+
+func makeAuditStep(command *cobra.Command) nextStep {
+	return nextStep{"list the multi-tag transactions that only some shards have kept", formatCommandLine(command, "dr", "audit")}
 }
 
 // listRecoverySteps returns the advice of current, which may be nil. Without any, it returns makeStatusStep.

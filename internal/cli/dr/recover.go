@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/ops/salvage"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
 const (
@@ -44,11 +45,13 @@ func addRecoverFlags(command *cobra.Command, globals *cmdutil.Globals, options *
 }
 
 func printRecoveryReport(globals *cmdutil.Globals, command *cobra.Command, report *twinkvv1.ShardRecoveryReport) error {
-	step := makeStatusStep(command)
+	steps := []nextStep{makeStatusStep(command)}
 	if report.DryRun {
-		step = makeStepAfterDryRun(command)
+		steps = []nextStep{makeStepAfterDryRun(command)}
+	} else if report.Verdict == verdict.PossibleDataLoss {
+		steps = append(steps, makeAuditStep(command))
 	}
-	return printResultAndSteps(globals, command, report, []nextStep{step}, func(t *cmdutil.Table) {
+	return printResultAndSteps(globals, command, report, steps, func(t *cmdutil.Table) {
 		addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
 		t.AddRow("Dead nodes:", cmdutil.FormatList(report.DeadNodes))
 		for _, affected := range report.Shards {

@@ -81,7 +81,7 @@ func summarizeState(missing *twinkvv1.MissingWrites) string {
 	switch State(missing.State) {
 	case StateNotExported:
 		if missing.Cause != CausePromotion {
-			return "acknowledged writes may be missing, and no command exports them"
+			return "acknowledged writes may be missing, and no command exports them; `twinkv dr audit` lists partial multi-tag transactions"
 		}
 		return "acknowledged writes may be missing, and `twinkv dr reconcile` has not exported them"
 	case StatePartlyExported:

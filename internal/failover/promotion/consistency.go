@@ -37,46 +37,58 @@ type consistencyPlanner struct {
 // planConsistency adds the consistency to the report. For a consistent promotion it also exports the writes after the
 // point, and records their removal in choices and the report, or else it fails.
 func (p *consistencyPlanner) planConsistency(choices []lineage.Choice) error {
-	report, isRequested, hasTransactions := p.report, p.options.CreateExport != nil, p.assessment.HasTransactions()
-	isDefault := hasTransactions && !isRequested && !p.options.KeepsAllWrites
-	findRemovals := p.assessment.FindRemovals
-	if hasTransactions && !isRequested {
-		findRemovals = p.assessment.FindAtomicRemovals
+	isRequested, hasTransactions := p.options.CreateExport != nil, p.assessment.HasTransactions()
+	isWhole, err := p.planPoint(choices, p.assessment.FindRemovals)
+	if errors.Is(err, proof.ErrUnprovenOrder) && hasTransactions && !isRequested {
+		isWhole, err = p.planPoint(choices, p.assessment.FindUnorderedRemovals)
 	}
-	point, found, err := findRemovals()
-	if errors.Is(err, failover.ErrSurvivorLost) {
+	switch {
+	case err == nil:
+	case !errors.Is(err, proof.ErrInconsistent):
 		return err
-	}
-	removals := makeShardRemovals(point, found, choices)
-	describeSurvivingWrites(report, point, len(removals), err)
-	isWhole := err == nil && len(removals) == 0 || report.Verdict == verdict.NoDataLoss && !p.assessment.HasAsyncCommands()
-	needsRemoval := !report.Consistent
-	if hasTransactions {
-		needsRemoval = !isWhole || isRequested && needsRemoval
-	}
-	if isRequested || p.options.DryRun || isDefault && needsRemoval {
-		report.Removal = &twinkvv1.Removal{}
-	}
-	if report.Removal != nil && needsRemoval {
-		removals, err = p.surveyRemovals(point, removals, err)
-		switch {
-		case err == nil && (isRequested || isDefault):
-			recordRemovals(report, removals, p.assessment.ListRemovableStateIDs(point))
-			point.DescribeConsistency(report)
-			isWhole = true
-		case err == nil:
-		case !errors.Is(err, proof.ErrInconsistent):
-			return err
-		case isRequested && !p.options.DryRun:
-			return fmt.Errorf("%w; nothing is promoted", err)
-		default:
-			report.Removal = &twinkvv1.Removal{Refusal: strings.Replace(err.Error(), proof.ErrInconsistent.Error()+": ", "", 1)}
-		}
+	case isRequested && !p.options.DryRun:
+		return fmt.Errorf("%w; nothing is promoted", err)
+	default:
+		p.report.Removal = &twinkvv1.Removal{Refusal: strings.Replace(err.Error(), proof.ErrInconsistent.Error()+": ", "", 1)}
 	}
 	if !hasTransactions {
 		return nil
 	}
 	return p.describeTransactions(isWhole)
+}
+
+// planPoint reports whether the retained writes have only whole transactions. After an error, it has recorded no removal.
+func (p *consistencyPlanner) planPoint(
+	choices []lineage.Choice, findRemovals func() (*proof.ConsistentPoint, []proof.Removal, error),
+) (isWhole bool, _ error) {
+	report, isRequested, hasTransactions := p.report, p.options.CreateExport != nil, p.assessment.HasTransactions()
+	point, found, err := findRemovals()
+	if errors.Is(err, failover.ErrSurvivorLost) {
+		return false, err
+	}
+	removals := makeShardRemovals(point, found, choices)
+	describeSurvivingWrites(report, point, len(removals), err)
+	isWhole = err == nil && len(removals) == 0 || report.Verdict == verdict.NoDataLoss && !p.assessment.HasAsyncCommands()
+	needsRemoval := !report.Consistent
+	if hasTransactions {
+		needsRemoval = !isWhole || isRequested && needsRemoval
+	}
+	mayRemove := isRequested || hasTransactions && !p.options.KeepsAllWrites
+	if report.Removal = nil; isRequested || p.options.DryRun || mayRemove && needsRemoval {
+		report.Removal = &twinkvv1.Removal{}
+	}
+	if !needsRemoval {
+		return isWhole, nil
+	}
+	if report.Removal == nil {
+		return false, nil
+	}
+	if removals, err = p.surveyRemovals(point, removals, err); err != nil || !mayRemove {
+		return false, err
+	}
+	recordRemovals(report, removals, p.assessment.ListRemovableStateIDs(point))
+	point.DescribeConsistency(report)
+	return true, nil
 }
 
 // describeSurvivingWrites describes a promotion that removes nothing. It takes the results of proof.Assessment.FindRemovals.
@@ -116,6 +128,7 @@ func (p *consistencyPlanner) describeTransactions(isWhole bool) error {
 		return nil
 	}
 	p.report.MultiTagTransactions = verdict.TransactionsPossiblyPartial
+	p.report.Summary += verdict.PartialTransactionsWarning
 	isConfirmed, err := p.view.ParseConfirmation(p.options.ConfirmDataLoss)
 	if err != nil || isConfirmed || p.options.DryRun {
 		return err

@@ -68,14 +68,9 @@ func (a *Assessment) ChooseFirstStateID() (base.StateIDGaps, base.StateID) {
 // ErrInconsistent or ErrSurvivorLost.
 func (a *Assessment) FindRemovals() (*ConsistentPoint, []Removal, error) { return a.findRemovals(true) }
 
-// FindAtomicRemovals is FindRemovals, except that without a proof of the order it returns a point that only keeps transactions
-// across shards whole.
-func (a *Assessment) FindAtomicRemovals() (*ConsistentPoint, []Removal, error) {
-	point, removals, err := a.findRemovals(true)
-	if errors.Is(err, ErrUnprovenOrder) {
-		return a.findRemovals(false)
-	}
-	return point, removals, err
+// FindUnorderedRemovals is FindRemovals for a point that may lack the proof of the order. That keeps transactions across shards whole.
+func (a *Assessment) FindUnorderedRemovals() (*ConsistentPoint, []Removal, error) {
+	return a.findRemovals(false)
 }
 
 // HasTransactions reports whether any survivor has had a transaction across shards.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -26,6 +27,31 @@ func TestExpiredHistoryBelowFloorNamesMissingNode(t *testing.T) {
 	survey.floorEpoch = point.Epoch
 	_, err = survey.listRemovals(point)
 	require.ErrorIs(t, err, ErrIncompleteShard)
+}
+
+func TestPointWithoutOrderProofIsNotReportedConsistent(t *testing.T) {
+	voter := base.MakeReplicaID(1, 1)
+	logs := [][]lineage.ReplicaLog{{{ID: voter, Committed: raft.ImageMeta{Config: &raft.Config{Members: []raft.Member{{ID: voter, Voter: true}}}}}}}
+	assessment := Assessment{
+		logsByShard: logs, syncID: 1,
+		facts: &siteFacts{stateBounds: stateBounds{last: 1, consentedSyncID: 1}, stores: map[base.StoreID]bool{1: true}, completeFrom: noBound},
+		survey: &epochSurvey{
+			chosen:       []*failoverpb.ReplicaEpochs{{Complete: 5, LastCommand: 5}},
+			findSnapshot: func(maxEpoch base.Epoch) (base.Snapshot, error) { return base.Snapshot{Epoch: maxEpoch}, nil },
+		},
+	}
+	_, _, err := assessment.FindRemovals()
+	require.ErrorIs(t, err, ErrUnprovenOrder)
+
+	assessment.survey.chosen[0].LastCommand = uint64(base.StateID(2).GetFirstEpoch())
+	point, removals, err := assessment.FindUnorderedRemovals()
+	require.NoError(t, err)
+	require.Len(t, removals, 1)
+	require.NoError(t, point.CheckRemovable(base.StateID(2).GetFirstEpoch()))
+	require.Equal(t, base.StateID(2).GetFirstEpoch(), point.Epoch)
+	var report twinkvv1.PromotionReport
+	point.DescribeConsistency(&report)
+	require.False(t, report.Consistent)
 }
 
 // A learner without a log may have voted and been removed since. One that still has its empty replica has not.

@@ -23,6 +23,7 @@ const (
 
 // testNode has one replica, which is the only voter of shard 0. It is the Host of a Machine.
 type testNode struct {
+	commitSaveCount int
 	unfinishedEpoch base.Epoch
 	machine         *Machine
 	replica         Replica
@@ -51,7 +52,7 @@ func (n *testNode) HasTransactions() bool { return n.unfinishedEpoch != 0 }
 func (n *testNode) FindUnfinishedEpoch(*Replica) base.Epoch {
 	return cmp.Or(n.unfinishedEpoch, base.MaxEpoch)
 }
-func (*testNode) SaveCommitIndexes()                                   {}
+func (n *testNode) SaveCommitIndexes()                                 { n.commitSaveCount++ }
 func (*testNode) HasUnfinishedChange() bool                            { return false }
 func (*testNode) GetStateID() base.StateID                             { return base.InitialStateID }
 func (*testNode) ListReachableNodes() []base.NodeID                    { return nil }
@@ -204,6 +205,7 @@ func TestProgressEndsAtUnfinishedPrepare(t *testing.T) {
 		n.syncRecords()
 		require.Equal(t, epochs.expected, n.machine.GetProgress().Snapshot.Epoch)
 		require.Empty(t, n.machine.GetProgress().Missing)
+		require.Equal(t, index+1, n.commitSaveCount)
 	}
 }
 

@@ -54,6 +54,9 @@ func DescribePromotion(record *controlpb.PromotionRecord) *twinkvv1.PromotionSta
 		status.Summary = fmt.Sprintf("Writes acknowledged with state ID %s may be lost.",
 			describeMissingStates(record.Report, ids))
 	}
+	if record.Report.MultiTagTransactions == TransactionsPossiblyPartial {
+		status.Summary += PartialTransactionsWarning
+	}
 	return status
 }
 
@@ -87,6 +90,9 @@ const (
 	NoDataLoss       = "no-data-loss"
 	PossibleDataLoss = "possible-data-loss"
 )
+
+// PartialTransactionsWarning belongs to the summary of a promotion with TransactionsPossiblyPartial.
+const PartialTransactionsWarning = " Multi-tag transactions may be partial: `twinkv dr audit` lists them."
 
 // The values of a report's multi_tag_transactions.
 const (
