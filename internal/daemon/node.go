@@ -61,11 +61,11 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	machine, err := node.Open(machineLoop, log, database, node.Options{
 		Options: agent.Options{
 			Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
-			SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount,
+			SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount, RevokeNames: p.Credentials.RevokeNames,
 		},
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
-		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis, ObserveSettings: p.adoptRevocations,
+		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis,
 		RecordAdmission: func(admission datadir.Admission) error {
 			return datadir.RecordAdmission(p.Self.DataDirectory, admission)
 		},
@@ -81,7 +81,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		machineLoop.WaitForTasks()
 		return context.Cause(machineLoop.GetContext())
 	}
-	p.adoptRevocations(machine.GetAgent().GetSettings())
+	p.Credentials.RevokeNames(machine.GetAgent().GetSettings().RevokedNames.List())
 	p.Credentials.DelayClients(machine.IsServing, revocationUpdateTimeout)
 	backendContext, stopBackend := context.WithCancel(ctx)
 	defer stopBackend()

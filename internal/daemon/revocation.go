@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 )
@@ -12,13 +13,9 @@ const (
 	// revocationPollInterval adds to the time after which a controller refuses a revoked certificate.
 	revocationPollInterval = 500 * time.Millisecond
 	// revocationUpdateTimeout is how long a node that starts waits for the revocations that it has missed. Without a controller
-	// leader it must then serve the operator who recovers the cluster.
-	revocationUpdateTimeout = 2 * time.Second
+	// leader it asks its peers, and must then serve the operator who recovers the cluster.
+	revocationUpdateTimeout = timing.ControllerAbsentAfter + timing.FailoverInterval*3/4
 )
-
-func (p *Process) adoptRevocations(settings topology.Settings) {
-	p.Credentials.RevokeNames(settings.RevokedNames.List())
-}
 
 // followRevocations passes the revoked names of a controller's settings to the credentials, until machineLoop stops. It must
 // precede the run of that loop, and the start of the listeners for clients.

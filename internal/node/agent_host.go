@@ -109,8 +109,8 @@ func (n *Node) setTopology(current *topology.Topology) {
 }
 
 func (n *Node) setSettings(settings topology.Settings) {
-	if n.options.ObserveSettings != nil {
-		n.options.ObserveSettings(settings)
+	if n.options.RevokeNames != nil {
+		n.options.RevokeNames(settings.RevokedNames.List())
 	}
 	n.settings = settings
 	n.published.settings.Store(&settings)

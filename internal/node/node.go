@@ -46,8 +46,6 @@ type Options struct {
 	HasQuarantinedStore bool
 	// RecordAdmission blocks until its argument is durable outside the store. It may be nil.
 	RecordAdmission func(datadir.Admission) error
-	// ObserveSettings takes each change of the settings before a request can depend on it. It must not block, and may be nil.
-	ObserveSettings func(topology.Settings)
 	// Basis reads the quarantined stores, and may be nil. The caller closes it after the node.
 	Basis *offline.Basis
 	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.

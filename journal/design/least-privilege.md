@@ -35,10 +35,10 @@ A node generates a new series of IDs for each write of a caller with prefixes.
 
 A restarted node served a certificate for 3 s after it had learned of the revocation: a poll of 0.5 s, and then the revalidation of the connection after 2 s.
 A request could also wait for the node's admission, and run afterwards. Now the node passes its settings to the credentials before it publishes a topology, and each
-request reads its name's flag. Calls that need no admission, such as a fence, are covered by delaying the handshake until the admission, for at most 2 s.
-A longer wait would delay the operator of a site that has no controller leader, and such a site cannot learn of a revocation anyway.
-One case remains, which `cert revoke` announces with exit code 1: a node that has missed it restarts while there is no controller leader. In a test it forwarded 6 puts,
-until its peers admitted it with their settings. Revoked names in every answer of a peer would narrow that.
+request reads its name's flag. Calls that need no admission, such as a fence, are covered by delaying the handshake until the admission, for at most 2.75 s.
+A longer wait would delay the operator of a site that has no controller leader, and the first test with it still failed: without a controller leader,
+the node began to serve snapshots after 2 s, and forwarded 6 puts before its peers admitted it. So each answer to its query has the revoked names too.
+A rebooted node sends no such query. It keeps its old list until a controller leader returns, which `cert revoke` has announced with exit code 1.
 
 The controller's poll carries the names to the arbiter, which stores them. An arbiter with a new disk has them after one poll.
 

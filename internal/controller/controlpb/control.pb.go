@@ -2637,8 +2637,10 @@ type StateAnswer struct {
 	TopologyVersion uint64 `protobuf:"varint,6,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	RecipientStore  uint32 `protobuf:"varint,7,opt,name=recipient_store,json=recipientStore,proto3" json:"recipient_store,omitempty"`
 	// Whether the sender also has the layouts of topology_version. A restarted node has only those that it last stored.
-	HasLayouts    bool          `protobuf:"varint,8,opt,name=has_layouts,json=hasLayouts,proto3" json:"has_layouts,omitempty"`
-	Details       *StateDetails `protobuf:"bytes,9,opt,name=details,proto3" json:"details,omitempty"`
+	HasLayouts bool          `protobuf:"varint,8,opt,name=has_layouts,json=hasLayouts,proto3" json:"has_layouts,omitempty"`
+	Details    *StateDetails `protobuf:"bytes,9,opt,name=details,proto3" json:"details,omitempty"`
+	// Those of the settings of a storage node.
+	RevokedNames  []string `protobuf:"bytes,10,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2732,6 +2734,13 @@ func (x *StateAnswer) GetHasLayouts() bool {
 func (x *StateAnswer) GetDetails() *StateDetails {
 	if x != nil {
 		return x.Details
+	}
+	return nil
+}
+
+func (x *StateAnswer) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
 	}
 	return nil
 }
@@ -3209,7 +3218,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"StateQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fwith_details\x18\x02 \x01(\bR\vwithDetails\"\xbe\x02\n" +
+	"\fwith_details\x18\x02 \x01(\bR\vwithDetails\"\xe3\x02\n" +
 	"\vStateAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x1d\n" +
@@ -3222,7 +3231,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0frecipient_store\x18\a \x01(\rR\x0erecipientStore\x12\x1f\n" +
 	"\vhas_layouts\x18\b \x01(\bR\n" +
 	"hasLayouts\x126\n" +
-	"\adetails\x18\t \x01(\v2\x1c.twinkv.control.StateDetailsR\adetails\"\xba\x03\n" +
+	"\adetails\x18\t \x01(\v2\x1c.twinkv.control.StateDetailsR\adetails\x12#\n" +
+	"\rrevoked_names\x18\n" +
+	" \x03(\tR\frevokedNames\"\xba\x03\n" +
 	"\fStateDetails\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2 .twinkv.control.MembershipRecordR\n" +

@@ -219,6 +219,8 @@ type Options struct {
 	// SiteNames and ShardCount are those of the cluster file.
 	SiteNames  [base.SiteCount]string
 	ShardCount int
+	// RevokeNames takes revoked certificate names before a request can depend on them. It must not block, and may be nil.
+	RevokeNames func([]string)
 	// Versions defaults to the range of this binary.
 	Versions version.Range
 	Logger   *slog.Logger

@@ -60,6 +60,19 @@ func TestRestartedNodeServesNoCertificateWhoseRevocationItMissed(t *testing.T) {
 	require.Equal(t, "200 own", f.sendRequest(f.loadSource(config.DefaultIdentity), f.node.Addresses.HTTP, "GET /v1/kv/"+ownKey, ""))
 }
 
+// Without west-2, the peers are too few to admit west-1. It serves snapshots, and forwards other requests.
+func TestRestartedNodeLearnsMissedRevocationFromPeers(t *testing.T) {
+	f := startPrivilegeFixture(t)
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-1", "west-2"))
+	f.RequireRefusal(1, "have not confirmed it", "cert", "revoke", "limited")
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-controller-1"))
+	stopPuts := f.countServedPuts("limited", "west-1")
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, "west-1"))
+	f.WaitForLogText("west-1", "serves only snapshots")
+	time.Sleep(2 * reloadDelay)
+	require.Zero(t, stopPuts())
+}
+
 func TestOpenConnectionIsRefusedOnceRevocationReturns(t *testing.T) {
 	f := startPrivilegeFixture(t)
 	connected, err := client.Connect(f.Context, client.Options{Endpoints: f.file.GetEndpoints(), GetTLSConfig: f.loadSource("limited"), Timeout: time.Second})
