@@ -248,7 +248,7 @@ func (p *Partition) visitWatchedReplicas() {
 	clear(due)
 	p.spareWatched = due
 	p.advanceMarkerGate()
-	p.load.ObserveBlockedCount(p.countBlockedWrites())
+	p.load.ObserveBlockedCount(p.countBlockedWrites() + p.transactions.coordinator.CountBlockedCalls())
 }
 
 // visit runs the replica's timers, and reports whether it needs a visit in the next tick.

@@ -57,12 +57,17 @@ type TransactionCounters struct {
 	Waits    txparticipant.Counters
 	// RunningCount is the number of attempts that lack a vote, a decide or a resolve.
 	RunningCount int
+	// BlockedCallCount is the number of requests that wait for a shard without a leader.
+	BlockedCallCount int
 }
 
 // GetTransactionCounters returns the counts since the process started.
 func (p *Partition) GetTransactionCounters() TransactionCounters {
 	h := p.transactions
-	return TransactionCounters{Attempts: h.coordinator.Counters, Waits: h.participant.Counters, RunningCount: h.coordinator.CountAttempts()}
+	return TransactionCounters{
+		Attempts: h.coordinator.Counters, Waits: h.participant.Counters, RunningCount: h.coordinator.CountAttempts(),
+		BlockedCallCount: h.coordinator.CountBlockedCalls(),
+	}
 }
 
 func (h *transactionHost) GetInstant() env.Instant         { return h.partition.now }
@@ -191,6 +196,10 @@ func (t *transactionLeadership) GetEpoch() base.Epoch   { return t.replica.group
 func (t *transactionLeadership) HasEnded() bool         { return t.replica.leadership != t.leadership }
 func (t *transactionLeadership) HasCommittedInTerm() bool {
 	return t.replica.group.HasCommittedInTerm()
+}
+
+func (t *transactionLeadership) NeedsPartner() bool {
+	return t.replica.group.GetConfig().NeedsPartner()
 }
 
 func (t *transactionLeadership) SubmitStep(message *txmessage.Message) {

@@ -62,6 +62,11 @@ func (c *transactionCall) Acknowledge(result command.Result, epoch base.Epoch) {
 
 func (c *transactionCall) Fail(code command.Code) { c.home.replica.failWrite(&c.write, code) }
 
+func (c *transactionCall) MarkBlocked() {
+	c.home.replica.partition.load.AddExemptSize(c.write.size - c.write.exemptSize)
+	c.write.exemptSize = c.write.size
+}
+
 func (c *transactionCall) CheckExpiry() bool {
 	r, p := c.home.replica, c.home.replica.partition
 	if c.write.deadline <= p.now {

@@ -41,6 +41,8 @@ type Call interface {
 	Fail(code command.Code)
 	// CheckExpiry answers the client if its deadline has passed, and reports whether it has.
 	CheckExpiry() bool
+	// MarkBlocked says that the call has waited for a shard without a leader, so its latency says nothing about the load.
+	MarkBlocked()
 }
 
 // AbortReason says why an attempt has ended without a result.
@@ -85,13 +87,17 @@ type Coordinator struct {
 	// paced are the attempts that have reached maxBurstCount.
 	paced            []*attempt
 	checkAt, burstAt env.Instant
+	outages          outageTable
+	blockedCallCount int
 	// decoded is scratch space.
 	decoded command.Command
 }
 
 // New returns a Coordinator without attempts.
 func New(host Host, exchange *txmessage.Exchange) *Coordinator {
-	return &Coordinator{host: host, exchange: exchange, attemptsByID: map[transaction.AttemptID]*attempt{}, requests: map[requestKey]*request{}}
+	return &Coordinator{
+		host: host, exchange: exchange, attemptsByID: map[transaction.AttemptID]*attempt{}, requests: map[requestKey]*request{}, outages: outageTable{},
+	}
 }
 
 // ReceiveReply takes a KindResult or a KindRefusal.
@@ -99,6 +105,9 @@ func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
 	c.exchange.ObservePriority(reply.Clock)
 	if reply.Kind == txmessage.KindRefusal && isRoutingFailure(reply.Code) {
 		c.exchange.ObserveRefusal(reply.Shard, from, reply.Leader)
+	}
+	if reply.Kind == txmessage.KindResult && c.outages.endOutage(reply.Shard) {
+		c.checkAt = min(c.checkAt, c.host.GetInstant().Add(c.computeCheckDuration()))
 	}
 	a := c.findAttempt(reply.Step.Attempt)
 	if a == nil {
@@ -132,6 +141,9 @@ func (c *Coordinator) findAttempt(id transaction.AttemptID) *attempt {
 
 // ObserveLeadershipEnd makes the next Advance fail the calls of the homes that have ended.
 func (c *Coordinator) ObserveLeadershipEnd() { c.checkAt = c.host.GetInstant() }
+
+// CountBlockedCalls returns the number of calls that wait for a shard without a leader.
+func (c *Coordinator) CountBlockedCalls() int { return c.blockedCallCount }
 
 // CountAttempts returns the number of attempts that lack a vote, a decide or a resolve.
 func (c *Coordinator) CountAttempts() int { return len(c.attemptsByID) }

@@ -20,9 +20,6 @@ const (
 	burstInterval = time.Millisecond
 	// A step without a reply is repeated after its age, within these limits. Messages are lost only with their connection.
 	minReplyTimeout, maxReplyTimeout = 250 * time.Millisecond, 2 * time.Second
-	// A refused step is repeated after 1/backoffDivisor of its age, and at most maxBackoff.
-	backoffDivisor = 16
-	maxBackoff     = 250 * time.Millisecond
 )
 
 type partState uint8
@@ -51,9 +48,10 @@ type part struct {
 type delivery struct {
 	state partState
 	node  base.NodeID
-	// mayBeAppended is set if an earlier copy of the step than the latest one may be in a log.
-	mayBeAppended      bool
-	startedAt, retryAt env.Instant
+	// mayBeAppended is set if an earlier copy of the step than the latest one may be in a log. That also holds after
+	// any refusal once isPolled is set, because it may answer the poll.
+	mayBeAppended, isPolled bool
+	startedAt, retryAt      env.Instant
 }
 
 func (a *attempt) releaseDeferredParts() {
@@ -85,10 +83,15 @@ func (a *attempt) sendBurst() {
 func (a *attempt) sendStep(index int, kind txmessage.Kind) {
 	c, p := a.coordinator, &a.parts[index]
 	now, message := c.host.GetInstant(), txmessage.Message{Kind: kind, Shard: p.shard}
-	a.buildStep(index, &message)
 	if p.startedAt == 0 {
 		p.startedAt = now
 	}
+	isAbort := a.stepKind == transaction.StepResolve && a.outcome != transaction.OutcomeCommit
+	if index > 0 && kind == txmessage.KindStep && !isAbort && !c.outages.admitStep(p.shard, now) {
+		p.state, p.retryAt = partUnsent, now
+		return
+	}
+	a.buildStep(index, &message)
 	if index == 0 {
 		p.state, p.node, p.retryAt = partSent, 0, env.Never
 		a.home.SubmitStep(&message)
@@ -101,10 +104,11 @@ func (a *attempt) sendStep(index int, kind txmessage.Kind) {
 		epoch = 0
 	}
 	switch c.exchange.SendMessage(p.node, epoch, &message); {
-	case a.stepKind == transaction.StepResolve && a.outcome != transaction.OutcomeCommit:
+	case isAbort:
 		a.handleResolve(p)
 	case p.node == 0:
-		p.scheduleRetry(now)
+		p.state, p.retryAt = partUnsent, now
+		c.outages.beginOutage(p.shard, now)
 	}
 }
 
@@ -135,22 +139,21 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 	}
 }
 
-func (p *part) scheduleRetry(now env.Instant) {
-	p.state, p.retryAt = partUnsent, now.Add(min(now.Sub(p.startedAt)/backoffDivisor, maxBackoff))
-}
-
 // handleRefusal repeats the step, unless it is a prepare that the shard will not accept soon.
 func (a *attempt) handleRefusal(p *part, from base.NodeID, code command.Code) {
-	isPolled := a.coordinator.host.GetInstant().Sub(p.startedAt) >= minReplyTimeout
-	switch p.mayBeAppended = p.mayBeAppended || code.IsOutcomeUnknown() || isPolled; {
+	now := a.coordinator.host.GetInstant()
+	switch p.mayBeAppended = p.mayBeAppended || code.IsOutcomeUnknown() || p.isPolled; {
 	case p.state != partSent || p != &a.parts[0] && from != p.node:
 	case a.stepKind == transaction.StepPrepare && (code == command.CodeWritesHeld || code == command.CodeDiskFull):
 		if a.failure = code; p.mayBeAppended {
 			a.failure = command.CodeLeadershipLost
 		}
 		a.abortAttempt(AbortRefusal)
+	case isRoutingFailure(code) && p != &a.parts[0]:
+		p.state, p.retryAt = partUnsent, now
+		a.coordinator.outages.beginOutage(p.shard, now)
 	default:
-		p.scheduleRetry(a.coordinator.host.GetInstant())
+		p.state, p.retryAt = partUnsent, now.Add(computeBackoff(now.Sub(p.startedAt)))
 	}
 }
 
@@ -168,11 +171,12 @@ func (c *Coordinator) Advance() env.Instant {
 	}
 	if len(c.attempts) > 0 && now >= c.checkAt {
 		c.expireWideRequests()
+		c.blockedCallCount = 0
 		for index := 0; index < len(c.attempts); index++ { //nolint:intrange // checkAttempt can start an attempt.
 			c.attempts[index].checkAttempt(now)
 		}
 		c.attempts = slices.DeleteFunc(c.attempts, func(a *attempt) bool { return a.isEnded })
-		c.checkAt = now.Add(max(minCheckInterval, time.Duration(len(c.attempts))*checkCost))
+		c.checkAt = now.Add(max(minCheckInterval, c.computeCheckDuration()))
 	}
 	if len(c.paced) > 0 {
 		deadline = c.burstAt
@@ -181,6 +185,11 @@ func (c *Coordinator) Advance() env.Instant {
 		deadline = min(deadline, c.checkAt)
 	}
 	return deadline
+}
+
+// computeCheckDuration returns the least interval with which the checks take a small share of the processor.
+func (c *Coordinator) computeCheckDuration() time.Duration {
+	return time.Duration(len(c.attempts)) * checkCost
 }
 
 func (a *attempt) checkAttempt(now env.Instant) {
@@ -194,6 +203,19 @@ func (a *attempt) checkAttempt(now env.Instant) {
 		a.abortAttempt(AbortTimeout)
 	default:
 		a.repeatSteps(now)
+		a.countBlockedCalls(now)
+	}
+}
+
+func (a *attempt) countBlockedCalls(now env.Instant) {
+	c := a.coordinator
+	hasOutage := func(p part) bool { return p.state == partUnsent && c.outages.findOutage(p.shard, now) != nil }
+	if a.request == nil || len(c.outages) == 0 || !slices.ContainsFunc(a.parts, hasOutage) {
+		return
+	}
+	for _, call := range a.request.calls {
+		call.MarkBlocked()
+		c.blockedCallCount++
 	}
 }
 
@@ -206,6 +228,7 @@ func (a *attempt) repeatSteps(now env.Instant) {
 			a.sendStep(index, txmessage.KindStep)
 		case p.state != partUnsent && p.state != partSent || now < p.retryAt:
 		case p.state == partSent && a.stepKind == transaction.StepPrepare:
+			p.isPolled = true
 			a.sendStep(index, txmessage.KindPoll)
 		default:
 			a.sendStep(index, txmessage.KindStep)

@@ -17,6 +17,7 @@ type testCall struct{ codes []command.Code }
 
 func (c *testCall) Acknowledge(command.Result, base.Epoch) { c.Fail(command.CodeOK) }
 func (c *testCall) Fail(code command.Code)                 { c.codes = append(c.codes, code) }
+func (c *testCall) MarkBlocked()                           {}
 func (c *testCall) CheckExpiry() bool                      { return false }
 
 func findKey(shard base.ShardID) []byte {

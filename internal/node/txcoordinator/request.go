@@ -107,10 +107,15 @@ func (r *request) isWide() bool { return len(r.parts) > maxNarrowPartCount }
 
 // scheduleAttempt starts an attempt, or queues a wide request. The parts with the indexes in firstParts precede the others.
 func (r *request) scheduleAttempt(firstParts []int) {
-	c := r.coordinator
+	c, isRepeated := r.coordinator, len(firstParts) > 0
 	if r.isWide() && (len(c.wideRequests) == 0 || c.wideRequests[0] != r) {
 		if c.wideRequests = append(c.wideRequests, r); len(c.wideRequests) > 1 {
 			return
+		}
+	}
+	for index := 1; index < len(r.parts) && len(c.outages) > 0 && !isRepeated; index++ { // Other keys stay free during an outage.
+		if c.outages.findOutage(r.parts[index].Shard, c.host.GetInstant()) != nil {
+			firstParts = append(firstParts, index)
 		}
 	}
 	if r.isWide() && len(firstParts) == 0 { // The home's prepare looks the request ID up, so a retry costs two entries.

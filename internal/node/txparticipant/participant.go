@@ -29,6 +29,8 @@ type Leadership interface {
 	CheckPrepare(prepare *transaction.Prepare) command.Code
 	// ProposeSteps requires that CheckSteps has passed. Shard.HandleResults follows for each entry, in order, or else Shard.End.
 	ProposeSteps(entry []byte)
+	// NeedsPartner reports whether a salvage has committed entries on this disk alone.
+	NeedsPartner() bool
 	// IsInPrimarySite reports whether the node is in sync, or the primary site is known to hold the entry at index.
 	IsInPrimarySite(index base.LogIndex) bool
 	// LoadTable returns false until every inherited entry is committed. Otherwise it calls done from a later input, with the

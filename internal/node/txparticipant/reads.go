@@ -180,7 +180,7 @@ func (s *Shard) releaseVote(r *request) bool {
 	isWithheldBy := func(h *hold) bool {
 		return (h.phase == phaseReading || h.phase == phaseDraining && r.intent.Priority > h.threshold) && h.isWrittenBy(r.intent)
 	}
-	if slices.ContainsFunc(s.holds, isWithheldBy) || r.requireBothSites && !s.leadership.IsInPrimarySite(r.intent.Position.Index) {
+	if s.leadership.NeedsPartner() || slices.ContainsFunc(s.holds, isWithheldBy) || r.requireBothSites && !s.leadership.IsInPrimarySite(r.intent.Position.Index) {
 		return false
 	}
 	s.finishRequest(r)

@@ -24,12 +24,14 @@ type testShard struct {
 	finishLoad        func(*transaction.Table)
 	lacksPrimaryCopy  bool
 	requiresBothSites bool
+	needsPartner      bool
 }
 
 func (s *testShard) GetEpoch() base.Epoch                           { return 1 }
 func (s *testShard) CheckSteps() command.Code                       { return command.CodeOK }
 func (s *testShard) CheckPrepare(*transaction.Prepare) command.Code { return command.CodeOK }
 func (s *testShard) ProposeSteps(entry []byte)                      { s.entry = entry }
+func (s *testShard) NeedsPartner() bool                             { return s.needsPartner }
 func (s *testShard) IsInPrimarySite(base.LogIndex) bool             { return !s.lacksPrimaryCopy }
 
 func (s *testShard) LoadTable(done func(*transaction.Table)) bool {
@@ -153,6 +155,16 @@ func TestFenceReleasesVoteAndRepeatsLookup(t *testing.T) {
 	s.applyStep(transaction.StepResolve, 30)
 	require.Equal(t, 2, read.lookupCount)
 	require.True(t, s.FinishLookup(read))
+}
+
+func TestVoteWaitsForSecondDisk(t *testing.T) {
+	s := newTestShard(t, 10)
+	s.needsPartner = true
+	require.Empty(t, s.applyStep(transaction.StepPrepare, 20))
+	s.ReceiveMessage(txtest.Peer, &txmessage.Message{Kind: txmessage.KindPoll, Shard: 1, Step: makeStep(transaction.StepPrepare, 10)})
+	require.Empty(t, s.takeVotes())
+	s.needsPartner, s.Now = false, s.participant.Advance()
+	require.Equal(t, []uint64{20}, s.takeVotes())
 }
 
 func TestBothSitesVoteWaitsForPrimaryCopy(t *testing.T) {

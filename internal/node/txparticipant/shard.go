@@ -98,7 +98,7 @@ func (s *Shard) ReceiveMessage(from base.NodeID, message *txmessage.Message) {
 	pending, intent := s.prepares[attempt], s.table.FindIntent(attempt)
 	if message.Step.Kind == transaction.StepPrepare {
 		switch {
-		case pending != nil:
+		case pending != nil, intent != nil && s.leadership.NeedsPartner():
 		case intent != nil:
 			s.sendVote(from, transaction.StepPrepare, intent)
 		case message.Kind == txmessage.KindPoll:

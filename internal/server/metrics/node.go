@@ -101,6 +101,7 @@ func emitTransactions(output emitter, measurements *node.Measurements) {
 		output <- prometheus.MustNewConstMetric(aborts, prometheus.CounterValue, float64(count), txcoordinator.AbortReason(reason).String())
 	}
 	output.emitGauge("transaction_running_attempts", "Attempts that lack a vote, a decide or a resolve.", float64(measurements.Transactions.RunningCount))
+	output.emitGauge("transaction_blocked_requests", "Transactions that wait for a shard without a leader.", float64(measurements.Transactions.BlockedCallCount))
 	output.emitCounter("transaction_lock_waits_total", "Prepares and single-tag writes that waited for a locked key.", waits.LockWaitCount)
 	output.emitCounter("transaction_read_waits_total", "Gets and scan pages that waited for a transaction.", waits.ReadWaitCount)
 }

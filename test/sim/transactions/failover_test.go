@@ -208,3 +208,34 @@ func TestAttemptWithoutVoteIsAbortedAfterMaxWriteStall(t *testing.T) {
 		f.requireBalances(100, 100)
 	})
 }
+
+// The transfers to a shard without a leader lock no key of their home, count as no load, and send few messages.
+func TestCallsWaitCheaplyForShardWithoutLeader(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		layout := f.GetLayout(f.other)
+		elections := f.dropItems(func(i *item) bool { return i.shard == f.other && i.kind != itemTransaction && i.kind != itemEpoch })
+		layout[0].Kill()
+		transfers := []*call{f.startTransfer(f.home, f.other, 0)}
+		f.RunFor(time.Second)
+		stepCount := 0
+		f.dropItems(func(i *item) bool {
+			if i.message != nil && i.message.Kind == txmessage.KindStep {
+				stepCount++
+			}
+			return false
+		})
+		for range 100 {
+			transfers = append(transfers, f.startTransfer(f.home, f.other, 1))
+		}
+		f.RunFor(time.Second)
+		require.Equal(t, 1, f.loadTable(f.home).CountIntents())
+		require.Less(t, stepCount, len(transfers)/2)
+		require.GreaterOrEqual(t, f.getCounters(f.home).BlockedCallCount, len(transfers)-1)
+		elections.release()
+		layout[0].Start()
+		for _, transfer := range transfers {
+			f.requireApplied(transfer)
+		}
+		f.requireBalances(0, 200)
+	})
+}
