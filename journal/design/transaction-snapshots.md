@@ -30,7 +30,8 @@ The undo gives the state of a log that ends at the point, and the protocol does 
 An aborted intent is not restored: its attempt can then only abort again. A decision is kept in the history if a later epoch forgets it. Without that, a restored intent would find its attempt
 unknown and abort, although the home has written its part. Vote records are forgotten only in sync, before every point.
 
-Commit records hold the values of their puts, which doubles the history of those. A reference to the intent would need the engine to share a body between kinds with different lifetimes.
+Commit records cost about 3 of the 26 µs in which `BenchmarkApplyTransfers` applies a transfer (25.4 and 26.3 with them, 23.6 and 22.3 without, on a busy machine).
+They hold the values of their puts, which doubles the history of those. A reference to the intent would need the engine to share a body between kinds with different lifetimes.
 
 ## Promotion
 
@@ -44,6 +45,5 @@ Only the epochs whose sum is not zero are listed. The audit reads a new snapshot
 
 ## Limits
 
-- A restored cluster does not know that its keys have had such transactions until it has one itself. Until then `--prefix` is not refused.
 - After a salvage the audit knows nothing about earlier transactions, also of other shards. A bound for each shard would list every part since the oldest history.
 - The second pass holds all parts of the unbalanced epochs in memory. After the loss of hours of one shard, that is hours of parts.

@@ -38,6 +38,8 @@ type RewindPart struct {
 	// Rewinds apply to the request IDs of the shard. Those that cover an epoch are in the last part.
 	Rewinds    []Rewind
 	Superseded []SupersededRange
+	// HasMultiTagKeys is set if multi-tag transactions may have written the restored keys.
+	HasMultiTagKeys bool
 }
 
 // RewindWrite is a put or a delete. It is a conflict if its key has been written or deleted since RewindPart.ComparedEpoch.
@@ -88,7 +90,7 @@ func AppendRewindPart(buffer []byte, part *RewindPart) []byte {
 		buffer = codec.AppendBytes(codec.AppendUvarint(buffer, superseded.Generation), superseded.Prefix)
 		buffer = appendHashes(codec.AppendUvarint(codec.AppendUvarint(buffer, superseded.End), superseded.Last), superseded.ExemptHashes)
 	}
-	return buffer
+	return codec.AppendBool(buffer, part.HasMultiTagKeys)
 }
 
 // DecodeRewindPart is the inverse of AppendRewindPart. Every byte slice aliases data.
@@ -123,5 +125,6 @@ func DecodeRewindPart(data []byte) (*RewindPart, error) {
 			Last: base.Version(reader.ReadUvarint()), ExemptHashes: readHashes(&reader),
 		})
 	}
+	part.HasMultiTagKeys = reader.ReadBool()
 	return part, reader.Finish()
 }

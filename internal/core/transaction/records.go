@@ -224,7 +224,8 @@ func DecodeCommit(data []byte) (commit Commit, err error) {
 	return commit, err
 }
 
-// Summary describes the records of one shard. It is replicated, and zero until the shard applies a step.
+// Summary describes the records of one shard. It is replicated, and zero until the shard applies a step, or restores keys
+// that such transactions may have written.
 type Summary struct {
 	IsUsed      bool
 	IntentCount int

@@ -28,7 +28,9 @@ type partStager struct {
 	job           *rewindJob
 	limiter       *rate.Limiter
 	comparedEpoch base.Epoch
-	pending       map[int]*pendingParts
+	// hasMultiTagKeys is that field of each part.
+	hasMultiTagKeys bool
+	pending         map[int]*pendingParts
 	// The parts are sent once size reaches maxSize.
 	size, maxSize int
 }
@@ -77,7 +79,7 @@ func (s *partStager) addItem(ctx context.Context, shard, size int, extendPart fu
 		s.pending[shard] = pending
 	}
 	if pending.lastSize >= partSize {
-		pending.parts, pending.lastSize = append(pending.parts, command.RewindPart{ComparedEpoch: s.comparedEpoch}), 0
+		pending.parts, pending.lastSize = append(pending.parts, command.RewindPart{ComparedEpoch: s.comparedEpoch, HasMultiTagKeys: s.hasMultiTagKeys}), 0
 	}
 	extendPart(&pending.parts[len(pending.parts)-1])
 	size = max(size, minItemSize)

@@ -253,6 +253,23 @@ func TestSnapshotWaitsForEarlierIntent(t *testing.T) {
 	require.Equal(t, []command.Item{{Value: []byte("5"), Version: vote.Vote.Version}}, page.Items)
 }
 
+func TestLargestLatePartSurvivesImageAndUndo(t *testing.T) {
+	f, value := newStepFixture(t), strings.Repeat("v", 1<<20-100)
+	f.store.RaiseVersion(version.Latest)
+	vote := f.prepareWrites(makeJobWrite("a", value), makeJobWrite("b", value), makeJobWrite("c", value), makeJobWrite("d", value))
+	f.epoch++
+	require.True(t, f.applyStep(makeCommit(vote)).IsWritten)
+	require.NoError(t, f.store.Flush())
+	f.installImage()
+	require.NoError(t, f.store.Flush())
+	require.Equal(t, map[string]string{"a": value, "b": value, "c": value, "d": value}, scanValuesAt(t, openTestView(t, f.store), f.epoch, "", 10))
+
+	startRemoval(t, f.log, f.epoch).completeRemoval(f.store)
+	f.reopenStore()
+	require.Empty(t, f.readText("a"))
+	require.Equal(t, []*transaction.Intent{vote.Added}, f.loadTable().ListIntents())
+}
+
 func listCommitAttempts(t *testing.T, view *Image) (attempts []transaction.AttemptID) {
 	for commit, err := range view.IterateCommits(view.GetOldestCommitEpoch()) {
 		require.NoError(t, err)

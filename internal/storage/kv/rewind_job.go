@@ -133,6 +133,9 @@ func (h rewindHandler) InstallPart(job *staging.Job, data []byte) error {
 	for _, record := range records {
 		h.storeRecord(record)
 	}
+	if part.HasMultiTagKeys {
+		h.handle.transactionSummary.IsUsed = true
+	}
 	job.State = string(codec.AppendUvarint(nil, part.ComparedEpoch))
 	return nil
 }
