@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/recovery/commitaudit"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
@@ -224,4 +225,26 @@ func TestEachPromotionKeepsTransferThatWasAcknowledgedInSync(t *testing.T) {
 			})
 		}
 	}
+}
+
+// One leader misses the switch to async, and acknowledges a write in sync after an async response.
+func TestPromotionWithoutOrderProofKeepsTransactionsWhole(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		point := simtest.NewPointCluster(t, f.Cluster, simtest.ExposeByWrite)
+		others := slices.DeleteFunc(f.GetSite(simtest.East), func(p *sim.Process) bool { return p == point.LeaderB })
+		heal := f.Network.Block(others, append(f.GetSite(simtest.West), point.LeaderB))
+		point.WaitForState(2)
+		f.RunFor(100 * time.Millisecond)
+		point.ExposeA()
+		write := f.startWrite(f.makePut(point.ShardB, 7))
+		require.True(t, f.waitForResponse(write).BothSites)
+		f.fenceLostPrimary()
+
+		_, err := promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{CreateExport: sim.RemovalRecorder{}.CreateExport})
+		require.ErrorIs(t, err, proof.ErrUnprovenOrder)
+		require.False(t, f.promoteSecondary(promotion.PromoteOptions{}, verdict.TransactionsWhole).Consistent)
+		require.True(t, f.retryRequest(write.request).Result.Replayed)
+		heal()
+		f.rejoinLostSite()
+	})
 }
