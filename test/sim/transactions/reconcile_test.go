@@ -3,6 +3,7 @@ package transactions
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/node/txmessage"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -261,5 +263,46 @@ func TestExportedWriteRespectsIntents(t *testing.T) {
 		require.Equal(t, command.StatusApplied, d.retryRequest(transfer.request).Result.Status)
 		d.requireBalances(20)
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonOutOfBounds}, d.applyExports())
+	})
+}
+
+// The promotion drops the abort, so the new leaders commit the attempt. The old site has continued without its note.
+func TestIntentThatOldSiteAbortedIsConflict(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.other = d.findShard(func(leader, _ *sim.Process) bool { return leader != d.FindLeader(0) })
+		d.enterAsync()
+		votes := d.dropItems(func(i *item) bool { return i.message != nil && i.message.Kind == txmessage.KindResult })
+		d.startWrite(d.makeNote(0, "note", "aborted"), d.makeNote(d.other, "note", "aborted"))
+		d.RunFor(3 * time.Second)
+		d.Network.CutLink()
+		d.requireApplied(d.startCall(d.makeRequest(command.Command{
+			Conditions: []command.Condition{{Key: d.makeKey(0, "note")}}, Writes: []command.Write{d.makeNote(0, "note", "created")},
+		})))
+		d.RunFor(time.Millisecond)
+		d.promoteAndExport(simtest.HeldPromotion)
+		votes.release()
+		require.Equal(t, "aborted", d.readNote(d.other, "note"))
+		require.Contains(t, d.applyExports(), reconcile.ReasonKeyChanged)
+		require.Equal(t, "aborted", d.readNote(0, "note"))
+	})
+}
+
+func TestMergedPartsAreConflicts(t *testing.T) {
+	t.Parallel()
+	options := simtest.MakeForgetfulOptions()
+	options.Seed, options.ShardCount = 1, 4
+	simtest.RunScenario(t, options, func(c *sim.Cluster) {
+		d := newDisaster(t, c)
+		d.RunFor(30 * time.Second)
+		simtest.CutLinkUntilAsync(c)
+		for range 100 {
+			d.commitTransfer(0, 1, 1, d.makeNote(0, "note", strings.Repeat("x", 1000)))
+		}
+		d.RunFor(30 * time.Second)
+		d.exports.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
+		file, summary := d.exports.ExportDisks(d.GetSiteNodes(simtest.East)...)
+		require.Contains(t, d.exports.ApplyExport(file), reconcile.ReasonUnproven)
+		require.NotEmpty(t, summary.Unreadable)
+		d.requireBalances(100, 100)
 	})
 }
