@@ -89,6 +89,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The backlog of an outage as runs](design/ranges.md)
 - [Read latency](design/read-latency.md)
 - [Deletes between a promotion and `reconcile apply`](design/reconcile-deletes.md)
+- [Reapplying transactions across shards](design/reconcile-multi-tag.md)
 - [Reconcile restores whole transactions, however late](design/reconcile-whole-transactions.md)
 - [Removing a large shard's writes](design/removal-in-steps.md)
 - [Removed writes stay in the shard](design/removed-writes.md)

@@ -1,0 +1,36 @@
+# Reapplying transactions across shards
+
+This analysis is model-labelled. Options were rejected by argument unless a figure is given.
+
+## Problem
+
+`apply` decided the transactions of each shard in order, behind one position. A transfer has a part in two shards, and those can be in different files: a consistent promotion
+removes one and drops the other. Two shards can also write two transfers in opposite orders, so no position can cover them.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the parts are joined | In `apply`. Each shard exports its own commit records | In the export, which never sees the removed parts |
+| What executes them | A new attempt. Its prepare calls the rules of any other transaction | Two-phase commit in the command: its death would leave locks |
+| What makes it once | A permanent mark at the home, written with its part | The request ID, which expires and is optional |
+| Whether the promoted site has finished it | Each shard marks the parts that it writes from a retained intent, and the prepare finds the mark | Computing that from the plan: a forced recovery or an undo changes the answer |
+| Versions | New ones. A record says that only such writes have changed a key | The old ones: two additions in the other order would give one version two values |
+| Order | Ranks from key and position. A debit follows earlier credits, and a credit follows nothing | Every write before a prepare: a run would take at least as long as the outage. No order: a later debit takes the funds of an earlier one |
+| A transaction without all its parts | One conflict that no resolution executes | Executing the rest: the export cannot tell a retained part from a lost one |
+
+Rejections arrive in no particular order, so a failed attempt is followed by a check of every part. A dry run sends only that check, and so lists the same conflicts.
+
+An exported addition of one shard used to wait until its counter had no intent, which never happens on a hot account. It now passes the escrow rule, and any other conflict is decided without the locks.
+
+## What failed
+
+- The mark of a retained intent was keyed by term and sequence. Two homes share those, so 4 of 200 random drills took one part for present, and listed a conflict.
+- The steps of an entry share a version. A client's addition after a returned one left the key's record valid, so the entry deletes it.
+- The last removed transaction of a shard had the last version of its log, which put it after prepares that had followed it. An empty one has that version now.
+
+## Limits
+
+- A condition on an absent key does not remove a value whose `ttl` had expired only in the old site.
+- A transaction above one entry conflicts with a key that has a new version.
+- A revert in a shard with parts has no exact range, so a retry from before it can fail with `partly_reverted`.
