@@ -2,9 +2,9 @@ package reconcile
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reapplier"
@@ -84,29 +84,16 @@ func ApplyTransactions(
 			options.ReportProgress(summary.AppliedCount + summary.SkippedCount + len(summary.Conflicts))
 		}
 	}
-	run := multiTagRun{window: &window, outlines: outlines, promoted: promoted}
-	var previous *exportOutline
+	run := applyRun{window: &window, outlines: outlines, promoted: promoted, byAttempt: map[command.Attempt]*multiTagTransaction{}}
 	for transaction, err := range prepareTransactions(transactions) {
-		if err != nil {
-			return summary, err
-		}
-		outline := outlines[transaction.Shard]
-		if summary.coverage.addTransaction(transaction); previous != nil && previous != outline {
-			previous.group = nil // Only the window still needs it.
-		}
-		switch previous = outline; {
-		case outline == nil || transaction.Part.IsSet() && !outline.hasParts:
-			err = fmt.Errorf("shard=%d has been added to an export during the run", transaction.Shard)
-		case outline.hasParts:
+		if err == nil {
 			err = run.addTransaction(transaction)
-		default:
-			err = window.addTransaction(transaction, outline)
 		}
 		if err != nil {
 			return summary, err
 		}
 	}
-	if err := run.applyTransactions(); err != nil {
+	if err := run.applyThrough(base.MaxEpoch); err != nil {
 		return summary, err
 	}
 	return summary, window.sendCommands()

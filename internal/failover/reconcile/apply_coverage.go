@@ -13,22 +13,20 @@ import (
 type applyCoverage struct {
 	// generation was started by that promotion. It is zero without a transaction.
 	generation base.Generation
-	// removalChecksum is twinkvv1.Removal.Checksum for the removed transactions. lastSummand is its part for lastShard.
-	removalChecksum, lastSummand uint64
-	lastShard                    base.ShardID
-	removedWriteCount            int
+	// removalChecksum is twinkvv1.Removal.Checksum for the removed transactions.
+	removalChecksum   uint64
+	removedWriteCount int
 }
 
-// addTransaction takes the elements of a TransactionSequence.
-func (c *applyCoverage) addTransaction(t *Transaction) {
+// addTransaction takes the elements of a TransactionSequence. previous is the version of the last removed one of its shard, or zero.
+func (c *applyCoverage) addTransaction(t *Transaction, previous base.Version) {
 	if c.generation = t.Generation + 1; !t.IsRemoved {
 		return
 	}
-	if t.Shard == c.lastShard {
-		c.removalChecksum -= c.lastSummand
+	if previous != 0 {
+		c.removalChecksum -= verdict.HashRemovedShard(uint32(t.Shard), uint64(previous))
 	}
-	c.lastShard, c.lastSummand = t.Shard, verdict.HashRemovedShard(uint32(t.Shard), uint64(t.Version))
-	c.removalChecksum, c.removedWriteCount = c.removalChecksum+c.lastSummand, c.removedWriteCount+t.WriteCount
+	c.removalChecksum, c.removedWriteCount = c.removalChecksum+verdict.HashRemovedShard(uint32(t.Shard), uint64(t.Version)), c.removedWriteCount+t.WriteCount
 }
 
 // DescribeRun returns the record of a finished run, without its checksums and work lists. It returns nil if the run must be

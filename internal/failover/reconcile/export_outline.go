@@ -18,9 +18,11 @@ type exportOutline struct {
 	isOnlyUncommitted bool
 	// laterRemovedVersion is, for the export of the promotion before the last, the last version that the last one has removed.
 	laterRemovedVersion base.Version
-	// hasParts is set if an export has a part of a multi-tag transaction. lastRemovedVersion is that of the last one with IsRemoved.
-	hasParts           bool
+	// hasParts is set if an export has a part of a multi-tag transaction.
+	hasParts bool
+	// The remaining fields change during the run. lastRemovedVersion and lastEpoch are the highest of the transactions so far.
 	lastRemovedVersion base.Version
+	lastEpoch          base.Epoch
 	group              *shardGroup
 }
 
@@ -33,6 +35,9 @@ func outlineExports(transactions TransactionSequence, reapplier *reapplier.Reapp
 	for next, err := range transactions {
 		if err != nil {
 			return nil, err
+		}
+		if next.CompleteEpoch != 0 {
+			continue
 		}
 		if generation = next.Generation; outlines[next.Shard] == nil {
 			outlines[next.Shard] = &exportOutline{shard: next.Shard}
@@ -48,9 +53,10 @@ func outlineExports(transactions TransactionSequence, reapplier *reapplier.Reapp
 	return outlines, outlines.readProgress(reapplier, generation, otherGeneration)
 }
 
-// NeedsOutline reports whether a run must see t before it changes any shard. Of other transactions it needs only the shard.
+// NeedsOutline reports whether a run must see t before it changes any shard. Of the other transactions of an export it needs only the first,
+// and of its parts likewise.
 func (t *Transaction) NeedsOutline() bool {
-	return t.Part.IsSet() || t.Pieces != nil || t.LacksConditions || t.ComparedAt != 0 || t.HasRewindRequest() || !t.IsCommand && !t.IsRejection
+	return t.Pieces != nil || t.LacksConditions || t.ComparedAt != 0 || t.HasRewindRequest() || !t.IsCommand && !t.IsRejection
 }
 
 // MakeOutline returns t without its contents.
@@ -64,11 +70,8 @@ func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) erro
 	if o.hasParts = o.hasParts || t.Part.IsSet(); t.withheldReason == ReasonShardUnavailable {
 		return nil
 	}
-	if t.IsRemoved {
-		o.lastRemovedVersion = t.Version
-	}
 	if t.Part.IsSet() {
-		o.needsProgress = o.needsProgress || t.After > o.lastRemovedVersion
+		o.needsProgress = o.needsProgress || t.After != 0
 		return nil
 	}
 	isEarlierExport := t.Generation != promoted.endedGeneration

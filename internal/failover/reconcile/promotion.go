@@ -51,7 +51,7 @@ func indexAffectedShards(plan *failoverpb.Plan) []*twinkvv1.AffectedShard {
 func (p *promotion) classifyTransactions(transactions TransactionSequence) TransactionSequence {
 	return func(yield func(*Transaction, error) bool) {
 		transactions(func(next *Transaction, err error) bool {
-			if err == nil {
+			if err == nil && next.CompleteEpoch == 0 {
 				next = new(*next)
 				p.classifyTransaction(next)
 			}

@@ -19,7 +19,9 @@ import (
 type scheduledTransaction struct {
 	single   *Transaction
 	multiTag *multiTagTransaction
-	rank     int
+	// epoch is at least that of each transaction on which this one depends.
+	epoch base.Epoch
+	rank  int
 	// pendingCount is the number of parts whose dependencies rank lacks.
 	pendingCount int
 }

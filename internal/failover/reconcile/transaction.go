@@ -26,6 +26,9 @@ type Transaction struct {
 	IsRemoved bool
 	// WriteCount omits conditions, and includes Pieces.
 	WriteCount int
+	// CompleteEpoch, unless it is zero, is the only field. It says that the sequence has yielded every transaction and every part
+	// through that commit epoch.
+	CompleteEpoch base.Epoch
 	// isRetained is set if the shard has resumed from a log with the transaction.
 	isRetained bool
 	// withheldReason, unless it is empty, says why no run may apply the transaction now.
@@ -38,8 +41,8 @@ type Transaction struct {
 // repeatedly.
 type PieceSequence = iter.Seq2[*command.Reapplication, error]
 
-// TransactionSequence yields transactions ordered by shard and version, and stops after an error. It can be iterated
-// repeatedly.
+// TransactionSequence yields the transactions of each shard ordered by version, and stops after an error. Those of a shard without
+// parts of multi-tag transactions are consecutive. It can be iterated repeatedly.
 type TransactionSequence = iter.Seq2[*Transaction, error]
 
 // IteratePieces is a PieceSequence.

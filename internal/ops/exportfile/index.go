@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
-// Index locates the transactions of each shard in validated exports. Its size depends on the numbers of shards and
+// Index locates the transactions of each shard in validated exports. Its size depends on the numbers of shards, epochs and
 // files, not on the number of transactions.
 type Index struct {
 	// origin is the generation that the last promotion ended, and generation that of all lines, or zero before the first.
@@ -20,6 +20,11 @@ type Index struct {
 	runsByShard [][]*sortedRun
 	// transactionCount omits rejections.
 	transactionCount int
+	sizesByEpoch     map[base.Epoch]int64
+	// lateEpochs has, for each commit epoch, the last epoch that has written a part of it.
+	lateEpochs map[base.Epoch]base.Epoch
+	// EpochBatchSize, unless it is zero, replaces epochBatchSize and shardBatchSize.
+	EpochBatchSize int64
 }
 
 // sortedRun is a part of a file whose transactions are of one shard, with ascending versions.
@@ -27,13 +32,16 @@ type sortedRun struct {
 	name         string
 	file         io.ReaderAt
 	offset, size int64
-	// outline has the first transaction without its contents, unless the run has one with NeedsOutline.
-	outline *reconcile.Transaction
+	// firstVersion and lastVersion are those of the transactions that are no parts, or zero.
+	firstVersion, lastVersion base.Version
+	hasParts, needsOutline    bool
+	// outlines have the first part and the first other transaction, without their contents.
+	outlines []*reconcile.Transaction
 }
 
 // NewIndex returns an empty Index for exports of origin or of the generation before, and a cluster with shardCount shards.
 func NewIndex(origin Origin, shardCount int) *Index {
-	return &Index{origin: origin, runsByShard: make([][]*sortedRun, shardCount)}
+	return &Index{origin: origin, runsByShard: make([][]*sortedRun, shardCount), sizesByEpoch: map[base.Epoch]int64{}, lateEpochs: map[base.Epoch]base.Epoch{}}
 }
 
 func (x *Index) checkOrigin(actual Origin) error {
@@ -66,95 +74,36 @@ func (x *Index) AddFile(name string, file io.ReaderAt) error {
 		if next == nil {
 			return nil
 		}
-		if previous == nil || next.Shard != previous.Shard || next.Version < previous.Version {
-			run = &sortedRun{name: name, file: file, offset: offset, outline: next.MakeOutline()}
+		if previous == nil || next.Shard != previous.Shard || next.Version < previous.Version || next.IsRemoved != previous.IsRemoved {
+			run = &sortedRun{name: name, file: file, offset: offset}
 			x.runsByShard[next.Shard] = append(x.runsByShard[next.Shard], run)
 		}
-		if next.NeedsOutline() {
-			run.outline = nil
-		}
-		if !next.IsRejection {
-			x.transactionCount++
-		}
-		previous, run.size = next, r.size-run.offset
+		x.addTransaction(run, next, r.size-offset)
+		previous = next
 	}
 }
 
-// runCursor is at a transaction of a sortedRun, or at nil after the last.
-type runCursor struct {
-	run         *sortedRun
-	reader      *reader
-	transaction *reconcile.Transaction
-}
-
-func (c *runCursor) readNext() (err error) {
-	followsUnproven := c.transaction != nil && c.transaction.IsUnproven
-	c.transaction, err = c.reader.readTransaction()
-	if c.transaction != nil && followsUnproven { // It may build on the writes that are not put back.
-		c.transaction.IsUnproven = true
+// addTransaction takes one that has size bytes.
+func (x *Index) addTransaction(run *sortedRun, t *reconcile.Transaction, size int64) {
+	run.size, x.sizesByEpoch[t.Epoch] = run.size+size, x.sizesByEpoch[t.Epoch]+size
+	if !t.IsRejection && (!t.Part.IsSet() || t.Part.IsHome()) {
+		x.transactionCount++
 	}
-	if err == nil && c.transaction == nil && c.reader.size != c.run.size {
-		err = io.ErrUnexpectedEOF
+	if t.Part.IsSet() && !run.hasParts || !t.Part.IsSet() && run.firstVersion == 0 {
+		run.outlines = append(run.outlines, t.MakeOutline())
 	}
-	if err != nil {
-		return fmt.Errorf("%s: read the validated file again from offset=%d: %w", c.run.name, c.run.offset, err)
-	}
-	return nil
-}
-
-// IterateTransactions is a reconcile.TransactionSequence. It reads ahead by up to maxPrefetchedSize bytes.
-func (x *Index) IterateTransactions(yield func(*reconcile.Transaction, error) bool) {
-	prefetchTransactions(func(yield func(*reconcile.Transaction, error) bool) {
-		for _, runs := range x.runsByShard {
-			if !x.mergeRuns(runs, yield) {
-				return
-			}
-		}
-	}, yield)
-}
-
-// IterateOutlines is a reconcile.ApplyOptions.Outlines.
-func (x *Index) IterateOutlines(yield func(*reconcile.Transaction, error) bool) {
-	for _, runs := range x.runsByShard {
-		if len(runs) == 1 && runs[0].outline != nil {
-			if !yield(runs[0].outline, nil) {
-				return
-			}
-		} else if !x.mergeRuns(runs, yield) {
-			return
-		}
+	switch {
+	case !t.Part.IsSet():
+		run.firstVersion, run.lastVersion, run.needsOutline = cmp.Or(run.firstVersion, t.Version), t.Version, run.needsOutline || t.NeedsOutline()
+	case t.Part.WriteStep == command.UnwrittenStep:
+		run.hasParts, x.lateEpochs[t.Epoch] = true, base.MaxEpoch
+	default:
+		run.hasParts, x.lateEpochs[t.Part.CommitEpoch] = true, max(x.lateEpochs[t.Part.CommitEpoch], t.Epoch)
 	}
 }
 
 // CountTransactions counts one that is in several files repeatedly.
 func (x *Index) CountTransactions() int { return x.transactionCount }
-
-// mergeRuns yields the transactions of one shard, and reports whether the iteration continues.
-func (x *Index) mergeRuns(runs []*sortedRun, yield func(*reconcile.Transaction, error) bool) bool {
-	var cursors []*runCursor
-	for _, run := range runs {
-		cursor := &runCursor{run: run, reader: newReader(x, run.file, run.offset, run.size)}
-		if err := cursor.readNext(); err != nil {
-			yield(nil, err)
-			return false
-		}
-		cursors = append(cursors, cursor)
-	}
-	for len(cursors) > 0 {
-		first := slices.MinFunc(cursors, func(a, b *runCursor) int {
-			return cmp.Compare(a.transaction.Version, b.transaction.Version)
-		})
-		if !yield(first.transaction, nil) {
-			return false
-		}
-		if err := first.readNext(); err != nil {
-			yield(nil, err)
-			return false
-		}
-		cursors = slices.DeleteFunc(cursors, func(cursor *runCursor) bool { return cursor.transaction == nil })
-	}
-	return true
-}
 
 // ListShards returns the shards that have a transaction.
 func (x *Index) ListShards() (shards []int) {

@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// A lineDecoder reads lines until it has batchSize bytes.
-	batchSize = 1 << 20
+	// A lineDecoder reads lines until it has firstBatchSize bytes, and then twice as many each time, up to batchSize.
+	firstBatchSize = 2 << 10
+	batchSize      = 1 << 20
 	// minWorkerLineCount is the least work that repays the start of a goroutine.
-	minWorkerLineCount = 16
+	minWorkerLineCount = 64
 )
 
 // lineDecoder decodes the lines of an export ahead, on all cores. No goroutine outlasts a call.
@@ -25,6 +26,7 @@ type lineDecoder struct {
 	// pending is the rest of batch, whose elements refer to text.
 	batch, pending []decodedLine
 	text           []byte
+	nextBatchSize  int
 }
 
 type decodedLine struct {
@@ -35,8 +37,8 @@ type decodedLine struct {
 }
 
 func newLineDecoder(input *io.SectionReader) *lineDecoder {
-	d := &lineDecoder{scanner: bufio.NewScanner(input), text: make([]byte, 0, min(input.Size(), batchSize))}
-	d.scanner.Buffer(make([]byte, min(input.Size(), batchSize/16)+1), maxLineSize)
+	d := &lineDecoder{scanner: bufio.NewScanner(input), nextBatchSize: firstBatchSize}
+	d.scanner.Buffer(make([]byte, min(input.Size(), batchSize/64)+1), maxLineSize)
 	d.scanner.Split(func(data []byte, isAtEnd bool) (size int, token []byte, err error) {
 		d.lastSize, token, err = bufio.ScanLines(data, isAtEnd)
 		return d.lastSize, token, err
@@ -60,21 +62,26 @@ func (d *lineDecoder) decodeNext() (_ *line, size int, _ error) {
 
 func (d *lineDecoder) decodeBatch() {
 	d.batch, d.text = d.batch[:0], d.text[:0]
-	for len(d.text)+lineOverhead*len(d.batch) < batchSize && d.scanner.Scan() {
+	for len(d.text)+lineOverhead*len(d.batch) < d.nextBatchSize && d.scanner.Scan() {
 		start := len(d.text)
 		d.text = append(d.text, d.scanner.Bytes()...)
 		d.batch = append(d.batch, decodedLine{start: start, end: len(d.text), size: d.lastSize})
 	}
 	var workers sync.WaitGroup
-	for lines := range slices.Chunk(d.batch, max(len(d.batch)/runtime.GOMAXPROCS(0), minWorkerLineCount)) {
-		workers.Go(func() {
-			for index := range lines {
-				next := &lines[index]
-				next.line = &line{}
-				next.err = json.Unmarshal(d.text[next.start:next.end], next.line, json.RejectUnknownMembers(true))
-			}
-		})
+	chunkSize := max(len(d.batch)/runtime.GOMAXPROCS(0), minWorkerLineCount)
+	for lines := range slices.Chunk(d.batch[min(chunkSize, len(d.batch)):], chunkSize) {
+		workers.Go(func() { d.decodeLines(lines) })
 	}
+	d.decodeLines(d.batch[:min(chunkSize, len(d.batch))])
 	workers.Wait()
+	d.nextBatchSize = min(2*d.nextBatchSize, batchSize)
 	d.pending = d.batch
+}
+
+func (d *lineDecoder) decodeLines(lines []decodedLine) {
+	for index := range lines {
+		next := &lines[index]
+		next.line = &line{}
+		next.err = json.Unmarshal(d.text[next.start:next.end], next.line, json.RejectUnknownMembers(true))
+	}
 }

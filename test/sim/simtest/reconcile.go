@@ -30,6 +30,8 @@ type ReconciledShard struct {
 	BeforeStep func(*failoverpb.Request) bool
 	// IsLastPromotionSettled is that option of TryApply.
 	IsLastPromotionSettled bool
+	// EpochBatchSize is that field of the exportfile.Index in TryApply.
+	EpochBatchSize int64
 }
 
 // ShardContents maps each key to its value and version.
@@ -153,6 +155,7 @@ func (s *ReconciledShard) TryApply(file []byte, isDryRun bool) (*reconcile.Apply
 	plan, err := s.NewCoordinator(nil).ReadPlanOrMembership()
 	require.NoError(s.T, err)
 	index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
+	index.EpochBatchSize = s.EpochBatchSize
 	require.NoError(s.T, index.AddFile("export", bytes.NewReader(file)))
 	options := reconcile.ApplyOptions{DryRun: isDryRun, Outlines: index.IterateOutlines, IsLastPromotionSettled: s.IsLastPromotionSettled, WaitForRetry: s.WaitForLeaders}
 	return reconcile.ApplyTransactions(s.NewCoordinator(s.BeforeStep), plan, index.IterateTransactions, options)

@@ -98,7 +98,12 @@ func (r *paymentRun) loseSite(options promotion.PromoteOptions) {
 	if r.Network.CutLink(); r.DrawChance(0.7) {
 		r.RunFor(10 * time.Second)
 	}
-	r.startPayments(r.Random.IntN(150))
+	for range 3 {
+		r.startPayments(r.Random.IntN(40))
+		r.WaitBetweenSnapshotRounds()
+		r.RunFor(time.Duration(r.Random.Int64N(int64(time.Second))))
+	}
+	r.startPayments(r.Random.IntN(100))
 	r.promoteAndExport(options)
 }
 
@@ -146,6 +151,7 @@ func (r *paymentRun) hasRevivedAttempt() (isRevived bool) {
 
 func (r *paymentRun) runDrill() {
 	areWritesHeld := r.DrawChance(0.5)
+	r.exports.EpochBatchSize = int64(r.Options.Seed % 2)
 	r.loseSite(promotion.PromoteOptions{HoldWrites: areWritesHeld})
 	missingCount := r.checkBooks()
 	mayConflict := !areWritesHeld || r.hasRevivedAttempt()

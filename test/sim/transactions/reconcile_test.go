@@ -306,3 +306,14 @@ func TestMergedPartsAreConflicts(t *testing.T) {
 		d.requireBalances(100, 100)
 	})
 }
+
+func TestExportOmitsAttemptThatShardNeverPrepared(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		dropTransactions(d, simtest.HeldPromotion, func() {
+			other := d.findShard(func(leader, _ *sim.Process) bool { return leader != d.FindLeader(0) })
+			d.dropSteps(other, transaction.StepPrepare)
+			d.startTransfer(0, other, 10)
+		})
+		require.Empty(t, d.getExports())
+	})
+}

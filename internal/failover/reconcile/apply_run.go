@@ -12,47 +12,75 @@ import (
 	"github.com/puvela/twinkv/internal/failover/reapplier"
 )
 
-// multiTagRun applies the transactions of the shards whose exports have a part of a multi-tag transaction.
-type multiTagRun struct {
+// applyRun passes the transactions of a shard to the window in their order. In a shard with parts of multi-tag transactions, they
+// first wait for their ranks.
+type applyRun struct {
 	window   *applyWindow
 	outlines exportOutlines
 	promoted *promotion
-	// transactions await their ranks. byAttempt has the multi-tag ones.
-	transactions []*scheduledTransaction
-	byAttempt    map[command.Attempt]*multiTagTransaction
+	// previous is the outline of the last transaction.
+	previous *exportOutline
+	// unranked await a CompleteEpoch. byAttempt has the multi-tag ones.
+	unranked  []*scheduledTransaction
+	byAttempt map[command.Attempt]*multiTagTransaction
 }
 
-func (r *multiTagRun) addTransaction(t *Transaction) error {
-	if !t.Part.IsSet() {
-		r.transactions = append(r.transactions, &scheduledTransaction{single: t})
+// addTransaction takes the elements of a TransactionSequence.
+func (r *applyRun) addTransaction(t *Transaction) error {
+	if t.CompleteEpoch != 0 {
+		return r.applyThrough(t.CompleteEpoch)
+	}
+	outline := r.outlines[t.Shard]
+	if outline == nil || t.Part.IsSet() && !outline.hasParts {
+		return fmt.Errorf("shard=%d has been added to an export during the run", t.Shard)
+	}
+	if r.previous != nil && r.previous != outline && !r.previous.hasParts {
+		r.previous.group = nil // Only the window still needs it.
+	}
+	if r.window.summary.coverage.addTransaction(t, outline.lastRemovedVersion); t.IsRemoved {
+		outline.lastRemovedVersion = t.Version
+	}
+	switch r.previous, outline.lastEpoch = outline, max(outline.lastEpoch, t.Epoch); {
+	case !outline.hasParts:
+		return r.window.addTransaction(t, outline)
+	case !t.Part.IsSet():
+		r.unranked = append(r.unranked, &scheduledTransaction{single: t, epoch: outline.lastEpoch})
 		return nil
-	}
-	if outline := r.outlines[t.Shard]; t.After > max(outline.progress.Position, outline.lastRemovedVersion) {
+	case t.After > max(outline.progress.Position, outline.lastRemovedVersion):
 		return r.window.makeRemovalError()
-	}
-	if r.byAttempt == nil {
-		r.byAttempt = map[command.Attempt]*multiTagTransaction{}
 	}
 	m := r.byAttempt[t.Part.Attempt]
 	if m == nil {
 		m = &multiTagTransaction{}
-		r.byAttempt[t.Part.Attempt], r.transactions = m, append(r.transactions, &scheduledTransaction{multiTag: m})
+		r.byAttempt[t.Part.Attempt], r.unranked = m, append(r.unranked, &scheduledTransaction{multiTag: m})
 	}
 	m.addPart(t)
 	return nil
 }
 
-// applyTransactions finishes those of addTransaction, one rank at a time.
-func (r *multiTagRun) applyTransactions() error {
-	ranks, err := rankTransactions(r.transactions)
-	r.transactions, r.byAttempt = nil, nil
+// applyThrough finishes the unranked transactions through a commit epoch. None of them depends on a later one.
+func (r *applyRun) applyThrough(epoch base.Epoch) error {
+	var complete []*scheduledTransaction
+	r.unranked = slices.DeleteFunc(r.unranked, func(t *scheduledTransaction) bool {
+		if t.multiTag != nil {
+			t.epoch = t.multiTag.getEpoch()
+		}
+		if t.epoch > epoch {
+			return false
+		}
+		if complete = append(complete, t); t.multiTag != nil {
+			delete(r.byAttempt, t.multiTag.parts[0].Part.Attempt)
+		}
+		return true
+	})
+	ranks, err := rankTransactions(complete)
 	for rank := 0; rank < len(ranks) && err == nil; rank++ {
 		err, ranks[rank] = r.applyRank(ranks[rank], rank), nil
 	}
 	return err
 }
 
-func (r *multiTagRun) applyRank(transactions []*scheduledTransaction, rank int) error {
+func (r *applyRun) applyRank(transactions []*scheduledTransaction, rank int) error {
 	var pending []*multiTagTransaction
 	for _, t := range transactions {
 		if t.multiTag != nil {
@@ -79,7 +107,7 @@ func (r *multiTagRun) applyRank(transactions []*scheduledTransaction, rank int) 
 }
 
 // executeTransactions also sends the other commands of the window. It returns the transactions that are not known to be present.
-func (r *multiTagRun) executeTransactions(transactions []*multiTagTransaction) (unfinished []*multiTagTransaction, _ error) {
+func (r *applyRun) executeTransactions(transactions []*multiTagTransaction) (unfinished []*multiTagTransaction, _ error) {
 	for _, m := range transactions {
 		if r.window.isDryRun || r.findWithheldReason(m) != "" {
 			unfinished = append(unfinished, m)
@@ -101,7 +129,7 @@ func (r *multiTagRun) executeTransactions(transactions []*multiTagTransaction) (
 	return unfinished, err
 }
 
-func (r *multiTagRun) findWithheldReason(m *multiTagTransaction) Reason {
+func (r *applyRun) findWithheldReason(m *multiTagTransaction) Reason {
 	if r.promoted.affectedShards[m.getID().Shard].GetUnavailable() {
 		return ReasonShardUnavailable
 	}
@@ -109,7 +137,7 @@ func (r *multiTagRun) findWithheldReason(m *multiTagTransaction) Reason {
 }
 
 // checkParts asks every shard, because the execution ends with whichever rejection arrives first.
-func (r *multiTagRun) checkParts(transactions []*multiTagTransaction) error {
+func (r *applyRun) checkParts(transactions []*multiTagTransaction) error {
 	var queues []*reapplier.Queue
 	for _, m := range transactions {
 		m.checks = make([]*reapplier.Queue, len(m.parts))
@@ -137,7 +165,7 @@ type multiTagConflict struct {
 }
 
 // settleTransactions follows checkParts. It lists the conflicts, and returns the transactions to execute again.
-func (r *multiTagRun) settleTransactions(transactions []*multiTagTransaction, rank int) (repeated []*multiTagTransaction, _ error) {
+func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank int) (repeated []*multiTagTransaction, _ error) {
 	var absent []*multiTagTransaction
 	var conflicts []multiTagConflict
 	var listings []*reapplier.Queue
@@ -185,7 +213,7 @@ func (r *multiTagRun) settleTransactions(transactions []*multiTagTransaction, ra
 }
 
 // findConflict returns the zero value in a dry run that would apply m. A postponed transaction has no status.
-func (r *multiTagRun) findConflict(m *multiTagTransaction) (multiTagConflict, error) {
+func (r *applyRun) findConflict(m *multiTagTransaction) (multiTagConflict, error) {
 	reason := r.findWithheldReason(m)
 	if home := m.getCheck(0); home.Replayed {
 		return multiTagConflict{status: home.Status, writeIndex: home.FailedCondition}, nil
@@ -216,7 +244,7 @@ func (r *multiTagRun) findConflict(m *multiTagTransaction) (multiTagConflict, er
 }
 
 // previewAdditions adds the writes of m to the counters of a dry run, unless an addition fails.
-func (r *multiTagRun) previewAdditions(m *multiTagTransaction) multiTagConflict {
+func (r *applyRun) previewAdditions(m *multiTagTransaction) multiTagConflict {
 	written := make([]previewedCounters, len(m.parts))
 	for index, part := range m.parts {
 		var result command.Result
@@ -231,7 +259,7 @@ func (r *multiTagRun) previewAdditions(m *multiTagTransaction) multiTagConflict 
 }
 
 // reportConflict takes the last answer of the home, which names the conflict in its work list if it has one.
-func (r *multiTagRun) reportConflict(m *multiTagTransaction, found multiTagConflict, decision command.Result) {
+func (r *applyRun) reportConflict(m *multiTagTransaction, found multiTagConflict, decision command.Result) {
 	if decision.Status == command.StatusDiscarded {
 		r.window.summary.SkippedCount++
 		return
@@ -254,7 +282,7 @@ func (r *multiTagRun) reportConflict(m *multiTagTransaction, found multiTagConfl
 
 // blockParts returns the commands after which no transaction builds on the absent parts of m. A shard that postpones its
 // part also postpones all later transactions.
-func (r *multiTagRun) blockParts(m *multiTagTransaction, status command.Status) (queues []*reapplier.Queue, _ error) {
+func (r *applyRun) blockParts(m *multiTagTransaction, status command.Status) (queues []*reapplier.Queue, _ error) {
 	for index, part := range m.parts {
 		if m.isPresent(index) || part.withheldReason.GetKind() == KindPostponed {
 			continue
