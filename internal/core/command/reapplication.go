@@ -428,12 +428,17 @@ func (r *Reapplication) ComputeInstalledForm(sums Counters, version base.Version
 	}
 	// The writes of a restore or a revert return as a client's, which decide the retry of no other request.
 	installed.Version, installed.Writes = version, slices.DeleteFunc(installed.Writes, func(write ExportedWrite) bool { return write.IsCondition })
-	installed.Requests = slices.DeleteFunc(slices.Clone(r.Requests), func(request RequestRecord) bool { return IsRewindRequestID(request.RequestID) })
+	installed.Requests = nil
+	for _, request := range r.Requests {
+		if request.IsRestoreEnd() || request.IsRevertEnd() {
+			request = request.MakeResolvedEnd()
+		}
+		if request.Result.Version = version; !IsRewindRequestID(request.RequestID) {
+			installed.Requests = append(installed.Requests, request)
+		}
+	}
 	for index := range installed.Writes {
 		installed.Writes[index].Version, installed.Writes[index].SumOrigin = version, SumOrigin{}
-	}
-	for index := range installed.Requests {
-		installed.Requests[index].Result.Version = version
 	}
 	return &installed
 }

@@ -17,6 +17,36 @@ const (
 	supersededRangeID = rewindRequestIDPrefix + "superseded"
 )
 
+// resolvedEndPrefix replaces rewindRequestIDPrefix, which has the same size, in the end of a restore or a revert that a
+// resolution has executed. Its writes then count as a client's, and a later export still shows that the shard has them.
+const resolvedEndPrefix = "twinkv-forced-"
+
+// MakeResolvedEnd returns the record that a resolution stores for r, which has IsRestoreEnd or IsRevertEnd.
+func (r *RequestRecord) MakeResolvedEnd() RequestRecord {
+	resolved := *r
+	if resolved.RequestID = append([]byte(resolvedEndPrefix), r.RequestID[len(rewindRequestIDPrefix):]...); r.IsRestoreEnd() {
+		resolved.RequestID = fmt.Appendf(resolved.RequestID, "-%016x", r.Fingerprint)
+	}
+	return resolved
+}
+
+// IsResolvedEnd reports whether MakeResolvedEnd made r.
+func (r *RequestRecord) IsResolvedEnd() bool {
+	return bytes.HasPrefix(r.RequestID, []byte(resolvedEndPrefix))
+}
+
+// GetOriginalEnd is the inverse of MakeResolvedEnd. It returns any other record unchanged.
+func (r *RequestRecord) GetOriginalEnd() RequestRecord {
+	original := *r
+	if r.IsResolvedEnd() {
+		original.RequestID = MakeRewindRequestID(string(r.RequestID[len(resolvedEndPrefix):]))
+		if bytes.HasPrefix(original.RequestID, []byte(restoreEndID)) {
+			original.RequestID = []byte(restoreEndID)
+		}
+	}
+	return original
+}
+
 // MakeRewindJobRequestID returns the request ID of the writes of a JobRewind.
 func MakeRewindJobRequestID(id JobID) []byte { return MakeRewindRequestID(fmt.Sprintf("%016x", id)) }
 

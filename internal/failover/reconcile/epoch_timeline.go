@@ -29,7 +29,8 @@ func (l *epochTimeline) addTransaction(t *Transaction) command.RevertedVersions 
 	if t.IsRejection {
 		return command.RevertedVersions{}
 	}
-	l.isInexact = l.isInexact || t.Epoch == 0 || t.IsMerged || t.OriginalGeneration != 0 || t.IsRemoved && t.Generation > 1
+	// A merged transaction from the history is of one epoch.
+	l.isInexact = l.isInexact || t.Epoch == 0 || t.IsMerged && !t.LacksRejections || t.OriginalGeneration != 0 || t.IsRemoved && t.Generation > 1
 	if len(l.starts) == 0 {
 		l.hasFirstTransaction = t.Previous == 0 && t.After == 0
 	}

@@ -165,11 +165,11 @@ func (d *keyDifference) findDeletesByComparison() error {
 	return nil
 }
 
-// isDivisible reports whether the history has additions, and can give each transaction the position of its log entry. Without
-// additions the last write of each key has the same effect, and is smaller.
+// isDivisible reports whether the order of the transactions matters, and the history can give each the position of its log entry.
+// Otherwise the last write of each key has the same effect, and is smaller.
 func (d *keyDifference) isDivisible() bool {
 	start := d.getHistoryStart()
-	if hasDeltas, _ := d.image.HasDeltasAfter(start); !hasDeltas || d.start.Epoch == 0 && d.start.Index != initialIndex {
+	if needsOrder, _ := d.image.NeedsOrderAfter(start); !needsOrder || d.start.Epoch == 0 && d.start.Index != initialIndex {
 		return false // The caller meets any error again.
 	}
 	for first, err := range d.image.IterateTransactionsAfter(start) {

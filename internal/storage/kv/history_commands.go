@@ -21,7 +21,7 @@ func (b *Batch) recordCondition(handle *shardHandle, key []byte) {
 // recordRewindRequest copies request to the history if it is a successful write or the end of a restore or a revert.
 // A removal must recognize those for as long as it can remove them, which is longer than their request IDs last.
 func (b *Batch) recordRewindRequest(handle *shardHandle, request *command.RequestRecord) {
-	isRewind := command.IsRewindRequestID(request.RequestID) && request.Result.Status == command.StatusApplied
+	isRewind := (command.IsRewindRequestID(request.RequestID) || request.IsResolvedEnd()) && request.Result.Status == command.StatusApplied
 	if isRewind && b.needsHistory(handle) && b.store.hasVersion4.Load() {
 		key := codec.AppendUvarint(codec.AppendUvarint(nil, request.Result.Version), request.Fingerprint)
 		handle.recordChange(change{epoch: b.epoch, key: codec.AppendBytes(key, request.RequestID), kind: changeRewind})

@@ -8,8 +8,9 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// HasDeltasAfter reports whether the history has a transaction with an addition after start, or a part of a multi-tag one.
-func (s *Image) HasDeltasAfter(start raft.ImageMeta) (bool, error) {
+// NeedsOrderAfter reports whether the last write of each key may not stand for the entries after start. That is so if the
+// history has an addition, a part of a multi-tag transaction, a restore or a revert.
+func (s *Image) NeedsOrderAfter(start raft.ImageMeta) (bool, error) {
 	if err := s.record.checkReadable(start.Epoch); err != nil {
 		return false, err
 	}
@@ -19,7 +20,7 @@ func (s *Image) HasDeltasAfter(start raft.ImageMeta) (bool, error) {
 		if !isFound {
 			return false, err
 		}
-		if next.kind == changeParts {
+		if next.kind == changeParts || next.kind == changeRewind {
 			return true, nil
 		}
 		if next.kind != changeTransaction {
@@ -54,6 +55,9 @@ func (s *Image) visitTransactionsAfter(start raft.ImageMeta, visit func(*command
 				continue
 			}
 			piece, isRecorded := item.makePiece(), item.transaction != nil
+			if item.isMerged {
+				piece.Epoch = 0
+			}
 			var version base.Version
 			if item.request != nil {
 				piece.Requests, version = []command.RequestRecord{*item.request}, item.request.Result.Version

@@ -97,7 +97,7 @@ func (b *Batch) completeCommand(handle *shardHandle, transaction *command.Reappl
 
 // describeReapplication returns the argument of recordTransaction for the installed part. A job, a restore and a revert have no delta.
 func (b *Batch) describeReapplication(installed *command.Reapplication) *command.Reapplication {
-	if header := b.command.Reapplication; header != nil && header.Legacy == nil && !header.HasRewindRequest() {
+	if header := b.command.Reapplication; header != nil && header.Legacy == nil && !installed.HasRewindRequest() {
 		transaction := &command.Reapplication{
 			Version: base.ComputeVersion(b.entry.Term, b.entry.Index), Writes: slices.Clone(installed.Writes), Requests: installed.Requests,
 		}

@@ -44,7 +44,7 @@ func (s *Image) FindInstalledRewindID(version base.Version) command.JobID {
 func (s *reapplyShard) RecordRewindEnds(requests []command.RequestRecord) {
 	for index := range requests {
 		job := staging.Job{Kind: command.JobRewind}
-		switch request := &requests[index]; {
+		switch request := requests[index].GetOriginalEnd(); {
 		case request.IsRevertEnd():
 			original := request.DecodeRevertEnd()
 			job.ID, job.Prefix = command.JobID(command.ExtendJobChecksum(uint64(original.End), original.Prefix)), string(original.Prefix)

@@ -159,7 +159,7 @@ func addExpiredRequests(remembered, rewindRequests []command.RequestRecord) []co
 	}
 	isRemembered := map[base.Version]bool{}
 	for index := range remembered {
-		if request := &remembered[index]; request.IsRewindEnd() || !request.IsImported && command.IsRewindRequestID(request.RequestID) {
+		if request := &remembered[index]; request.IsRewindEnd() || request.IsResolvedEnd() || !request.IsImported && command.IsRewindRequestID(request.RequestID) {
 			isRemembered[request.Result.Version] = true
 		}
 	}

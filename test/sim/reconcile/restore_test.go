@@ -149,11 +149,8 @@ func TestWritesAfterDroppedRevertAreReapplied(t *testing.T) {
 				require.Empty(t, s.ApplyExport(file))
 				s.ResumeWrites()
 				require.True(t, s.RetryTransaction(payment).Replayed)
-				if name != "entries" && reverted != nil {
-					require.Equal(t, command.StatusPartlyReverted, s.RetryTransaction(reverted).Status)
-				}
 				require.Equal(t, s.GetLastState(), s.ReadContents())
-				if name == "entries" {
+				if reverted != nil {
 					require.False(t, s.RetryTransaction(reverted).Replayed)
 					require.Equal(t, "101", readValue(s, "balance0"))
 				}

@@ -212,7 +212,8 @@ func TestReappliedRevertCoversWriteWithoutNetEffect(t *testing.T) {
 	for _, isMerged := range []bool{false, true} {
 		t.Run(fmt.Sprint("merged=", isMerged), func(t *testing.T) {
 			runRevertWithoutNetEffect(t, isMerged, func(s *simtest.ReconciledShard, earlier, reverted, later *sim.Operation) {
-				require.False(t, s.RetryTransaction(reverted).Replayed)
+				retry := s.RetryTransaction(reverted)
+				require.True(t, retry.Status == command.StatusApplied && !retry.Replayed, "%+v", retry)
 				require.True(t, s.RetryTransaction(earlier).Replayed)
 				require.True(t, s.RetryTransaction(later).Replayed)
 			})
@@ -252,8 +253,19 @@ func TestRetryAfterReappliedRevertExecutesOnlyIfReverted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueMergedRevertRefusesEarlierRetries(t *testing.T) {
-	runRevertWithoutNetEffect(t, true, func(s *simtest.ReconciledShard, _, reverted, _ *sim.Operation) {
+func TestKnownIssueSecondReappliedRevertRefusesEarlierRetries(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		simtest.CutLinkUntilAsync(s.Cluster)
+		var reverted *sim.Operation
+		for _, name := range []string{"first0", "second0"} {
+			first := s.CreateSnapshot(time.Minute).Epoch
+			reverted = s.CommitTransaction(s.MakePut(name, 0))
+			commitRewind(s, name, first, true, command.Write{Key: s.MakeKey(name), Delete: true})
+		}
+		s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
+		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
+		require.Empty(t, s.ApplyExport(file))
+		s.ResumeWrites()
 		status := s.RetryTransaction(reverted).Status
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplied, status) })
 	})

@@ -11,7 +11,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -31,9 +30,9 @@ func TestResolutionFinishesPartlyDroppedRewind(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDroppedResolutionLeavesRestoreUnfinished(t *testing.T) {
+func TestReappliedResolutionFinishesRestore(t *testing.T) {
 	counts := runChild(t, 1, "-script=dropped-resolution-with-lagging-shard").Counts
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, counts[unfinishedRewindMessage]) })
+	assert.Zero(t, counts[unfinishedRewindMessage])
 }
 
 func init() {
