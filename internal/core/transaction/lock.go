@@ -21,7 +21,7 @@ type Lock struct {
 	keyHash         uint64
 }
 
-// maxLinearSearchCount is the number of locks up to which ListLocks needs no map.
+// maxLinearSearchCount is the number of keys up to which ListLocks and Split need no map.
 const maxLinearSearchCount = 8
 
 // ListLocks returns one Lock for each distinct key of part. The keys alias those of part.

@@ -60,10 +60,13 @@ func AppendAbort(buffer []byte, epoch base.Epoch) []byte { return codec.AppendUv
 // Intent is a prepared Part.
 type Intent struct {
 	Attempt AttemptID
-	Prepare
 	// Vote and Position are those of the StepPrepare.
 	Vote
 	Position Position
+	Prepare
+	// PartOffset is that of Part in the data of its entry, so that the written values can stay in the log. It is not stored, and
+	// zero is always valid.
+	PartOffset int
 	// Stamp and ExpiryTime, a reading of the shard's expiry clock, are set if a write has a ttl. That counts from the prepare.
 	Stamp      command.Stamp
 	ExpiryTime int64

@@ -20,9 +20,12 @@ type Table struct {
 	voteRecords map[AttemptID]*VoteRecord
 	fenceTerms  map[base.ShardID]base.Term
 
+	intentEpochs multiset[base.Epoch]
+	// The remaining indexes are empty unless isIndexed is set, which lasts from their first use until the last intent ends. Most
+	// leaders never use them.
+	isIndexed        bool
 	locksByKey       index[KeyLocks]
 	intentsByRequest index[Intent]
-	intentEpochs     multiset[base.Epoch]
 }
 
 // FindIntent returns nil if attempt has no Intent.
@@ -45,6 +48,7 @@ func (t *Table) FindLocks(key []byte) *KeyLocks {
 
 // FindConflicts is FindLocks for the key of a result of ListLocks.
 func (t *Table) FindConflicts(lock *Lock) *KeyLocks {
+	t.buildIndexes()
 	return t.locksByKey.findValue(lock.keyHash, func(locks *KeyLocks) bool { return bytes.Equal(locks.key, lock.Key) })
 }
 
@@ -53,6 +57,7 @@ func (t *Table) FindRequestHolder(requestID []byte) *Intent {
 	if len(requestID) == 0 {
 		return nil
 	}
+	t.buildIndexes()
 	return t.intentsByRequest.findValue(hashBytes(requestID), func(intent *Intent) bool { return bytes.Equal(intent.RequestID, requestID) })
 }
 
@@ -93,7 +98,7 @@ func (t *Table) ListVoteRecords() []*VoteRecord {
 
 // LocksCommand reports whether a key of c has an Intent, so that executing c would give command.StatusKeyLocked.
 func (t *Table) LocksCommand(c *command.Command) bool {
-	return t.locksByKey.count > 0 && (slices.ContainsFunc(c.Writes, func(write command.Write) bool { return t.FindLocks(write.Key) != nil }) ||
+	return t.intents.count > 0 && (slices.ContainsFunc(c.Writes, func(write command.Write) bool { return t.FindLocks(write.Key) != nil }) ||
 		slices.ContainsFunc(c.Conditions, func(condition command.Condition) bool { return t.FindLocks(condition.Key) != nil }))
 }
 
@@ -198,10 +203,26 @@ func decodeRecord[V any](attempt AttemptID, value []byte, decode func(AttemptID,
 
 func (t *Table) addIntent(intent *Intent) {
 	t.intents.addValue(hashAttempt(intent.Attempt), intent)
+	if t.intentEpochs.addValue(intent.Epoch); t.isIndexed {
+		t.indexIntent(intent)
+	}
+}
+
+func (t *Table) buildIndexes() {
+	if t.isIndexed {
+		return
+	}
+	if t.isIndexed = true; t.intents.count > 0 {
+		for _, intent := range t.ListIntents() {
+			t.indexIntent(intent)
+		}
+	}
+}
+
+func (t *Table) indexIntent(intent *Intent) {
 	if len(intent.RequestID) > 0 {
 		t.intentsByRequest.addValue(intent.requestHash, intent)
 	}
-	t.intentEpochs.addValue(intent.Epoch)
 	for index := range intent.Locks {
 		lock := &intent.Locks[index]
 		locks := t.FindConflicts(lock)
@@ -215,10 +236,16 @@ func (t *Table) addIntent(intent *Intent) {
 
 func (t *Table) removeIntent(intent *Intent) {
 	t.intents.removeValue(hashAttempt(intent.Attempt), intent)
+	if t.intentEpochs.removeValue(intent.Epoch); t.isIndexed {
+		t.unindexIntent(intent)
+	}
+	t.isIndexed = t.isIndexed && t.intents.count > 0
+}
+
+func (t *Table) unindexIntent(intent *Intent) {
 	if len(intent.RequestID) > 0 {
 		t.intentsByRequest.removeValue(intent.requestHash, intent)
 	}
-	t.intentEpochs.removeValue(intent.Epoch)
 	for index := range intent.Locks {
 		lock := &intent.Locks[index]
 		if locks := t.FindConflicts(lock); len(locks.Holders) == 1 {

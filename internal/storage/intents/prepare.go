@@ -3,6 +3,7 @@ package intents
 import (
 	"bytes"
 
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 )
@@ -48,6 +49,7 @@ func (m *Machine) applyPrepare(index int, result *transaction.StepResult) error 
 	}
 	candidate.Vote = transaction.Vote{Version: m.entry.Version, Epoch: m.entry.Epoch}
 	candidate.Position = transaction.Position{Index: m.entry.Index, StepIndex: index}
+	candidate.PartOffset, _ = codec.FindOffset(m.entry.Data, step.Prepare.Part)
 	if command.NeedsStamp(candidate.Part) {
 		candidate.Stamp, candidate.ExpiryTime = m.entry.Stamp, m.entry.ExpiryTime
 	}

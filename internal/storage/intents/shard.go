@@ -52,6 +52,7 @@ type Request struct {
 
 // Entry describes the log entry that has the steps.
 type Entry struct {
+	Data    []byte
 	Index   base.LogIndex
 	Version base.Version
 	Epoch   base.Epoch

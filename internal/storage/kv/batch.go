@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/intents"
@@ -25,6 +26,8 @@ type Batch struct {
 	// entry is the command that is being applied, and epoch is its epoch.
 	entry raft.Entry
 	epoch base.Epoch
+	// writtenIntent is set while its part is being written.
+	writtenIntent *transaction.Intent
 	// needsResults is set if the caller of Apply receives the result of entry.
 	needsResults bool
 	// reappliedRewinds are the dropped restores and reverts that entry has completed so far. They lack their Commit.

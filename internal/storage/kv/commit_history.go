@@ -37,8 +37,8 @@ func (b *Batch) recordCommit(handle *shardHandle, commit *transaction.Commit) er
 	}
 	b.key = append(handle.appendCommitPrefix(b.key[:0], b.epoch), byte(commitRecordPart))
 	b.key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b.key, uint64(commit.Position.Index)), uint32(commit.Position.StepIndex))
-	b.value = append(commit.AppendHeader(b.value[:0]), commit.Intent.Part...)
-	b.writes.Set(b.key, nil, b.value)
+	b.value = commit.AppendHeader(b.value[:0])
+	b.storePartRecord(b.value, commit.Intent.Part)
 	if commit.CommitEpoch >= commit.Epoch {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (b *Batch) recordForgottenDecision(handle *shardHandle, key []byte, decisio
 	if decision.Epoch < b.epoch && b.needsHistory(handle) {
 		b.key = append(append(handle.appendCommitPrefix(b.key[:0], b.epoch), byte(commitRecordForgotten)), key...)
 		b.value = decision.AppendTo(b.value[:0])
-		b.writes.Set(b.key, nil, b.value)
+		b.writes.Set(b.key, b.value, nil)
 	}
 }
 

@@ -267,7 +267,7 @@ func TestLargestLatePartSurvivesImageAndUndo(t *testing.T) {
 	startRemoval(t, f.log, f.epoch).completeRemoval(f.store)
 	f.reopenStore()
 	require.Empty(t, f.readText("a"))
-	require.Equal(t, []*transaction.Intent{vote.Added}, f.loadTable().ListIntents())
+	require.Equal(t, encodeIntents(vote.Added), encodeIntents(f.loadTable().ListIntents()...))
 }
 
 func listCommitAttempts(t *testing.T, view *Image) (attempts []transaction.AttemptID) {
@@ -317,7 +317,7 @@ func TestUndoRestoresIntentsAndDecisions(t *testing.T) {
 		require.NoError(t, err)
 		expectedIntents := slices.DeleteFunc(expectedTable.ListIntents(), func(intent *transaction.Intent) bool { return f.abortEpochs[intent.Attempt] != 0 })
 		table := f.loadTable()
-		require.ElementsMatch(t, expectedIntents, table.ListIntents(), "seed=%d", seed)
+		require.ElementsMatch(t, encodeIntents(expectedIntents...), encodeIntents(table.ListIntents()...), "seed=%d", seed)
 		require.ElementsMatch(t, expectedTable.ListDecisions(), table.ListDecisions(), "seed=%d", seed)
 		f.checkSnapshotsBeforeUndo(t, promoted, target)
 	}

@@ -35,7 +35,10 @@ func ListEngineKinds() []engine.Kind {
 		{Prefix: byte(schema.KindInstalledPart), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
 		{Prefix: byte(schema.KindRequest), HasFilter: true, MergeWidth: otherMergeWidth},
 		{Prefix: byte(schema.KindShard), HasFilter: true, IsDeferred: true, IsCompressed: true, MergeWidth: otherMergeWidth},
-		{Prefix: byte(schema.KindCommit), IsCompressed: true, MergeWidth: otherMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
+		{
+			Prefix: byte(schema.KindCommit), Separation: engine.SeparateLasting, IsCompressed: true, MergeWidth: otherMergeWidth,
+			MakeExpiryTest: makeHistoryExpiryTest,
+		},
 		{
 			Prefix: byte(schema.KindUndo), Separation: engine.SeparateLasting, MergeWidth: dataMergeWidth, MakeExpiryTest: makeHistoryExpiryTest,
 			GetLifetime: getUndoLifetime,

@@ -256,8 +256,14 @@ func (b *Batch) storeValue(handle *shardHandle, key []byte, value schema.Value) 
 	b.writes.SetLogged(b.key, b.value, value.Body, b.findOrigin(value.Body))
 }
 
-// findOrigin returns the zero value unless body is a part of the entry that is being applied.
+// findOrigin returns the zero value unless body is a part of the entry that is being applied, or of the prepare whose
+// intent it writes.
 func (b *Batch) findOrigin(body []byte) (origin engine.Origin) {
+	if intent := b.writtenIntent; intent != nil && intent.PartOffset > 0 {
+		if offset, isLogged := codec.FindOffset(intent.Part, body); isLogged {
+			return engine.Origin{Version: intent.Version, Offset: uint32(intent.PartOffset + offset)}
+		}
+	}
 	if offset, isLogged := codec.FindOffset(b.entry.Data, body); isLogged {
 		origin = engine.Origin{Version: base.ComputeVersion(b.entry.Term, b.entry.Index), Offset: uint32(offset)}
 	}

@@ -165,6 +165,8 @@ func (s *transactionShard) loadTombstones(conditions []command.Condition) error 
 
 func (s *transactionShard) WritePart(commit *transaction.Commit) (isWritten bool, err error) {
 	handle, intent := s.handle, commit.Intent
+	s.batch.writtenIntent = intent
+	defer func() { s.batch.writtenIntent = nil }()
 	if s.isClientWrite, err = s.recordExportedPart(intent, false); err != nil {
 		return false, err
 	}
@@ -239,11 +241,21 @@ func (s *transactionShard) writeExclusively(intent *transaction.Intent) (isWritt
 func (s *transactionShard) StoreRecord(key, header, body []byte) {
 	b := s.batch
 	b.key = s.handle.appendTransactionKey(b.key[:0], key)
-	const maxSeparatedHeaderSize = 255 // See engine.Writer.Set.
-	if len(header) > maxSeparatedHeaderSize {
-		b.writes.Set(b.key, nil, slices.Concat(header, body))
-	} else {
-		b.writes.SetLogged(b.key, header, body, b.findOrigin(body))
+	b.storePartRecord(header, body)
+}
+
+// storePartRecord gives b.key the value header, followed by part. A large part stays in the log. A small one is stored in the
+// index, so that a scan needs no further read.
+func (b *Batch) storePartRecord(header, part []byte) {
+	const maxSeparatedHeaderSize, maxInlinePartSize = 255, 160 // The first is a limit of engine.Writer.Set.
+	switch {
+	case len(header) > maxSeparatedHeaderSize:
+		b.writes.Set(b.key, nil, slices.Concat(header, part))
+	case len(part) <= maxInlinePartSize:
+		b.part = append(append(b.part[:0], header...), part...)
+		b.writes.Set(b.key, b.part, nil)
+	default:
+		b.writes.SetLogged(b.key, header, part, b.findOrigin(part))
 	}
 }
 

@@ -96,7 +96,8 @@ func (b *Batch) applySteps(handle *shardHandle, version base.Version) (command.R
 		}
 	}
 	entry := intents.Entry{
-		Index: b.entry.Index, Version: version, Epoch: b.epoch, Stamp: b.command.Stamp, ExpiryTime: handle.clock.expiry.now, AreWritesHeld: isHeld,
+		Data: b.entry.Data, Index: b.entry.Index, Version: version, Epoch: b.epoch,
+		Stamp: b.command.Stamp, ExpiryTime: handle.clock.expiry.now, AreWritesHeld: isHeld,
 	}
 	var results []transaction.StepResult
 	shard := b.openTransactionShard(handle)

@@ -121,7 +121,7 @@ func (m *stepMachine) Check(t *rapid.T) {
 	for _, key := range stepModelKeys {
 		require.Equal(t, m.values[key], m.fixture.readText(key))
 	}
-	require.Equal(t, m.mirror.ListIntents(), m.fixture.loadTable().ListIntents())
+	require.Equal(t, encodeIntents(m.mirror.ListIntents()...), encodeIntents(m.fixture.loadTable().ListIntents()...))
 	summary, _ := m.fixture.store.GetTransactionSummary(0)
 	require.Len(t, m.pending, summary.IntentCount)
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
@@ -140,6 +142,39 @@ func (f *stepFixture) loadTable() *transaction.Table {
 	table, err := f.store.LoadTransactions(0)
 	require.NoError(f.t, err)
 	return table
+}
+
+// encodeIntents omits the fields that are not stored.
+func encodeIntents(intents ...*transaction.Intent) (encoded []string) {
+	for _, intent := range intents {
+		encoded = append(encoded, string(intent.AppendTo(intent.Attempt.AppendTo(nil))))
+	}
+	return encoded
+}
+
+// originRecorder has the origin of each body that equals value.
+type originRecorder struct {
+	engine.WriteBatch
+	value   []byte
+	origins []engine.Origin
+}
+
+func (r *originRecorder) SetLogged(key, header, body []byte, origin engine.Origin) {
+	if bytes.Equal(body, r.value) {
+		r.origins = append(r.origins, origin)
+	}
+	r.WriteBatch.SetLogged(key, header, body, origin)
+}
+
+func TestWrittenValueRefersToItsPrepare(t *testing.T) {
+	f := newStepFixture(t)
+	put := command.Write{Key: []byte("a"), Value: bytes.Repeat([]byte("value"), 100), Expiry: command.Expiry{TTL: 1}}
+	vote := f.applySteps(f.makePrepare(remoteHome, &command.Command{}), f.makePrepare(remoteHome, &command.Command{Writes: []command.Write{put}}))[1]
+	batch := f.store.NewBatch()
+	recorder := &originRecorder{WriteBatch: batch.writes, value: put.Value}
+	batch.writes = recorder
+	require.NoError(t, batch.Apply(0, []raft.Entry{{Index: 2, Term: 1, Kind: raft.EntryNormal, Epoch: 1, Data: encodeSteps(makeCommit(vote))}}, nil))
+	require.Equal(t, []engine.Origin{{Version: vote.Vote.Version, Offset: uint32(bytes.Index(f.log[0].Data, put.Value))}}, recorder.origins)
 }
 
 func TestEscrowAdmitsOnlyAdditionsThatCannotFail(t *testing.T) {
