@@ -36,6 +36,24 @@ So steps must share entries, additions must share a key, and the answer must fol
 
 A property test compares each vote with a search of all subsets and orders of the intents.
 
+## Speed of the applied state
+
+`bench/transfers.sh` on an idle machine with 32 cores, 8 nodes and 1,024 shards, in three alternating runs of 14 s. Each figure is the range of those runs.
+
+| Change | Server CPU for each transfer, `peak` | Transfers/s |
+|---|---|---|
+| The first version, without commit records | 200 to 225 µs | 69,000 to 74,000 |
+| Each key read and written once in an entry, and flat indexes for the locks | 145 to 160 µs | 71,000 to 92,000 |
+
+Apply had been 55% of the servers' time. Each counter was read nine times on each replica: before the entry's first change, in the step, and for the history. Go maps took a further 14%,
+mostly in cache misses, because each of a node's shards has four small ones. The two changes were measured only together.
+
+With commit records a transfer wrote 7.3 KB, and the disk was busy for 70% of the time. Each replica stored the record of 300 bytes in the log, in a value file and in the commit record. The
+last two now refer to the log entry of the prepare.
+
+Intents and decisions still pass through the write buffer, as 6 of a transfer's 14 changes. Keeping them out until a flush would save an estimated 5% of apply, and was not built: the event loops
+are the limit.
+
 ## Limits
 
 - A retry cannot tell which parts a revert with a prefix has removed. It gets `partly_reverted` after any such revert within its window.
