@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -47,8 +48,10 @@ func listShardTags(shardCount int) []string {
 	return tags
 }
 
-// writePayments stores an export in which each transaction has a bounded debit, a credit and a record of 300 bytes.
-func writePayments(f *e2e.Fixture, tags []string) (path string) {
+// exportGenerator writes an export for the shards of report, and returns the expected value of the key payee of shard 0.
+type exportGenerator func(t testing.TB, writer *exportfile.Writer, report *twinkvv1.PromotionReport, tags []string) (payee int)
+
+func writeExport(f *e2e.Fixture, tags []string, generate exportGenerator) (path string, payee int) {
 	endpoints, err := f.Cluster.LoadEndpoints()
 	require.NoError(f.T, err)
 	plan, err := failoverclient.NewCoordinator(f.Context, endpoints, "benchmark").ReadPlan()
@@ -57,7 +60,14 @@ func writePayments(f *e2e.Fixture, tags []string) (path string) {
 	require.NoError(f.T, err)
 	defer file.Close()
 	writer := exportfile.NewWriter(file, exportfile.MakeOrigin(plan))
-	for _, affected := range plan.Report.Shards {
+	payee = generate(f.T, writer, plan.Report, tags)
+	require.NoError(f.T, writer.Flush())
+	return file.Name(), payee
+}
+
+// generatePayments gives each transaction a bounded debit, a credit and a record of 300 bytes.
+func generatePayments(t testing.TB, writer *exportfile.Writer, report *twinkvv1.PromotionReport, tags []string) (payee int) {
+	for _, affected := range report.Shards {
 		for serial := range int64(*applyTransactionCount) {
 			id, tag := fmt.Sprintf("%016x", rand.Uint64()), tags[affected.Shard]
 			next := reconcile.Write{
@@ -71,16 +81,60 @@ func writePayments(f *e2e.Fixture, tags []string) (path string) {
 			record := command.ExportedWrite{Write: command.Write{Key: []byte(tag + id), Value: fmt.Appendf(nil, "%300s", id)}}
 			for _, next.ExportedWrite = range []command.ExportedWrite{makeAddition("payer", -1), makeAddition("payee", 1), record} {
 				next.Version = next.Transaction
-				require.NoError(f.T, writer.WriteDropped(&next))
+				require.NoError(t, writer.WriteDropped(&next))
 			}
 		}
 	}
-	require.NoError(f.T, writer.Flush())
-	return file.Name()
+	return *applyTransactionCount + 1
+}
+
+// generateTransfers has such payments between random shards, of which 30% involve shard 0. Each round of 2 ms has prepared
+// 100 of them, and has written those of two rounds before.
+func generateTransfers(t testing.TB, writer *exportfile.Writer, report *twinkvv1.PromotionReport, tags []string) (payee int) {
+	const roundSize, roundsPerEpoch = 100, 500
+	type transfer struct{ serial, payer, payee int32 }
+	transfersByShard, payee := make([][]transfer, len(tags)), 1
+	for serial := range int32(len(tags) * *applyTransactionCount) {
+		shards := [2]int32{rand.Int32N(int32(len(tags)-1)) + 1, rand.Int32N(int32(len(tags)-1)) + 1}
+		if shards[0] == shards[1] || rand.IntN(10) < 3 {
+			side := rand.IntN(2)
+			shards[side], payee = 0, payee+2*side-1
+		}
+		for _, shard := range shards {
+			transfersByShard[shard] = append(transfersByShard[shard], transfer{serial, shards[0], shards[1]})
+		}
+	}
+	for _, affected := range report.Shards {
+		for _, next := range transfersByShard[affected.Shard] {
+			round, step, id := int(next.serial/roundSize), int(next.serial%roundSize), fmt.Sprintf("%016x", xxhash.Sum64(fmt.Append(nil, next.serial)))
+			line := reconcile.Write{Shard: base.ShardID(affected.Shard), Transaction: base.Version(affected.GetLastRetainedVersion()) + base.Version(round) + 3, Time: time.Now(), Committed: true}
+			line.Rules = command.ReapplicationRules{IsCommand: true, Epoch: base.Epoch(1 + (round+2)/roundsPerEpoch), Part: command.ExportedPart{
+				Attempt: command.Attempt{Term: 1, Sequence: uint64(next.serial), Home: base.ShardID(next.payer)}, VoteVersion: line.Transaction - 2,
+				VoteStep: step, WriteStep: step, CommitEpoch: base.Epoch(1 + round/roundsPerEpoch),
+			}}
+			addition := &command.Addition{Amount: 1, Min: math.MinInt64, Max: math.MaxInt64}
+			writes := []command.ExportedWrite{{Write: command.Write{Key: []byte(tags[affected.Shard] + "payee")}, Delta: addition, IsCommutative: true}}
+			if next.payer == int32(affected.Shard) {
+				addition.Amount, addition.Min, line.RequestID, line.Rules.Part.PartCount = -1, -1<<40, []byte(id), 2
+			} else {
+				writes = append(writes, command.ExportedWrite{Write: command.Write{Key: []byte(tags[affected.Shard] + id), Value: fmt.Appendf(nil, "%300s", id)}})
+			}
+			for _, line.ExportedWrite = range writes {
+				line.Version = line.Transaction
+				require.NoError(t, writer.WriteDropped(&line))
+			}
+		}
+	}
+	return payee
 }
 
 // BenchmarkApply needs -benchtime 1x. It applies a generated export to counters that clients have added to, beside 5,000 requests/s.
-func BenchmarkApply(b *testing.B) {
+func BenchmarkApply(b *testing.B) { measureApply(b, generatePayments) }
+
+// BenchmarkTransferApply is BenchmarkApply for transactions across shards.
+func BenchmarkTransferApply(b *testing.B) { measureApply(b, generateTransfers) }
+
+func measureApply(b *testing.B, generate exportGenerator) {
 	f := e2e.Start(b, devcluster.Options{NodeCount: 8, ShardCount: *applyShardCount})
 	f.Context = context.WithoutCancel(f.Context)
 	require.NoError(b, f.Cluster.KillProcesses(f.Context, east))
@@ -90,7 +144,7 @@ func BenchmarkApply(b *testing.B) {
 		return isServingAllShards(status) && status.GetUnprotectedShardCount() == 0
 	})
 	tags, store := listShardTags(*applyShardCount), f.ConnectClient()
-	path := writePayments(f, tags)
+	path, expectedPayee := writeExport(f, tags, generate)
 	var additions errgroup.Group
 	additions.SetLimit(256)
 	for _, tag := range tags {
@@ -115,5 +169,5 @@ func BenchmarkApply(b *testing.B) {
 	b.ReportMetric(float64(report.MaxStall), "max-stall-ms")
 	payee, err := store.Get(f.Context, []byte(tags[0]+"payee"))
 	require.NoError(b, err)
-	require.Equal(b, strconv.Itoa(*applyTransactionCount+1), string(payee.Value))
+	require.Equal(b, strconv.Itoa(expectedPayee), string(payee.Value))
 }
