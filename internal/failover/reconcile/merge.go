@@ -89,6 +89,9 @@ func (t *shardTask) findMergeStart(image *kv.Image) raft.ImageMeta {
 	if start.Epoch == 0 && len(recoveries) > 0 && recoveries[len(recoveries)-1].GetLastID() == start.EntryID {
 		start.Epoch = state.RecoveredEpoch // t.branch has no epoch.
 	}
+	if t.branch.Index == 0 && state.HistoryStart <= t.completeEpoch { // The history of an idle shard has expired beyond its last entry.
+		start.Epoch = max(start.Epoch, state.HistoryStart)
+	}
 	return start
 }
 

@@ -149,6 +149,9 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		if choices[shard] != nil {
 			task.retained = choices[shard].Log
 		}
+		if snapshots := plan.GetRetainedSnapshots(); shard < len(snapshots.GetLast()) && snapshots.First[shard] <= snapshots.Last[shard] && task.resumedAt == 0 {
+			task.completeEpoch = base.Epoch(snapshots.Last[shard])
+		}
 		inferBestConfig(task.logs, &task.retained)
 		task.isCovered = coversEveryMajority(task.logs, &task.retained, plan.Stores)
 		if !task.isCovered && affectedShards[shard] != nil {

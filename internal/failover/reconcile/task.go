@@ -109,6 +109,8 @@ type shardTask struct {
 	failures []error
 	// partial is set once no store can prove the entry after cursor. All later writes are unproven.
 	partial *PartialShardError
+	// completeEpoch, unless it is zero, is one below which the promoted log has every committed entry.
+	completeEpoch base.Epoch
 	// mayHaveDroppedEntries is set if the promotion has dropped or removed an entry, or its report lists the shard.
 	mayHaveDroppedEntries bool
 	commits               commitPage

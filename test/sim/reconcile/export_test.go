@@ -90,10 +90,24 @@ func TestExportHasWritesOfThirdVoter(t *testing.T) {
 // outliveLogAndHistory commits payments behind a cut link, of which only the resulting keys remain.
 func outliveLogAndHistory(s *simtest.ReconciledShard) {
 	s.CreateHolds()
-	s.RunFor(30 * time.Second) // Behind a cut link, the history expires only on a full disk.
 	simtest.CutLinkUntilAsync(s.Cluster)
 	s.CommitPayments(200)
-	s.RunFor(30 * time.Second)
+	simtest.ExpireHistory(s.Cluster)
+}
+
+// The history has expired beyond the last retained entry, but not beyond the first dropped one.
+func TestExportOfIdleShardUsesItsHistory(t *testing.T) {
+	simtest.RunReconcileTest(t, simtest.MakeForgetfulOptions(), func(s *simtest.ReconciledShard) {
+		s.CreateHolds()
+		s.RunFor(30 * time.Second)
+		simtest.CutLinkUntilAsync(s.Cluster)
+		s.CommitPayments(200)
+		s.RunFor(30 * time.Second)
+		s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
+		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
+		require.NotContains(t, string(file), "compared_at")
+		require.NotEmpty(t, s.RequireFullRecovery(s.GetSiteNodes(simtest.East)...).MergedShards)
+	})
 }
 
 func TestExportWithoutLogAndHistoryHasDeletes(t *testing.T) {
@@ -165,7 +179,9 @@ func TestRandomExports(t *testing.T) {
 	}
 	simtest.RunSeedsWithOptions(t, func(c *sim.Cluster) {
 		s, isDamaged := simtest.NewReconciledShard(t, c), c.DrawChance(0.4)
-		injectOutageFaults(s)
+		if injectOutageFaults(s); c.DrawChance(0.5) {
+			simtest.ExpireHistory(c)
+		}
 		s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
 		if isDamaged {
 			damageDisks(s)

@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -196,4 +197,15 @@ func MakeForgetfulOptions() sim.Options {
 	settings := topology.MakeDefaultSettings()
 	settings.HistoryRetention, settings.RecoverAfter = 10*time.Second, 2*time.Second
 	return sim.Options{Settings: settings, CheckpointSize: 8 << 10, MaxArchiveSize: 8 << 10}
+}
+
+// ExpireHistory makes the primary site of a cluster with MakeForgetfulOptions drop its history, which it keeps behind a cut
+// link for as long as it has disk space.
+func ExpireHistory(c *sim.Cluster) {
+	for _, level := range []space.Level{space.LevelLow, space.LevelNormal} {
+		for _, p := range c.GetSiteNodes(c.GetTopology().PrimarySite) {
+			p.DiskUsage.Level = level
+		}
+		c.RunFor(30 * time.Second)
+	}
 }

@@ -293,12 +293,11 @@ func TestMergedPartsAreConflicts(t *testing.T) {
 	options.Seed, options.ShardCount = 1, 4
 	simtest.RunScenario(t, options, func(c *sim.Cluster) {
 		d := newDisaster(t, c)
-		d.RunFor(30 * time.Second)
 		simtest.CutLinkUntilAsync(c)
 		for range 100 {
 			d.commitTransfer(0, 1, 1, d.makeNote(0, "note", strings.Repeat("x", 1000)))
 		}
-		d.RunFor(30 * time.Second)
+		simtest.ExpireHistory(c)
 		d.exports.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
 		file, summary := d.exports.ExportDisks(d.GetSiteNodes(simtest.East)...)
 		require.Contains(t, d.exports.ApplyExport(file), reconcile.ReasonUnproven)
