@@ -78,6 +78,9 @@ func amendPlan(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 	report.Shards, report.Amendments = shards, record.Amendments
 	if report.Consistent && report.Snapshot == "" && report.ConsistentBeforeStateId == 0 {
 		report.Consistent, report.Consistency = false, "It followed from the verdict, which later evidence has disproved."
+		if report.HighestFencedSiteStateId != 0 { // Only then can entries from outside sync be retained.
+			withdrawConsistency(report, report.Consistency)
+		}
 	}
 	return nil
 }

@@ -36,7 +36,10 @@ They hold the values of their puts, which doubles the history of those. A refere
 ## Promotion
 
 Whole transactions need the coverage of the end of sync, and not its order. So the default tries the consistent point, and then the end of sync without the proof. The second attempt can follow only the
-first one's export, because a write between the snapshot and the end of sync shows only there. A `no-data-loss` verdict does not suffice: a transaction that no client has seen can be partial too.
+first one's export, because a write between the snapshot and the end of sync shows only there.
+
+A `no-data-loss` verdict needs no removal. The first version removed the entries from outside sync anyway, for fear of a partial transaction that no client had seen. But that verdict has such entries only
+during a switchover, when the survivors have all of them, and the independent check found acknowledged writes removed under it.
 
 ## Audit
 

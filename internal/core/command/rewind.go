@@ -344,6 +344,9 @@ func (r Rewinds) DecideRetry(records []RequestRecord, fingerprint uint64, writes
 			rejection = cmp.Or(rejection, record.Result)
 			continue
 		}
+		if record.isFromShardOfKey(writes[0].Key) { // The other keys of a multi-tag transaction can be from any shard.
+			record.Origins = nil
+		}
 		keptCount := 0
 		for index, write := range writes {
 			presence := r.ComputePresence(&record, write.Key)

@@ -19,7 +19,8 @@ import (
 // read. There are two proofs: no such write is missing, or the retained writes end at a consistent point (point.go).
 //
 // Transactions across shards are whole if the retained writes end at such a point, even without the proof of its order. So a
-// cluster that has had one returns to the point by default. Any other result needs the confirmation of a data loss.
+// cluster that has had one returns to the point by default. They are also whole with verdict.NoDataLoss: the survivors then have no
+// entry of a later state than sync, or all such entries. Any other result needs the confirmation of a data loss.
 
 // ErrPartialTransactions refuses a promotion that may keep a transaction in only some of its shards.
 var ErrPartialTransactions = errors.New("the promotion may keep multi-tag transactions in only some of their shards")
@@ -68,7 +69,7 @@ func (p *consistencyPlanner) planPoint(
 	}
 	removals := makeShardRemovals(point, found, choices)
 	describeSurvivingWrites(report, point, len(removals), err)
-	isWhole = err == nil && len(removals) == 0 || report.Verdict == verdict.NoDataLoss && !p.assessment.HasAsyncCommands()
+	isWhole = err == nil && len(removals) == 0 || report.Verdict == verdict.NoDataLoss
 	needsRemoval := !report.Consistent
 	if hasTransactions {
 		needsRemoval = !isWhole || isRequested && needsRemoval

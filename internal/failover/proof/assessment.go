@@ -2,7 +2,6 @@ package proof
 
 import (
 	"errors"
-	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -75,11 +74,6 @@ func (a *Assessment) FindUnorderedRemovals() (*ConsistentPoint, []Removal, error
 
 // HasTransactions reports whether any survivor has had a transaction across shards.
 func (a *Assessment) HasTransactions() bool { return a.survey.hasTransactions }
-
-// HasAsyncCommands reports whether a chosen log has a command from after the last sync state, or a shard has no log.
-func (a *Assessment) HasAsyncCommands() bool {
-	return slices.Contains(a.survey.chosen, nil) || len(a.survey.listLaterShards((a.syncID+1).GetFirstEpoch())) > 0
-}
 
 func (a *Assessment) findRemovals(needsOrderProof bool) (*ConsistentPoint, []Removal, error) {
 	point, err := a.survey.choosePoint(a.facts, a.logsByShard, a.syncID, needsOrderProof)

@@ -146,7 +146,7 @@ func (r *restorer) checkPreconditions(ctx context.Context) (err error) {
 		r.report.RequestCount = 0
 	}
 	hasMultiTagCommit := r.chain.getNewest().HasMultiTagCommit || r.Overwrite && r.targetUsage.hasCommit.Load()
-	if hasMultiTagCommit && !r.AllowPartialTransactions && (len(r.Prefix) > 0 || r.keepsExtraKeys()) {
+	if hasMultiTagCommit && !r.AllowPartialTransactions && (len(r.Prefix) > 0 || r.keepsExtraKeys() && r.report.Extra.Count > 0) {
 		return errMultiTagSplit
 	}
 	return errors.Join(r.report.Split.checkSplit(r.AllowPartialTransactions), checkRequestCopies(&r.report.Summary, len(r.plans)))

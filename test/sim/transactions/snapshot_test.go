@@ -248,3 +248,20 @@ func TestPromotionWithoutOrderProofKeepsTransactionsWhole(t *testing.T) {
 		f.rejoinLostSite()
 	})
 }
+
+// The survivors of a stalled switchover have gone on in async, and so hold every entry.
+func TestPromotionWithoutLossRemovesNoTransfer(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		simtest.StartSwitchoverWithoutWestControllers(f.Cluster)
+		evidence := f.DestroySite(simtest.West)
+		simtest.WaitForState(f.Cluster, 2)
+		transfer := f.makeRequest(command.Command{Writes: []command.Write{f.makeAddition(f.other, -30), f.makeAddition(f.third, 30)}})
+		require.EqualValues(t, 2, f.retryRequest(transfer).StateID)
+		report, _ := f.Promote(evidence)
+		require.Equal(t, verdict.NoDataLoss, report.Verdict)
+		require.Nil(t, report.Removal)
+		require.Equal(t, verdict.TransactionsWhole, report.MultiTagTransactions)
+		f.requireBalances(100, 70, 130)
+		f.Rejoin(simtest.West)
+	})
+}
