@@ -13,6 +13,9 @@ import (
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
+// maxQuickPartSize covers about 50 additions.
+const maxQuickPartSize = 2 << 10
+
 // transactionShard implements intents.Shard. Its methods may replace batch.command.
 type transactionShard struct {
 	batch       *Batch
@@ -122,6 +125,9 @@ func (s *transactionShard) HasAbortedAttempt(requestID []byte) (bool, error) {
 
 func (s *transactionShard) LoadPart(intent *transaction.Intent) error {
 	b, handle := s.batch, s.handle
+	if len(intent.Part) > maxQuickPartSize { // The size of the entry does not show that it takes long.
+		b.beforeWait.Call()
+	}
 	if len(intent.RequestID) > 0 {
 		if _, err := b.appendPeriodSlots(nil, handle, intent.RequestID, 0); err != nil {
 			return err

@@ -441,3 +441,14 @@ func TestLargestPartCommits(t *testing.T) {
 	require.True(t, f.applyStep(makeCommit(vote)).IsWritten)
 	require.Equal(t, "2", f.readText("4999"))
 }
+
+func TestOnlyLargePartCallsWaitHook(t *testing.T) {
+	for valueSize, expected := range map[int]bool{maxQuickPartSize / 2: false, maxQuickPartSize: true} {
+		f := newStepFixture(t)
+		commit := makeCommit(f.prepareWrites(command.Write{Key: []byte("a"), Value: make([]byte, valueSize)}))
+		batch, isCalled := f.store.NewBatch(), false
+		batch.SetWaitHook(func() { isCalled = true })
+		require.NoError(t, batch.Apply(0, []raft.Entry{{Index: 2, Term: 1, Kind: raft.EntryNormal, Epoch: 1, Data: encodeSteps(commit)}}, nil))
+		require.Equal(t, expected, isCalled, "valueSize=%d", valueSize)
+	}
+}
