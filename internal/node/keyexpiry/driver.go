@@ -115,6 +115,9 @@ func (d *Driver) isPaused() bool {
 func (d *Driver) RunTick() {
 	shardCount, leaderCount := d.host.CountShards()
 	d.credit = min(d.credit+expiryCreditPerTick, maxExpiryCredit)
+	if !d.store.MayNeedExpiry() {
+		return
+	}
 	maxStepCount := max(minExpiryStepsPerTick, leaderCount/maxExpiryPassTickCount+1)
 	d.unpaidStepCount = max(d.unpaidStepCount-maxStepCount, 0)
 	for count := 0; d.unpaidStepCount == 0 && count*minExpiryPassTickCount < shardCount; count++ {

@@ -166,7 +166,7 @@ func (r *replica) applyEntries(committed committedEntries) {
 }
 
 func (p *Partition) queueCommittedEntries(committed *committedEntries) {
-	p.commits.shards = append(p.commits.shards, committed.shard)
+	p.commits.shards.addShard(committed.shard)
 	if committed.hasLargeCommand {
 		p.isolateShard(committed.shard)
 	}

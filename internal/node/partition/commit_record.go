@@ -1,11 +1,10 @@
 package partition
 
 import (
-	"slices"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // commitRecordInterval bounds the age of the commit indexes on the disk. Raft does not need them. But an export without a
@@ -15,8 +14,14 @@ const commitRecordInterval = 2 * timing.TickInterval
 // commitRecorder collects the shards whose commit index has advanced since savedAt.
 type commitRecorder struct {
 	savedAt env.Instant
-	// shards may have repetitions.
-	shards []base.ShardID
+	// shards has length zero if it is empty.
+	shards shardSet
+}
+
+type replicaState struct {
+	shard     base.ShardID
+	id        base.ReplicaID
+	hardState raft.HardState
 }
 
 func (p *Partition) saveDueCommitIndexes() {
@@ -30,12 +35,22 @@ func (p *Partition) saveCommitIndexes() {
 	if len(c.shards) == 0 {
 		return
 	}
-	slices.Sort(c.shards)
-	for _, shard := range slices.Compact(c.shards) {
+	states := make([]replicaState, 0, prefetchCount)
+	saveStates := func() {
+		for _, state := range states {
+			p.log.SaveHardState(state.shard, state.id, state.hardState)
+		}
+		states = states[:0]
+	}
+	for shard := range c.shards.iterateShards { // The loads of one group of states overlap their cache misses.
 		if r := p.findReplica(shard); r != nil {
-			p.log.SaveHardState(shard, r.group.GetID(), r.group.GetHardState())
+			states = append(states, replicaState{shard, r.group.GetID(), r.group.GetHardState()})
+		}
+		if len(states) == prefetchCount {
+			saveStates()
 		}
 	}
+	saveStates()
 	p.log.CallAfterSync(func() {})
 	c.savedAt, c.shards = p.now, c.shards[:0]
 }

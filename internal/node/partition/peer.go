@@ -76,10 +76,12 @@ func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 	previous, hadOlderTopology := remote.PeerState, p.hasOlderTopology(remote)
 	remote.PeerState = state
 	hasContactChanged := remote.contact.updateState(p.now, &state)
-	if hasContactChanged || state.Health != previous.Health || !slices.Equal(state.SteadyPeers, previous.SteadyPeers) ||
+	if hasContactChanged || (state.Health^previous.Health)&^(membership.Steady|membership.Stable) != 0 ||
 		!slices.Equal(state.Storage.DamagedShards, previous.Storage.DamagedShards) || state.Storage.SpaceLevel != previous.Storage.SpaceLevel ||
 		!slices.Equal(state.RetiringStores, previous.RetiringStores) || hadOlderTopology != p.hasOlderTopology(remote) {
 		p.invalidatePlans()
+	} else if state.Health != previous.Health || !slices.Equal(state.SteadyPeers, previous.SteadyPeers) {
+		p.replans.isRequested = true
 	}
 	if state.Health.Has(membership.Reachable) && !previous.Health.Has(membership.Reachable) {
 		p.probePeer(remote)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -18,6 +19,8 @@ import (
 type replicaTable struct {
 	// replicas is indexed by shard. An entry with isRemoved set is still being deleted.
 	replicas []*replica
+	// hostedShards are those with an entry in replicas.
+	hostedShards shardSet
 	// replicaCount counts the entries of replicas, and leaderCount those with a leadership.
 	replicaCount int
 	leaderCount  int
@@ -35,6 +38,8 @@ type replicaTable struct {
 	spareWatched []watchedReplica
 	// countdowns is parallel to replicas. It has the ticks until a routine leader is watched, or zero.
 	countdowns []uint8
+	// mayHaveCountdown is unset only if all countdowns are zero. Stripes set it concurrently.
+	mayHaveCountdown atomic.Bool
 	// slowRetries lists the replicas of scheduleSlowRetry, in the order of dueAt.
 	slowRetries []slowRetry
 	// stepQueue lists the leaders that wait for the budget of a step with a log-only member, oldest first.
@@ -43,6 +48,7 @@ type replicaTable struct {
 	planVersion uint32
 	// isWatchAllDue makes the next tick visit every replica.
 	isWatchAllDue bool
+	replans       replanPacer
 	// control and stepBudget hold the link bytes and the steps that are left for paced work in this tick.
 	control    controlTraffic
 	stepBudget float64
@@ -71,8 +77,8 @@ func (p *Partition) findReplica(shard base.ShardID) *replica {
 
 // iterateReplicas yields the replicas in shard order.
 func (p *Partition) iterateReplicas(yield func(*replica) bool) {
-	for _, r := range p.replicas {
-		if r != nil && !r.isRemoved && !yield(r) {
+	for shard := range p.hostedShards.iterateShards {
+		if r := p.replicas[shard]; r != nil && !r.isRemoved && !yield(r) {
 			return
 		}
 	}
@@ -92,6 +98,7 @@ func (p *Partition) addReplica(shard base.ShardID, id base.ReplicaID, state raft
 	r.invalidateRounds()
 	r.invalidateNeighbors()
 	p.replicas[shard] = r
+	p.hostedShards.addShard(shard)
 	return r
 }
 
@@ -155,6 +162,7 @@ func (p *Partition) deleteReplica(r *replica) {
 		queue.addUpdate(func(batch *kv.Batch) error { return batch.DeleteShard(r.shard) })
 		queue.addBarrier(nil, func() {
 			p.replicas[r.shard] = nil
+			p.hostedShards.removeShard(r.shard)
 			p.replicaCount--
 		})
 	})
@@ -214,12 +222,15 @@ func (r *replica) watch() {
 func (p *Partition) invalidatePlans() {
 	p.assertSerial()
 	p.planVersion++
-	p.isWatchAllDue = true
+	p.isWatchAllDue, p.replans.isRequested = true, false
 }
 
 func (p *Partition) visitWatchedReplicas() {
 	if !p.isServing {
 		return
+	}
+	if p.replans.takeRequest(p.now, p.replicaCount) {
+		p.invalidatePlans()
 	}
 	if p.isWatchAllDue {
 		p.isWatchAllDue = false
@@ -259,10 +270,10 @@ func (r *replica) visit() bool {
 	}
 	if r.leadership != nil {
 		hasTimers := r.visitLeader()
-		if r.leadership != nil {
-			r.updateRoutine(hasTimers)
+		if r.leadership == nil {
+			return hasTimers
 		}
-		return hasTimers
+		return r.updateRoutine(hasTimers)
 	}
 	isCampaigning := r.visitFollower()
 	if r.visitLogOnly() {

@@ -255,20 +255,22 @@ func (h epochHost) IterateLeaders(yield func(*epoch.Replica) bool) {
 	if h.leaderCount == 0 {
 		return
 	}
-	for group := range slices.Chunk(h.replicas, prefetchCount) {
-		leaders := make([]*replica, 0, prefetchCount)
-		for _, r := range group {
-			if r != nil && r.leadership != nil {
-				leaders = append(leaders, r)
-			}
-		}
+	leaders := make([]*replica, 0, prefetchCount)
+	yieldLeaders := func() bool {
 		h.serial.prefetchSum += prefetchReplicas(leaders)
-		for _, r := range leaders {
-			if !yield(&r.epochs) {
-				return
-			}
+		isStopped := slices.ContainsFunc(leaders, func(r *replica) bool { return !yield(&r.epochs) })
+		leaders = leaders[:0]
+		return !isStopped
+	}
+	for r := range h.iterateReplicas {
+		if r.leadership == nil {
+			continue
+		}
+		if leaders = append(leaders, r); len(leaders) == prefetchCount && !yieldLeaders() {
+			return
 		}
 	}
+	yieldLeaders()
 }
 
 // FindReplica implements epoch.Host.

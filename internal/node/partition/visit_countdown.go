@@ -1,9 +1,12 @@
 package partition
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // A routine leader is one whose last visit found nothing outstanding, and protected, in sync mode or with
@@ -17,10 +20,42 @@ const (
 	maxCountdownDuration = countdownTickCount * timing.TickInterval
 )
 
-// updateRoutine ends a leader's visit, whose result is hasTimers.
-func (r *replica) updateRoutine(hasTimers bool) {
-	r.leadership.isRoutine = !hasTimers && r.hasRoutineStatus() && r.hasSettledPlan() && !r.group.NeedsPromptRetry()
+// updateRoutine ends a leader's visit, whose result is hasTimers. It reports whether the next tick must visit the leader.
+func (r *replica) updateRoutine(hasTimers bool) bool {
+	l := r.leadership
+	l.isRoutine = r.hasRoutineStatus() && r.hasSettledPlan() && (!hasTimers || r.awaitsOnlyBusyMembers())
 	r.setCountdown(false)
+	if !l.isRoutine || !hasTimers {
+		return hasTimers
+	}
+	r.setCountdown(true)
+	if r.group.NeedsPromptRetry() {
+		r.getStripe().waitingLeaderCount += countdownTickCount - 1 // The skipped visits would have counted it.
+	}
+	return false
+}
+
+// awaitsOnlyBusyMembers reports whether the timers of a leader are those of writes that are late because of load: each member
+// that lacks an entry is acknowledging those of other shards, and no deadline is near. A visit of every such leader in each
+// tick would add to that load.
+func (r *replica) awaitsOnlyBusyMembers() bool {
+	p, l := r.partition, r.leadership
+	if l.hasReads() || r.group.GetTransferTarget() != 0 {
+		return false
+	}
+	for i := range l.writes {
+		if l.writes[i].deadline.Sub(p.now) <= maxCountdownDuration {
+			return false
+		}
+	}
+	lastIndex := r.group.GetLastID().Index
+	return !slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		progress, _ := r.group.GetProgress(member.ID)
+		if progress.Match == lastIndex || progress.State == raft.ProgressCatchUp || member.ID == r.group.GetID() || !r.IsReachable(member.ID) {
+			return false
+		}
+		return progress.State == raft.ProgressProbe || p.now.Sub(p.findPeer(member.ID.GetNode()).acknowledgedAt) > maxCountdownDuration
+	})
 }
 
 // absentMemberStatuses result from an unreachable or pulling member. Its return causes a visit.
@@ -74,6 +109,9 @@ func (r *replica) setCountdown(isRunning bool) {
 	r.leadership.hasCountdown = isRunning
 	if countdown := &r.partition.countdowns[r.shard]; isRunning {
 		*countdown = countdownTickCount
+		if flag := &r.partition.mayHaveCountdown; !flag.Load() {
+			flag.Store(true)
+		}
 		r.leadership.commitSampler.sampleCommit(r.partition.now, r.group.GetCommitIndex())
 	} else {
 		*countdown = 0
@@ -82,15 +120,22 @@ func (r *replica) setCountdown(isRunning bool) {
 
 // advanceCountdowns watches the leaders whose countdown expires within elapsedTickCount.
 func (p *Partition) advanceCountdowns(elapsedTickCount uint8) {
-	for shard, tickCount := range p.countdowns {
+	if !p.mayHaveCountdown.Load() {
+		return
+	}
+	isAnyRunning := false
+	for shard := range p.hostedShards.iterateShards {
+		tickCount := p.countdowns[shard]
 		if tickCount == 0 {
 			continue
 		}
+		isAnyRunning = true
 		p.countdowns[shard] -= min(tickCount, elapsedTickCount)
 		if r := p.replicas[shard]; tickCount <= elapsedTickCount && r != nil && r.leadership != nil {
 			r.watchAfterCountdown()
 		}
 	}
+	p.mayHaveCountdown.Store(isAnyRunning)
 }
 
 // watchAfterCountdown lets the skipped ticks count towards timing.BlockedAfter, so that a mode switch is no later.

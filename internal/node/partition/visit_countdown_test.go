@@ -103,3 +103,18 @@ func TestPullingMemberCausesNoVisitsUntilItFinishes(t *testing.T) {
 	c.runFor(4 * timing.TickInterval)
 	require.False(t, r.leadership.status.Has(shardstatus.UnderReplicated))
 }
+
+func TestWriteBehindBusyMemberIsVisitedOncePerCountdown(t *testing.T) {
+	c := startUnacknowledgedWrite(t)
+	r, watchedCount := c.leader.findReplica(0), 0
+	for range 2 * time.Second / timing.TickInterval {
+		c.leader.findPeer(3).acknowledgedAt = c.leader.now // The member acknowledges the entries of other shards.
+		c.runFor(timing.TickInterval)
+		if r.isWatched && !r.leadership.isRoutine {
+			watchedCount++
+		}
+	}
+	require.Less(t, watchedCount, 20)
+	c.runFor(c.leader.settings.MaxWriteStall - 2*time.Second)
+	require.Equal(t, command.CodeTimeout, c.takeResponse().Code)
+}

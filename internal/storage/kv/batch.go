@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -23,6 +24,7 @@ type Batch struct {
 	shards     []*shardHandle // changed by this batch
 	// knownRecords caches what conditions and Prefetch have read. A change in writes takes precedence.
 	knownRecords engine.ChangeList
+	lastLookup   lookupResult
 	// entry is the command that is being applied, and epoch is its epoch.
 	entry raft.Entry
 	epoch base.Epoch
@@ -140,7 +142,9 @@ func (b *Batch) ApplyInParts(shard base.ShardID, entries []raft.Entry, results [
 func (b *Batch) Commit() error {
 	for _, handle := range b.shards {
 		b.writes.DeferRecord(handle)
+		b.store.observeExpiryClock(&handle.clock)
 	}
+	b.lastLookup.isValid = false
 	if err := b.writes.Commit(); err != nil {
 		return err
 	}
@@ -158,11 +162,25 @@ func (b *Batch) readRecord(key []byte) (record engine.Record, err error) {
 	return b.record, err
 }
 
+// lookupResult is the last result of findKnownRecord. A command reads a key for its condition, before its first write, and for the history.
+type lookupResult struct {
+	isValid bool
+	key     []byte
+	record  engine.Record
+	// writeSize and knownSize are the sizes of Batch.writes and Batch.knownRecords at the lookup. Each change increases one.
+	writeSize, knownSize int
+}
+
 func (b *Batch) findKnownRecord(key []byte) (record engine.Record, isKnown bool) {
-	if record, isChanged := b.writes.FindChange(key); isChanged {
-		return record, true
+	last, writeSize, knownSize := &b.lastLookup, b.writes.GetSize(), b.knownRecords.GetSize()
+	if last.isValid && last.writeSize == writeSize && last.knownSize == knownSize && bytes.Equal(last.key, key) {
+		return last.record, true
 	}
-	return b.knownRecords.FindChange(key)
+	if record, isKnown = b.writes.FindChange(key); !isKnown {
+		record, isKnown = b.knownRecords.FindChange(key)
+	}
+	*last = lookupResult{isKnown, append(last.key[:0], key...), record, writeSize, knownSize}
+	return record, isKnown
 }
 
 // readValue returns the value of key, valid until b.value changes. It returns no bytes for an absent key.

@@ -117,6 +117,15 @@ type ExpirySchedule struct {
 	HasLostRequests bool
 }
 
+// MayNeedExpiry returns false if no shard has had a key with a deadline or a lost request ID, so that PollExpiry finds no work.
+func (s *Store) MayNeedExpiry() bool { return s.mayNeedExpiry.Load() }
+
+func (s *Store) observeExpiryClock(clock *deduplicationClock) {
+	if (clock.expiry.isStarted() || clock.lost.ranges != "") && !s.mayNeedExpiry.Load() {
+		s.mayNeedExpiry.Store(true)
+	}
+}
+
 // PollExpiry returns false if no key of shard has a deadline. It also does so until the shard has applied an entry of
 // term, which is zero for a follower. reading is the node's command.Stamp.Monotonic. It does no I/O.
 // Calls must not overlap.

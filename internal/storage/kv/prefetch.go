@@ -133,6 +133,7 @@ func (p *prefetchState) loadRequestFilters() {
 // prefetchPartKeys lets the lookups of the keys in the part of a job share the reads of their blocks.
 func (b *Batch) prefetchPartKeys(handle *shardHandle, keyCount int, getKey func(index int) []byte) {
 	p := &b.prefetch
+	b.lastLookup.isValid = false
 	b.knownRecords.Reset() // A validation writes nothing, so no commit would bound the cache.
 	p.keys, p.keyData = p.keys[:0], p.keyData[:0]
 	for index := range keyCount {

@@ -50,6 +50,8 @@ type Store struct {
 	damage        damageSet
 	// hasVersion3 to hasVersion5 are set once the cluster version allows the formats of that version.
 	hasVersion3, hasVersion4, hasVersion5 atomic.Bool
+	// mayNeedExpiry is set once the record of any shard needs PollExpiry.
+	mayNeedExpiry atomic.Bool
 	// archiveReadSize is the next result of TakeArchiveReadSize.
 	archiveReadSize atomic.Int64
 
@@ -79,6 +81,7 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 		handle := s.getHandle(record.Shard)
 		handle.shardRecord, handle.committed = record, record
 		handle.resetFilters(&s.filterBudget)
+		s.observeExpiryClock(&record.clock)
 		if record.Fault != FaultNone {
 			s.damage.shards[record.Shard] = true
 		}
