@@ -52,8 +52,9 @@ const (
 	// unblocked only for a leadership transfer is reported as blocked again within it.
 	ImpairmentGap = BlockedAfter + 2*ReportInterval
 	// DrainTimeout is how long after the expiry of the leases blocked shards may drain, if the secondary site has
-	// returned by then. It covers one connection handshake that times out, and restarts whenever their number falls.
-	DrainTimeout = FailoverInterval * 3 / 2
+	// returned by then. It covers one connection handshake that times out, and most of the wait until a leader repeats
+	// its entries. It restarts whenever their number falls.
+	DrainTimeout = FailoverInterval*3/2 + HeartbeatInterval + TickInterval
 	// ReportPollInterval is the period at which the leader asks a silent node for a report.
 	ReportPollInterval = 2 * ReportInterval
 	// TopologyResendInterval lets a node acknowledge a large update before it is queued again.
