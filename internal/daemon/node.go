@@ -30,6 +30,7 @@ const (
 func RunNode(ctx context.Context, process *Process) error {
 	startCollectorTuning(process.Self.CacheSize)
 	raiseProcessorCount()
+	go runHeapCollapses(ctx)
 	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.serveNode)
 }
 
