@@ -65,7 +65,7 @@ type Partition struct {
 	removals    *removaldriver.Driver
 	heldUndos   heldUndos
 	reads       readQueue
-	// recentReads were accepted since the last tick.
+	// recentReads are not overdue yet. They are in the order of their arrival.
 	recentReads   []*pendingRead
 	catchUp       *catchup.Manager
 	load          overload.Limiter

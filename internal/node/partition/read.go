@@ -33,7 +33,7 @@ type pendingRead struct {
 	// index covers every write of the query's keys before the read. It is zero while the leader knows none.
 	index                base.LogIndex
 	isConfirmed, hasPage bool
-	// isOverdue is set by the first tick after the read's arrival.
+	// isOverdue is set by the first tick at which the read has minOverdueAge.
 	isOverdue bool
 	// limiter counts the read with acquiredSize bytes. It is nil once the read has ended.
 	limiter      *overload.Limiter
@@ -141,14 +141,14 @@ func (r *replica) advanceReads() {
 // startLookups queues the reads whose index is visible in the store.
 func (r *replica) startLookups() {
 	p, l, count := r.partition, r.leadership, 0
-	state, _ := p.store.GetShardState(r.shard)
+	visibleIndex := p.store.GetAppliedIndex(r.shard)
 	for ; count < len(l.unstartedReads); count++ {
 		read := l.unstartedReads[count]
 		canStartEarly := read.index != 0 && !read.isCostly() && p.reads.getLoad.GetAcceptedCount() <= maxEarlyLookupCount
 		if !read.isConfirmed && !canStartEarly || read.index > r.group.GetAppliedMeta().Index {
 			break
 		}
-		if read.index > state.Applied.Index {
+		if read.index > visibleIndex {
 			l.isAwaitingApply = true
 			r.getApplyQueue().addBarrier(nil, func() {
 				l.isAwaitingApply = false

@@ -47,8 +47,10 @@ type readQueue struct {
 	getTasks [env.GetQueueCount]readTask
 	// getsTakenAt is when a worker last took some of gets.
 	getsTakenAt env.Instant
-	// recentGetCount is the number of gets between the last two ticks.
+	// recentGetCount is the number of gets in the last timing.TickInterval before minOverdueAge.
 	recentGetCount int
+	// keptRecentCount is the number of Partition.recentReads from before the last tick.
+	keptRecentCount int
 	// getLoad sheds reads independently of writes.
 	getLoad overload.Limiter
 
@@ -223,7 +225,7 @@ func (t *readTask) Run() {
 
 // IsSmall implements env.InlineTask.
 func (t *readTask) IsSmall() bool {
-	return !t.isCostly && max(len(t.reads), len(t.partition.recentReads)) <= maxInlineGetCount
+	return !t.isCostly && max(len(t.reads), len(t.partition.recentReads)-t.partition.reads.keptRecentCount) <= maxInlineGetCount
 }
 
 // RunInline implements env.InlineTask.

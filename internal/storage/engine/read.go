@@ -68,7 +68,7 @@ func (d hookedReader) Get(key, buffer []byte) ([]byte, bool, error) {
 	if rest != nil {
 		defer rest.releaseReader()
 	}
-	return d.completeValue(rest, key, buffer, result[len(buffer):], isChanged)
+	return d.completeValue(rest, key, result[:len(buffer)], result[len(buffer):], isChanged)
 }
 
 func (d hookedReader) GetRecord(key, buffer []byte) (Record, error) {

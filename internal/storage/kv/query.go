@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -27,16 +28,25 @@ func (s *Store) NewHookedReader(beforeWait engine.WaitHook) engine.Reader {
 	return s.engine.NewHookedReader(beforeWait)
 }
 
+// queriedRecords saves a get the allocation of a shardRecord, which is larger than most values.
+var queriedRecords = sync.Pool{New: func() any { return new(shardRecord) }}
+
 // QueryThrough is Query with a reader of the store's current state.
 func (s *Store) QueryThrough(reader engine.Reader, shard base.ShardID, query *command.Query) (command.Page, error) {
-	record, err := s.findRecord(shard)
-	if err != nil {
+	record := queriedRecords.Get().(*shardRecord)
+	defer queriedRecords.Put(record)
+	if handle := s.findHandle(shard); handle != nil {
+		handle.copyCommitted(record)
+	} else {
+		*record = shardRecord{ShardState: ShardState{Shard: shard}}
+	}
+	if err := record.checkExists(); err != nil {
 		return command.Page{}, err
 	}
 	if prepared := record.jobs.FindPreparedJob(); prepared != nil && prepared.OverlapsQuery(query) {
 		return command.Page{}, ErrShardLocked
 	}
-	page, err := pastReader{reader, &record, base.MaxEpoch}.runQuery(query)
+	page, err := pastReader{reader, record, base.MaxEpoch}.runQuery(query)
 	return page, s.damage.observeError(shard, err)
 }
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -98,15 +99,22 @@ type shardHandle struct {
 	// committed is written by the shard's goroutine, with mutex held.
 	committed shardRecord
 	// A field that another goroutine writes must follow mutex, because loadCommands reads all bytes before it.
-	mutex  sync.Mutex
-	expiry expirySummary
+	mutex sync.Mutex
+	// committedIndex is committed.Applied.Index, for readers without the mutex.
+	committedIndex atomic.Uint64
+	expiry         expirySummary
 	engine.DeferredState
 }
 
-func (h *shardHandle) getCommitted() shardRecord {
+func (h *shardHandle) getCommitted() (record shardRecord) {
+	h.copyCommitted(&record)
+	return record
+}
+
+func (h *shardHandle) copyCommitted(destination *shardRecord) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.committed
+	*destination = h.committed
 }
 
 // PublishChange implements engine.DeferredRecord.
@@ -115,6 +123,7 @@ func (h *shardHandle) PublishChange() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.committed = h.shardRecord
+	h.committedIndex.Store(uint64(h.Applied.Index))
 }
 
 // AppendChange implements engine.DeferredRecord.

@@ -79,7 +79,8 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 			return false, schema.MakeRecordError(key)
 		}
 		handle := s.getHandle(record.Shard)
-		handle.shardRecord, handle.committed = record, record
+		handle.shardRecord = record
+		handle.PublishChange()
 		handle.resetFilters(&s.filterBudget)
 		s.observeExpiryClock(&record.clock)
 		if record.Fault != FaultNone {
@@ -146,6 +147,14 @@ func (s *Store) LoadShards() ([]ShardState, error) {
 func (s *Store) GetShardState(shard base.ShardID) (ShardState, bool) {
 	record := s.getCommitted(shard)
 	return record.ShardState, record.exists
+}
+
+// GetAppliedIndex returns ShardState.Applied.Index of shard, or zero if it does not exist. It takes no lock.
+func (s *Store) GetAppliedIndex(shard base.ShardID) base.LogIndex {
+	if handle := s.findHandle(shard); handle != nil {
+		return base.LogIndex(handle.committedIndex.Load())
+	}
+	return 0
 }
 
 func (s *Store) findRecord(shard base.ShardID) (shardRecord, error) {
