@@ -115,7 +115,8 @@ func (d *Driver) isPaused() bool {
 func (d *Driver) RunTick() {
 	shardCount, leaderCount := d.host.CountShards()
 	d.credit = min(d.credit+expiryCreditPerTick, maxExpiryCredit)
-	if !d.store.MayNeedExpiry() {
+	if !d.store.MayNeedExpiry() { // The position still advances, or the first stamp of shard 0 would always wait for a whole pass.
+		d.lastShard = (d.lastShard + (shardCount+minExpiryPassTickCount-1)/minExpiryPassTickCount) % max(shardCount, minExpiryPassTickCount)
 		return
 	}
 	maxStepCount := max(minExpiryStepsPerTick, leaderCount/maxExpiryPassTickCount+1)
