@@ -118,7 +118,7 @@ func DecodeCommand(data []byte, command *Command) error {
 	case restorationFormat:
 		command.Imports, command.IsRestoration = readRecords(&reader, true), true
 		return reader.Finish()
-	case stepsFormat, expiringStepsFormat:
+	case stepsFormat, stepsFormat | expiringStepsFlag, stepsFormat | largeStepsFlag, stepsFormat | expiringStepsFlag | largeStepsFlag:
 		if command.Steps = reader.ReadFixed(reader.GetRemaining()); len(command.Steps) == 0 {
 			reader.Fail()
 		}
@@ -170,33 +170,31 @@ func DecodeCommand(data []byte, command *Command) error {
 	return reader.Finish()
 }
 
-// minStepKeySize estimates the size of a key with its write, in an entry with Steps.
-const minStepKeySize = 32
+// largeKeyCount is the number of keys from which a command may occupy a worker for long: each key can have a large value, or
+// need a disk read.
+const largeKeyCount = 32
 
-// ReachesKeyCount reports whether the encoded command in data may name at least count keys.
-func ReachesKeyCount(data []byte, count int) bool {
+// IsLarge reports whether the encoded command in data, or one part among its Steps, may name at least largeKeyCount keys.
+func IsLarge(data []byte) bool {
 	_, data = cutStamp(data)
 	reader := codec.MakeReader(data)
 	if reader.ReadUint8() == expirationFormat {
 		readStamp(&reader)
-		return reader.ReadCount() >= count
-	}
-	if HasSteps(data) {
-		return len(data) >= count*minStepKeySize
+		return reader.ReadCount() >= largeKeyCount
 	}
 	if !IsClientCommand(data) {
-		return GetJobOperation(data).MayRunStep() || isLongRemoval(data)
+		return hasStepsFormat(data, largeStepsFlag) || GetJobOperation(data).MayRunStep() || isLongRemoval(data)
 	}
 	reader.ReadBytes()
 	conditionCount := reader.ReadCount()
-	if conditionCount >= count {
+	if conditionCount >= largeKeyCount {
 		return true
 	}
 	for range conditionCount {
 		reader.ReadBytes()
 		reader.ReadUvarint()
 	}
-	return conditionCount+reader.ReadCount() >= count
+	return conditionCount+reader.ReadCount() >= largeKeyCount
 }
 
 // readOperationCount bounds the memory that decoding allocates.

@@ -149,7 +149,7 @@ func IsClientCommand(data []byte) bool {
 // NeedsStamp reports whether the encoded command in data has an Expiry. It may enter a log only through AddStamp.
 func NeedsStamp(data []byte) bool {
 	if !IsReapplication(data) {
-		return len(data) > 0 && (data[0] == expiringFormat || data[0] == expiringStepsFormat) || isCommitWithExpiry(data)
+		return len(data) > 0 && data[0] == expiringFormat || hasStepsFormat(data, expiringStepsFlag) || isCommitWithExpiry(data)
 	}
 	decoded, _ := DecodeReapplication(data)
 	return decoded.HasExpiry()

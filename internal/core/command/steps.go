@@ -10,23 +10,28 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// The first byte of an encoded Command that has only Steps, which follow it. Both exist from version.V5 on.
+// The first byte of an encoded Command that has only Steps is stepsFormat with these flags. It exists from version.V5 on.
 const (
 	stepsFormat = 56
-	// expiringStepsFormat replaces stepsFormat if a step has a write with an Expiry.
-	expiringStepsFormat = 57
+	// expiringStepsFlag is set if a part has a write with an Expiry, and largeStepsFlag if IsLarge holds for a part.
+	expiringStepsFlag = 1
+	largeStepsFlag    = 2
 )
 
 // MaxReportedPartCount is the number of shards up to which a Result lists the Parts of a transaction.
 const MaxReportedPartCount = 64
 
-// UpdateStepsHeader precedes the appending of a step to entry, which is empty before its first step.
-func UpdateStepsHeader(entry []byte, hasExpiry bool) []byte {
+// UpdateStepsHeader precedes the appending of a step to entry, which is empty before its first step. part is the encoded Command
+// that the step prepares, if any.
+func UpdateStepsHeader(entry, part []byte) []byte {
 	if len(entry) == 0 {
 		entry = append(entry, stepsFormat)
 	}
-	if hasExpiry {
-		entry[0] = expiringStepsFormat
+	if len(part) > 0 && NeedsStamp(part) {
+		entry[0] |= expiringStepsFlag
+	}
+	if len(part) > 0 && IsLarge(part) {
+		entry[0] |= largeStepsFlag
 	}
 	return entry
 }
@@ -34,7 +39,12 @@ func UpdateStepsHeader(entry []byte, hasExpiry bool) []byte {
 // HasSteps reports whether data is an encoded Command with Steps.
 func HasSteps(data []byte) bool {
 	_, data = cutStamp(data)
-	return len(data) > 0 && (data[0] == stepsFormat || data[0] == expiringStepsFormat)
+	return hasStepsFormat(data, 0)
+}
+
+// hasStepsFormat reports whether data starts with stepsFormat and at least requiredFlags.
+func hasStepsFormat(data []byte, requiredFlags byte) bool {
+	return len(data) > 0 && data[0]&^(expiringStepsFlag|largeStepsFlag) == stepsFormat && data[0]&requiredFlags == requiredFlags
 }
 
 // StepResults is a *transaction.Results.

@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,6 +64,17 @@ func TestEntryNeedsStampOnlyWithExpiry(t *testing.T) {
 	decoded, err := decodeEntry(entry)
 	require.NoError(t, err)
 	require.Equal(t, steps, decoded)
+}
+
+func TestOnlyLargePartMakesEntryLarge(t *testing.T) {
+	steps := slices.Repeat(listTestSteps(), 100)
+	require.False(t, command.IsLarge(encodeEntry(steps)))
+	part := command.AppendCommand(nil, &command.Command{Writes: slices.Repeat([]command.Write{{Key: []byte("a")}}, 100)})
+	entry := encodeEntry(append(steps, Step{Kind: StepPrepare, Prepare: Prepare{Part: part}}))
+	require.True(t, command.IsLarge(entry))
+	require.False(t, command.NeedsStamp(entry))
+	_, err := decodeEntry(entry)
+	require.NoError(t, err)
 }
 
 func TestClientCannotSendSteps(t *testing.T) {

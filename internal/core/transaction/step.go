@@ -78,7 +78,7 @@ type Rejection struct {
 // AppendStep adds step to the data of a log entry, which is empty before its first step. The leader must pass the complete
 // entry to command.AddStamp if command.NeedsStamp holds.
 func AppendStep(entry []byte, step *Step) []byte {
-	return step.AppendTo(command.UpdateStepsHeader(entry, step.Kind == StepPrepare && command.NeedsStamp(step.Prepare.Part)))
+	return step.AppendTo(command.UpdateStepsHeader(entry, step.Prepare.Part))
 }
 
 // DecodeSteps appends the steps of command.Command.Steps to steps. Their byte slices alias data.

@@ -8,13 +8,8 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-const (
-	// largeKeyCount is the number of keys from which a command may occupy a worker for long: each key can have a large
-	// value, or need a disk read.
-	largeKeyCount = 32
-	// maxIsolatedShardCount keeps a load of large commands on all shards from depending on one worker.
-	maxIsolatedShardCount = 8
-)
+// maxIsolatedShardCount keeps a load of large commands on all shards from depending on one worker.
+const maxIsolatedShardCount = 8
 
 // applyIsolation moves a shard with a large command to the last apply queue, so that the other shards of its usual
 // queue do not wait for that command. The operations of a shard keep their order, because it enters that queue behind a
@@ -29,7 +24,7 @@ func (p *Partition) getIsolationQueue() *applyQueue { return p.applyQueues[len(p
 
 func hasLargeCommand(entries []raft.Entry) bool {
 	return slices.ContainsFunc(entries, func(entry raft.Entry) bool {
-		return entry.Kind == raft.EntryNormal && command.ReachesKeyCount(entry.Data, largeKeyCount)
+		return entry.Kind == raft.EntryNormal && command.IsLarge(entry.Data)
 	})
 }
 
