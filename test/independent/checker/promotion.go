@@ -139,8 +139,8 @@ func (c *checker) checkExports() {
 			if c.findEvent(record.EventExport, func(event *record.Event) bool { return event.Generation == getGeneration(effect.version) }) == nil {
 				continue
 			}
-			// The promotion's own export merges the writes that it removed. The reads after a restoration check that one.
-			if effect.droppedBy.restoration != nil && effect.droppedBy.affectedShards[write.Shard].RemovesVersion(effect.version) {
+			// The promotion's own export merges the writes that it removed. The reads after a restoration, if any, check that one.
+			if effect.droppedBy.affectedShards[write.Shard].RemovesVersion(effect.version) {
 				c.result.Figures["removed_acknowledged_writes"]++
 				continue
 			}

@@ -87,7 +87,7 @@ func (c *checker) checkPromotedLedger(history *record.LedgerHistory, state *reco
 	}
 	hasLostDisk := len(p.RolledBackNodes)+len(p.RestartedNodes) > 0 ||
 		slices.ContainsFunc(p.Shards, func(shard record.AffectedShard) bool { return len(shard.MissingMembers) > 0 })
-	cut := bank.Cut{IsOrdered: p.Consistent, MayBePartial: p.HasConfirmedLoss && !p.Consistent, IsProtected: func(call *bank.Call) bool {
+	cut := bank.Cut{IsOrdered: p.Consistent, MayBePartial: p.HasConfirmedLoss, IsProtected: func(call *bank.Call) bool {
 		isListed := slices.Contains(p.PossiblyMissingStateIDs, call.StateID) || p.LaterStatesPossiblyMissing && call.StateID > p.HighestAckedStateID
 		return !isListed || call.IsInBothSites && !hasLostDisk
 	}}

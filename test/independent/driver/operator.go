@@ -2,12 +2,12 @@ package driver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -78,6 +78,10 @@ type PromotionRequest struct {
 	IsInSwitchover bool
 	// MustBeConsistent is set if the report has to say that the retained writes are a snapshot.
 	MustBeConsistent bool
+	// MaySplitTransactions lets the operator confirm a loss, if "dr promote" asks for that.
+	MaySplitTransactions bool
+	// ExportDirectory receives the removed writes. The default is the directory of the record.
+	ExportDirectory string
 	// PromoteFlags are passed to "dr promote".
 	PromoteFlags []string
 }
@@ -135,14 +139,19 @@ func (o Operator) promoteFenced(ctx context.Context, request PromotionRequest) (
 	report := &record.Promotion{
 		FencedAt: start, ExpectedVerdict: request.ExpectedVerdict, ExpectedBasis: request.deriveBasis(),
 		HasFalseEvidence: request.Evidence == evidenceFalse, MustBeConsistent: request.MustBeConsistent,
-		HasConfirmedLoss: slices.Contains(request.PromoteFlags, confirmLossFlag),
 		// A state ID bounds only what clients received.
 		MayHaveUnusedState: request.Evidence == EvidenceStateID,
 	}
 	if !request.StoppedAt.IsZero() && !request.IsInSwitchover {
 		report.FencedAt = request.StoppedAt.UnixNano()
 	}
-	if err := o.decodeCommand(ctx, report, append([]string{"dr", "promote"}, request.PromoteFlags...)...); err != nil {
+	arguments := append([]string{"dr", "promote", "--export-directory", cmp.Or(request.ExportDirectory, o.RecordDirectory)}, request.PromoteFlags...)
+	err := o.decodeCommand(ctx, report, arguments...)
+	if err != nil && request.MaySplitTransactions && strings.Contains(err.Error(), confirmLossFlag) {
+		report.HasConfirmedLoss = true
+		err = o.decodeCommand(ctx, report, append(arguments, confirmLossFlag, request.ClusterName)...)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return report, o.appendEvent(start, record.Event{Kind: record.EventPromotion, Detail: string(request.Evidence), Promotion: report})

@@ -69,7 +69,9 @@ func (d *driver) promoteAcrossCutLink() {
 
 func (d *driver) promoteWithMissingNode() {
 	name := d.chooseProcess(d.healthy.SecondarySite, roleStorage).Name
-	d.followRunbook(PromotionRequest{Evidence: EvidenceStateID, StoppedAt: d.stopPrimarySite(name), ExpectedVerdict: record.VerdictPossibleDataLoss}, name)
+	d.followRunbook(PromotionRequest{
+		Evidence: EvidenceStateID, StoppedAt: d.stopPrimarySite(name), ExpectedVerdict: record.VerdictPossibleDataLoss, MaySplitTransactions: true,
+	}, name)
 }
 
 func (d *driver) followRunbook(request PromotionRequest, lateNodes ...string) {
@@ -120,9 +122,8 @@ func (d *driver) promoteDuringSwitchover() {
 	d.rejoinOldSite(report)
 }
 
-// promoteConsistently loses the primary site during a catch-up, returns to a snapshot with held writes, and puts
-// all exported writes back.
-func (d *driver) promoteConsistently() {
+// losePrimaryInCatchUp stops the primary site while the secondary has a snapshot from async, and later writes in only some shards.
+func (d *driver) losePrimaryInCatchUp() PromotionRequest {
 	d.separateSites(func() {
 		d.waitForMode("async")
 		d.sleepFor(3 * time.Second) // The cluster takes a snapshot each second.
@@ -137,14 +138,24 @@ func (d *driver) promoteConsistently() {
 	layout := d.chooseLayout()
 	d.runDev("link", "cut", "--nodes", layout.SecondaryVoter+","+layout.Learner)
 	d.sleepFor(2 * time.Second)
-	request := PromotionRequest{
-		Evidence: EvidenceStopTime, StoppedAt: d.stopPrimarySite(),
-		ExpectedVerdict: record.VerdictPossibleDataLoss, MustBeConsistent: true,
-	}
+	request := PromotionRequest{Evidence: EvidenceStopTime, StoppedAt: d.stopPrimarySite(), ExpectedVerdict: record.VerdictPossibleDataLoss}
 	d.runDev("link", "heal")
+	return request
+}
+
+// promoteAllWrites keeps every surviving write, which splits the transactions that only some shards have received.
+func (d *driver) promoteAllWrites() {
+	request := d.losePrimaryInCatchUp()
+	request.PromoteFlags, request.MaySplitTransactions = []string{"--consistent=false"}, true
+	d.followRunbook(request)
+}
+
+// promoteConsistently returns to a snapshot with held writes, and puts all exported writes back.
+func (d *driver) promoteConsistently() {
+	request := d.losePrimaryInCatchUp()
 	exportDirectory, err := os.MkdirTemp(d.ClusterDirectory, "removed-")
 	d.checkError(err)
-	request.PromoteFlags = []string{"--consistent", "--hold-writes", "--export-directory", exportDirectory}
+	request.PromoteFlags, request.ExportDirectory, request.MustBeConsistent = []string{"--consistent", "--hold-writes"}, exportDirectory, true
 	report := d.promoteAndWait(request)
 	if report == nil {
 		return

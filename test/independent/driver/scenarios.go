@@ -64,6 +64,8 @@ var scenarios = map[string]func(*driver){
 	"promote-manual-cut":    func(d *driver) { d.promoteUnderManualPolicy(false) },
 	"promote-manual-forced": func(d *driver) { d.promoteUnderManualPolicy(true) },
 	"promote-consistent":    (*driver).promoteConsistently,
+	"promote-uneven":        func(d *driver) { d.followRunbook(d.losePrimaryInCatchUp()) },
+	"promote-all-writes":    (*driver).promoteAllWrites,
 	"promote-third-voters":  (*driver).promoteWithThirdVoters,
 	"promote-in-switchover": (*driver).promoteDuringSwitchover,
 

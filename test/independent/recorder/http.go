@@ -2,10 +2,12 @@ package recorder
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -64,21 +66,20 @@ type jsonWriteResult struct {
 }
 
 type jsonError struct {
-	Code                  client.Code    `json:"code"`
-	Outcome               client.Outcome `json:"outcome"`
-	Message               string         `json:"message"`
-	FailedCondition       int            `json:"failed_condition"`
-	CurrentVersion        uint64         `json:"current_version"`
-	FailedWrite           int            `json:"failed_write"`
-	CurrentValue          int64          `json:"current_value"`
-	IsCurrentValueUnknown bool           `json:"current_value_unknown"`
+	Code            client.Code    `json:"code"`
+	Outcome         client.Outcome `json:"outcome"`
+	Message         string         `json:"message"`
+	FailedCondition int            `json:"failed_condition"`
+	CurrentVersion  uint64         `json:"current_version"`
+	FailedWrite     int            `json:"failed_write"`
+	CurrentValue    *int64         `json:"current_value"`
 }
 
 func (e jsonError) convertError() error {
 	return &client.Error{
 		Code: e.Code, Outcome: e.Outcome, Message: e.Message,
 		FailedCondition: e.FailedCondition, CurrentVersion: e.CurrentVersion,
-		FailedWrite: e.FailedWrite, CurrentValue: e.CurrentValue, IsCurrentValueUnknown: e.IsCurrentValueUnknown,
+		FailedWrite: e.FailedWrite, CurrentValue: *cmp.Or(e.CurrentValue, new(int64)), IsCurrentValueUnknown: e.CurrentValue == nil,
 	}
 }
 
@@ -227,7 +228,9 @@ func encodeTransactionDocument(transaction *client.Transaction) jsonObject {
 		if write.Delete {
 			writes = append(writes, jsonObject{"key": string(write.Key), "delete": true})
 		} else if add := write.Add; add != nil {
-			writes = append(writes, jsonObject{"key": string(write.Key), "add": add.Amount, "min": add.Min, "max": add.Max})
+			addition := jsonObject{"key": string(write.Key), "add": add.Amount, "min": add.Min, "max": add.Max}
+			maps.DeleteFunc(addition, func(_ string, value any) bool { return value == (*int64)(nil) })
+			writes = append(writes, addition)
 		} else {
 			writes = append(writes, jsonObject{"key": string(write.Key), "value_base64": write.Value})
 		}
