@@ -114,6 +114,11 @@ func (s *Segment) findExecution(t *Transaction, cut Cut) (Call, error) {
 	if cut.RecoveryStart != 0 && slices.ContainsFunc(s.ledger.Calls, func(call *Call) bool {
 		return call.Transaction == t && call.Outcome != OutcomeRefused && call.End >= cut.RecoveryStart
 	}) {
+		for _, call := range s.ledger.Calls {
+			if call.Transaction == t && call.Outcome == OutcomeOK && s.ledger.findSegmentIndex(call) == s.index+1 {
+				execution.End = min(execution.End, call.End)
+			}
+		}
 		return execution, nil
 	}
 	for _, call := range r.answers {

@@ -3,6 +3,7 @@ package bank
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -195,6 +196,16 @@ func (l *Ledger) findWriters(key string) (writers Set) {
 			if write.Key == key {
 				writers |= t.getBit()
 			}
+		}
+	}
+	return writers
+}
+
+// findPuts returns the transactions that set key to value, or delete it if that is empty.
+func (l *Ledger) findPuts(key, value string) (writers Set) {
+	for _, t := range l.Transactions {
+		if slices.Contains(t.Writes, Write{Key: key, Value: value}) {
+			writers |= t.getBit()
 		}
 	}
 	return writers

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxVisitedCount bounds the time of a search to a few seconds. A search that reaches it fails.
@@ -13,9 +14,13 @@ const maxVisitedCount = 200_000
 // operation is a Call that takes effect at one instant from its Start to its End. One with an unknown outcome may never do so.
 type operation struct {
 	Call
-	// earlierReads lack a receipt of the transaction.
-	earlierReads []*operation
-	isDone       bool
+	// predecessors must take effect first. They only shorten the search.
+	predecessors []*operation
+	// isOptional is set if the outcome is unknown, and no read shows the transaction.
+	isOptional bool
+	// expectedAt is the time of the transaction's first acknowledgment in any Segment, or else of its first call.
+	expectedAt time.Duration
+	isDone     bool
 }
 
 func (o *operation) changesKeys() bool {
@@ -24,10 +29,13 @@ func (o *operation) changesKeys() bool {
 
 // search is a depth-first search for a serial order that respects real time.
 type search struct {
-	segment    *Segment
-	operations []*operation
-	visited    map[string]bool
-	order      []*operation
+	segment      *Segment
+	operations   []*operation
+	finalWriters []finalWriters
+	visited      map[string]bool
+	order        []*operation
+	// spareCount is the number of optional operations that order may still take.
+	spareCount int
 	// longestOrder and longestState describe the best failure.
 	longestOrder []*operation
 	longestState state
@@ -35,21 +43,24 @@ type search struct {
 
 // findSerialOrder returns ErrNotSerializable, with the calls at which the longest order ends, unless calls have an order.
 func (s *Segment) findSerialOrder(calls []Call) error {
-	current := &search{segment: s, visited: map[string]bool{}}
+	current := &search{segment: s}
 	for _, call := range calls {
-		current.operations = append(current.operations, &operation{Call: call})
+		current.operations = append(current.operations, &operation{Call: call, isOptional: !call.IsAnswered(), expectedAt: s.ledger.findExpectedTime(&call)})
 	}
-	slices.SortStableFunc(current.operations, func(a, b *operation) int { return cmp.Compare(a.End, b.End) })
-	for _, write := range current.operations {
-		for _, read := range current.operations {
-			lacksKey := func(key string) bool { return read.readsKey(key) && read.Values[key] == "" }
-			if write.changesKeys() && read.Transaction == nil && slices.ContainsFunc(write.Transaction.ListReceiptKeys(), lacksKey) {
-				write.earlierReads = append(write.earlierReads, read)
-			}
+	slices.SortStableFunc(current.operations, func(a, b *operation) int {
+		return cmp.Or(cmp.Compare(a.End, b.End), cmp.Compare(a.expectedAt, b.expectedAt))
+	})
+	for _, observer := range current.operations {
+		current.addDependencies(observer)
+	}
+	for spareCount := 0; spareCount <= current.countOptional(); spareCount++ { // Most valid orders have few optional operations.
+		current.visited, current.spareCount = map[string]bool{}, spareCount
+		if current.extendOrder(state{values: s.Values, applied: s.ledger.FindApplied(s.Values)}) {
+			return nil
 		}
-	}
-	if current.extendOrder(state{values: s.Values, applied: s.ledger.FindApplied(s.Values)}) {
-		return nil
+		if len(current.visited) == maxVisitedCount {
+			break
+		}
 	}
 	for _, o := range current.longestOrder {
 		o.isDone = true
@@ -62,6 +73,93 @@ func (s *Segment) findSerialOrder(calls []Call) error {
 		ErrNotSerializable, len(current.longestOrder), len(calls), len(current.visited), maxVisitedCount, current.longestState.values, &text)
 }
 
+func (l *Ledger) findExpectedTime(call *Call) time.Duration {
+	if index := slices.IndexFunc(l.Calls, func(c *Call) bool { return c.Transaction == call.Transaction && c.IsAcknowledged() }); index >= 0 {
+		return l.Calls[index].End
+	}
+	return call.Start
+}
+
+func (s *search) countOptional() (count int) {
+	for _, o := range s.operations {
+		if o.isOptional {
+			count++
+		}
+	}
+	return count
+}
+
+// addDependencies orders the writes around observer, as far as its answer shows which of them precede it.
+func (s *search) addDependencies(observer *operation) {
+	if observer.Outcome != OutcomeOK {
+		return
+	}
+	ledger := s.segment.ledger
+	observed := ledger.FindApplied(observer.Values)
+	for _, write := range s.operations {
+		if write.changesKeys() && write != observer {
+			write.isOptional = write.isOptional && !observed.Contains(write.Transaction)
+			if s.isUnobserved(write.Transaction, observer) {
+				write.predecessors = append(write.predecessors, observer)
+			}
+		}
+	}
+	for _, account := range ledger.Accounts {
+		if key := account + registerSuffix; observer.Transaction == nil && observer.readsKey(account) {
+			s.addFinalWriters(key, observer.Values[key], observed)
+		}
+	}
+	for _, condition := range cmp.Or(observer.Transaction, &Transaction{}).Conditions {
+		if strings.HasSuffix(condition.Key, registerSuffix) && condition.Version != 0 && !s.segment.isOutdated(condition) {
+			s.addFinalWriters(condition.Key, condition.Value, condition.Writers)
+		}
+	}
+}
+
+// finalWriters are transactions that write one register. One of candidates follows all others.
+type finalWriters struct{ candidates, others Set }
+
+func (s *search) addFinalWriters(key, value string, observed Set) {
+	writers := observed & s.segment.ledger.findWriters(key)
+	if candidates := writers & s.segment.ledger.findPuts(key, value); candidates != writers {
+		s.finalWriters = append(s.finalWriters, finalWriters{candidates, writers &^ candidates})
+	}
+}
+
+// isPremature reports whether an answer is certain to become invalid if o, which writes, follows current.
+func (s *search) isPremature(o *operation, current state) bool {
+	isLastCandidate := func(w finalWriters) bool {
+		return w.candidates&^current.applied == o.Transaction.getBit() && w.others&^current.applied != 0
+	}
+	return slices.ContainsFunc(o.predecessors, func(earlier *operation) bool { return !earlier.isDone }) ||
+		slices.ContainsFunc(s.finalWriters, isLastCandidate) ||
+		slices.ContainsFunc(o.Transaction.Writes, func(write Write) bool { return write.Value != "" && s.mustStayAbsent(write.Key, o) })
+}
+
+// mustStayAbsent reports whether a remaining transaction other than writer requires that key is absent, and none can delete it.
+func (s *search) mustStayAbsent(key string, writer *operation) bool {
+	isDeletable, isRequired := false, false
+	for _, o := range s.operations {
+		if !o.isDone && o != writer && o.changesKeys() {
+			isDeletable = isDeletable || slices.Contains(o.Transaction.Writes, Write{Key: key})
+			isRequired = isRequired || o.Outcome == OutcomeOK &&
+				slices.ContainsFunc(o.Transaction.Conditions, func(condition Condition) bool { return condition.Key == key && condition.Version == 0 })
+		}
+	}
+	return isRequired && !isDeletable
+}
+
+// isUnobserved reports whether observer has read a receipt of t as absent, or has a condition that t would have falsified.
+func (s *search) isUnobserved(t *Transaction, observer *operation) bool {
+	if observer.Transaction == nil {
+		return slices.ContainsFunc(t.ListReceiptKeys(), func(key string) bool { return observer.readsKey(key) && observer.Values[key] == "" })
+	}
+	return slices.ContainsFunc(observer.Transaction.Conditions, func(condition Condition) bool {
+		mayBeDeleted := condition.Version == 0 && strings.HasSuffix(condition.Key, registerSuffix)
+		return !mayBeDeleted && (s.segment.ledger.findWriters(condition.Key) &^ condition.Writers).Contains(t)
+	})
+}
+
 // listEnabled returns the remaining operations that no other remaining one precedes in real time.
 func (s *search) listEnabled() (enabled []*operation) {
 	for _, o := range s.operations {
@@ -72,11 +170,17 @@ func (s *search) listEnabled() (enabled []*operation) {
 	return enabled
 }
 
-func (s *search) pushOperation(o *operation) { o.isDone, s.order = true, append(s.order, o) }
+func (s *search) pushOperation(o *operation) {
+	if o.isDone, s.order = true, append(s.order, o); o.isOptional {
+		s.spareCount--
+	}
+}
 
 func (s *search) truncateOrder(length int) {
 	for _, o := range s.order[length:] {
-		o.isDone = false
+		if o.isDone = false; o.isOptional {
+			s.spareCount++
+		}
 	}
 	s.order = s.order[:length]
 }
@@ -102,7 +206,7 @@ func (s *search) extendOrder(current state) (isComplete bool) {
 		return false
 	}
 	for _, o := range s.listEnabled() {
-		if !o.changesKeys() || slices.ContainsFunc(o.earlierReads, func(read *operation) bool { return !read.isDone }) {
+		if !o.changesKeys() || o.isOptional && s.spareCount == 0 || s.isPremature(o, current) {
 			continue
 		}
 		next, isApplied := s.segment.applyTransaction(current, &o.Call)

@@ -92,9 +92,10 @@ func (l *Ledger) ListLost() (lost []*Transaction) {
 // PermitReapplication lets each transaction that may have been executed before start take effect from then on, unless it is present.
 func (l *Ledger) PermitReapplication(start time.Duration) {
 	for _, t := range l.Transactions {
-		if slices.ContainsFunc(l.Calls, func(call *Call) bool {
-			return call.Transaction == t && call.Start < start && (call.Outcome == OutcomeOK || call.Outcome == OutcomeUnknown)
-		}) {
+		hasOutcome := func(outcome Outcome) bool {
+			return slices.ContainsFunc(l.Calls, func(call *Call) bool { return call.Transaction == t && call.Start < start && call.Outcome == outcome })
+		}
+		if hasOutcome(OutcomeOK) && !hasOutcome(OutcomeUnknown) { // An unknown outcome already permits that.
 			l.StartCall(t, "", start)
 		}
 	}

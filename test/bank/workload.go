@@ -73,6 +73,9 @@ func (b *builder) buildTransaction() *Transaction {
 		b.addChainedTransfers, b.addSettlement, b.addReservation, b.addReservation,
 		b.addReadModifyWrite, b.addGuardedTransfer, b.addRegisterWrites, b.addGuardedRegisterWrite, b.addTwiceGuardedWrite,
 	}
+	if len(b.Accounts) > len(steps) { // The other transactions of such a ledger rarely share an account.
+		steps = append(steps, slices.Repeat([]func(){b.addSettlement}, 5)...)
+	}
 	steps[b.random.IntN(len(steps))]()
 	for _, account := range b.Accounts {
 		if slices.ContainsFunc(t.Writes, func(write Write) bool { return strings.HasPrefix(write.Key, account) }) {
@@ -126,9 +129,14 @@ func (b *builder) addChainedTransfers() {
 	b.addTransfer()
 }
 
-// addSettlement writes every account.
+// addSettlement writes every account, and sometimes locks a key of each.
 func (b *builder) addSettlement() {
 	order := b.random.Perm(len(b.Accounts))
+	if b.random.IntN(4) == 0 {
+		for _, index := range order {
+			b.addRegisterWrite(b.Accounts[index])
+		}
+	}
 	for index := 0; index < len(order); index += 2 {
 		amount := b.drawAmount() / 8
 		b.addAmount(b.Accounts[order[index]]+balanceSuffix, amount)

@@ -25,8 +25,8 @@ type Bank struct {
 	cluster *Cluster
 	// Ledgers are in the order of their creation. The last one gets the new transactions.
 	Ledgers []*bank.Ledger
-	// AccountCount is that of each new ledger. Zero selects 2 to 5.
-	AccountCount int
+	// IsWide gives each new ledger one account in every shard, instead of 2 to 5 in any shards.
+	IsWide bool
 	// BothSitesRate is the share of requests that require both sites.
 	BothSitesRate float64
 
@@ -111,12 +111,15 @@ func (b *Bank) getOpenLedger() *bank.Ledger {
 	if count := len(b.Ledgers); count > b.abandonedCount && len(b.Ledgers[count-1].Transactions) < b.transactionLimit && !b.Ledgers[count-1].IsBroken() {
 		return b.Ledgers[count-1]
 	}
-	accounts := make([]string, b.AccountCount)
-	if b.AccountCount == 0 {
-		accounts = make([]string, 2+c.Random.IntN(4))
-	}
-	for index := range accounts {
-		accounts[index] = fmt.Sprintf("%s%d/{%d.%d}/", BankPrefix, len(b.Ledgers), len(b.Ledgers), index)
+	var accounts []string
+	if b.IsWide {
+		for _, shard := range c.Random.Perm(c.Options.ShardCount) {
+			accounts = append(accounts, fmt.Sprintf("%s%d/%s/", BankPrefix, len(b.Ledgers), c.GetKeyPrefix(base.ShardID(shard))))
+		}
+	} else {
+		for index := range 2 + c.Random.IntN(4) {
+			accounts = append(accounts, fmt.Sprintf("%s%d/{%[2]d.%d}/", BankPrefix, len(b.Ledgers), index))
+		}
 	}
 	b.Ledgers, b.transactionLimit = append(b.Ledgers, bank.NewLedger(accounts, uint64(b.firstStateID))), 10+c.Random.IntN(40)
 	return b.Ledgers[len(b.Ledgers)-1]
@@ -257,7 +260,8 @@ func (r *bankRequest) recordAnswer(call *bank.Call, response *command.Response) 
 		return
 	}
 	call.Answer = bank.Answer{
-		End: c.now, Outcome: bankOutcomes[result.Status], StateID: uint64(response.StateID), MayBeRevived: response.MayBeRevived,
+		End: c.now, Outcome: bankOutcomes[result.Status], StateID: uint64(response.StateID),
+		MayBeRevived:  response.MayBeRevived || result.HasAbortedAttempt && !response.BothSites,
 		IsInBothSites: response.BothSites || r.request.RequireBothSites || response.StateID.GetMode() == base.ModeSync,
 		FailedIndex:   result.FailedCondition, Counters: result.Counters.ListValues(),
 	}

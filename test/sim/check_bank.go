@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/bank"
 )
 
@@ -109,39 +112,96 @@ func (b *Bank) ReadLedger(ledger *bank.Ledger) (values bank.Values) {
 	}
 }
 
+// ListCheckedLedgers omits those that a salvage or a confirmed loss has broken.
+func (b *Bank) ListCheckedLedgers() []*bank.Ledger {
+	return slices.DeleteFunc(slices.Clone(b.Ledgers[b.abandonedCount:]), (*bank.Ledger).IsBroken)
+}
+
+// CheckLedger reads ledger after operation, and verifies its keys and its history. It returns the keys.
+func (b *Bank) CheckLedger(operation string, ledger *bank.Ledger) bank.Values {
+	values := b.ReadLedger(ledger)
+	if !b.isAbandoned(ledger) {
+		b.RequireValid(ledger, operation, errors.Join(ledger.CheckValues(values), ledger.CheckCalls()))
+	}
+	return values
+}
+
 // CheckRecovery verifies that a command, which began at startedAt, has left each ledger in a state that satisfies cut. Later answers
-// have at least firstStateID. Requests that are in progress continue.
+// have at least firstStateID, which may be zero if no earlier call is in progress. Requests that are in progress continue.
 func (b *Bank) CheckRecovery(operation string, startedAt time.Duration, firstStateID base.StateID, cut bank.Cut) {
+	b.startSegments(operation, startedAt, firstStateID, func(ledger *bank.Ledger, recovery bank.Recovery) error { return ledger.CheckRecovery(recovery, cut) })
+}
+
+// CheckRewind verifies that a command has returned each ledger to a snapshot that was taken from earliest to latest. No call
+// may be in progress.
+func (b *Bank) CheckRewind(operation string, earliest, latest time.Duration) {
+	b.startSegments(operation, b.cluster.now, 0, func(ledger *bank.Ledger, recovery bank.Recovery) error {
+		source := ledger.FindSegment(earliest)
+		ledger.StartSegment(recovery)
+		return source.CheckCut(bank.Cut{
+			Values: recovery.Values, End: latest, IsOrdered: true, IsProtected: func(call *bank.Call) bool { return call.End < earliest },
+		})
+	})
+}
+
+// AdoptLedgers continues the ledgers of a lost cluster in this empty one, which has the same clock.
+func (b *Bank) AdoptLedgers(lost *Bank) {
+	b.Ledgers, b.abandonedCount = lost.Ledgers, lost.abandonedCount
+	for _, ledger := range b.Ledgers {
+		ledger.StartSegment(bank.Recovery{Start: b.cluster.now, ReadStart: b.cluster.now, ReadEnd: b.cluster.now})
+	}
+}
+
+// PermitReapplication precedes each run of `dr reconcile apply`.
+func (b *Bank) PermitReapplication() {
+	for _, ledger := range b.Ledgers {
+		ledger.PermitReapplication(b.cluster.now)
+	}
+}
+
+func (b *Bank) startSegments(operation string, startedAt time.Duration, firstStateID base.StateID, checkLedger func(*bank.Ledger, bank.Recovery) error) {
 	c := b.cluster
 	b.isPaused = true
 	clear(b.targets)
-	for _, ledger := range b.Ledgers[b.abandonedCount:] {
-		if ledger.IsBroken() {
-			continue
-		}
+	for _, ledger := range b.ListCheckedLedgers() {
 		recovery := bank.Recovery{Start: startedAt, FirstStateID: uint64(firstStateID), ReadStart: c.now}
 		recovery.Values = b.ReadLedger(ledger)
 		recovery.ReadEnd = c.now
-		b.RequireValid(ledger, operation, ledger.CheckRecovery(recovery, cut))
+		b.RequireValid(ledger, operation, checkLedger(ledger, recovery))
 		c.Counts["bank: transaction broken by "+operation] += len(ledger.ListBroken(recovery.Values))
 	}
 	b.isPaused, b.generation, b.firstStateID = false, c.Generation, firstStateID
 }
 
-// CheckPromotion verifies I2, I8 and I15 for transactions across tags, and that only a confirmed loss splits one. hasImportedShard
+// CheckPromotion verifies I2, I8 and I15 for transactions across tags, and that none is split unless the report admits it. hasImportedShard
 // is set if the promotion left a shard unavailable, which has returned since.
 func (b *Bank) CheckPromotion(report *twinkvv1.PromotionReport, startedAt time.Duration, hasImportedShard bool) {
 	hasLostDisk := hasImportedShard || len(report.RolledBackNodes)+len(report.RestartedNodes) > 0 ||
 		slices.ContainsFunc(report.Shards, func(affected *twinkvv1.AffectedShard) bool { return len(affected.MissingMembers) > 0 })
-	isPlainOutsideSync := report.LastMode != base.ModeSync.String() && report.Snapshot == "" && report.ConsistentBeforeStateId == 0
+	// The report describes only the survivors, which may have had no transaction.
+	mayBePartial := report.MultiTagTransactions == verdict.TransactionsPossiblyPartial || report.MultiTagTransactions == "" && hasImportedShard
+	b.cluster.Counts["bank: promotion with multi_tag_transactions="+report.MultiTagTransactions]++
 	b.CheckRecovery("a promotion", startedAt, base.StateID(report.StateId), bank.Cut{
-		IsOrdered: report.Consistent, MayBePartial: !report.Consistent && (hasLostDisk || isPlainOutsideSync),
+		IsOrdered: report.Consistent, MayBePartial: mayBePartial,
 		IsProtected: func(call *bank.Call) bool {
 			isListed := slices.Contains(report.PossiblyMissingStateIds, call.StateID) ||
 				report.LaterStatesPossiblyMissing && call.StateID > report.HighestAckedStateId
 			return !isListed || call.IsInBothSites && !hasLostDisk
 		},
 	})
+}
+
+// CheckPartialRefusal fails the simulation unless a fault explains why a promotion of site without flags, which began at startedAt,
+// cannot keep transactions whole.
+func (c *Cluster) CheckPartialRefusal(site base.SiteID, startedAt time.Duration, refusal error) {
+	survivors := c.listSurvivors(site, startedAt)
+	isJustified := c.collectSurvivorFacts(site, survivors).hasUnknownDisk || c.GetSummary().GetSwitchoverRunning()
+	for shard, surviving := range c.listSurvivingShards(survivors) {
+		isJustified = isJustified || len(surviving.holders) == 0 || c.mayLackHistory(site, base.ShardID(shard))
+	}
+	if c.Counts["bank: promotion that needs a confirmation"]++; !isJustified {
+		c.Failf("I14: nothing justifies the refusal %q", refusal)
+	}
 }
 
 // CheckCalls verifies the calls so far.
@@ -153,26 +213,51 @@ func (b *Bank) CheckCalls() {
 
 // AbandonLedgers precedes a salvage, which deletes keys outside any transaction.
 func (b *Bank) AbandonLedgers() {
-	b.CheckCalls()
+	if b.generation == b.cluster.Generation { // Otherwise a promotion has not been checked yet.
+		b.CheckCalls()
+	}
 	b.abandonedCount = len(b.Ledgers)
 }
 
 // CheckConvergence expects a settled cluster without a workload. It retries half of the unknown outcomes, reads every account,
-// and verifies the whole history.
+// and verifies the whole history, and that no record of a transaction remains.
 func (b *Bank) CheckConvergence() {
 	c := b.cluster
 	for _, ledger := range b.Ledgers {
-		if b.isAbandoned(ledger) {
-			b.ReadLedger(ledger)
-			continue
-		}
 		for _, t := range ledger.ListRetryable(c.now + convergenceTimeout) {
 			isAnswered := slices.ContainsFunc(ledger.Calls, func(call *bank.Call) bool { return call.Transaction == t && call.IsAnswered() })
-			if !isAnswered && c.DrawChance(0.5) || c.DrawChance(0.05) {
+			if !b.isAbandoned(ledger) && (!isAnswered && c.DrawChance(0.5) || c.DrawChance(0.05)) {
 				b.runRequests("the retry of "+t.String(), []*bankRequest{b.newRequest(ledger, t, "", func() bool { return true })})
 			}
 		}
-		b.RequireValid(ledger, "the last read", ledger.CheckValues(b.ReadLedger(ledger)))
+		b.CheckLedger("the last read", ledger)
 	}
-	b.CheckCalls()
+	if len(b.Ledgers) > 0 {
+		c.WaitUntilTransactionsForgotten()
+	}
+}
+
+// LoadTransactions returns the stored records of the leader of shard, and none without a leader.
+func (c *Cluster) LoadTransactions(shard base.ShardID) *transaction.Table {
+	leader := c.FindLeader(shard)
+	if leader == nil {
+		return &transaction.Table{}
+	}
+	table, err := leader.GetNode().GetStore().LoadTransactions(shard)
+	if err != nil {
+		c.Failf("load the transactions of shard=%d on %s: %v", shard, leader, err)
+	}
+	return table
+}
+
+// WaitUntilTransactionsForgotten expects sync and no workload.
+func (c *Cluster) WaitUntilTransactionsForgotten() {
+	c.PollUntil("the end of all intents, decisions and vote records", 20*time.Second, func() bool {
+		for shard := range base.ShardID(c.Options.ShardCount) {
+			if table := c.LoadTransactions(shard); table.CountIntents()+table.CountRetainedRecords() > 0 {
+				return false
+			}
+		}
+		return true
+	})
 }

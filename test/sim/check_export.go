@@ -58,6 +58,9 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		hasCorruptRecords := func(p *Process) bool { return isCorrupt && !p.IsDamaged && p.hasDamagedReplica(partial.Shard) }
 		switch nodes := c.GetSiteNodes(site); {
 		case slices.ContainsFunc(nodes, namesDamagedDisk) && !slices.ContainsFunc(nodes, hasCorruptRecords):
+		case isPartial && c.mayLackParts(partial):
+			c.Counts["export without the history of transactions"]++
+			partialShards[partial.Shard] = &collectedExport{}
 		case isCorrupt:
 			partialShards[partial.Shard] = c.CollectExport(plan, c.dropDamagedSources(sources, partial.Shard))
 		default:
@@ -169,7 +172,8 @@ func (c *Cluster) checkExportWithoutEngine(plan *failoverpb.Plan, site base.Site
 func (c *Cluster) checkRetainedWritesOmitted(export *collectedExport, lost []LostWrite) {
 	for _, operation := range c.Operations {
 		isLost := slices.ContainsFunc(lost, func(write LostWrite) bool { return write.Operation == operation })
-		if !operation.IsWrite() || operation.Response == nil || isLost || slices.Contains(export.MergedShards, operation.Shard) {
+		isExact := !slices.Contains(export.MergedShards, operation.Shard) && !slices.Contains(export.UnavailableShards, operation.Shard)
+		if !operation.IsWrite() || operation.Response == nil || isLost || !isExact { // An unavailable shard has retained nothing.
 			continue
 		}
 		result := operation.Response.Result
@@ -313,9 +317,24 @@ func (c *Cluster) checkPartialShard(partial *reconcile.PartialShardError) {
 	if errors.Is(partial, engine.ErrCorrupt) && c.hasDamagedRecord(partial.Shard) {
 		return
 	}
+	if c.mayLackParts(partial) {
+		return
+	}
 	if !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.IsDamaged && p.lastEntries[partial.Shard].Index != 0 }) {
 		c.Failf("I11: every disk of the shard is intact, but %v", partial)
 	}
+}
+
+// mayLackParts reports whether a fault explains that the old site lacks the history of its dropped transactions across tags: it has
+// destroyed that history, or the promoted site has continued from a log that is older than history_retention.
+func (c *Cluster) mayLackParts(partial *reconcile.PartialShardError) bool {
+	if !errors.Is(partial, reconcile.ErrPartsMerged) {
+		return false
+	}
+	shard := partial.Shard
+	hasLostLog := slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.IsDamaged && p.hasHeldShard[shard] }) ||
+		len(FindAffectedShard(c.ReadPlan().Report.Shards, shard).GetMissingMembers()) > 0
+	return hasLostLog || c.mayLackHistory(0, shard) || c.mayLackHistory(1, shard)
 }
 
 // hasDamagedRecord also finds a record of shard that a flipped bit has made unreadable.

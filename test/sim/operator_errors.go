@@ -19,6 +19,7 @@ import (
 func RunRandomOperatorErrors(c *Cluster) {
 	c.WaitUntilSettled()
 	c.StartClients(2+c.Random.IntN(3), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
+	c.StartBank()
 	c.RunFor(c.DrawDuration(time.Second, 3*time.Second))
 	DrawItem(c, []func(){c.removeStoppedNodes, c.promoteDuringRefill, c.promoteDuringSwitchover, c.promoteWithoutNodes, c.promoteWithFalseEvidence})()
 	c.Converge()
@@ -117,9 +118,10 @@ func (c *Cluster) DropCrossSiteFrames() (heal func()) {
 // without amendments.
 func (c *Cluster) RecoverFromSiteLoss(lostSite base.SiteID, evidence promotion.FenceOptions) (verdict string) {
 	c.RunFor(c.DrawDuration(100*time.Millisecond, 8*time.Second))
+	promotedAt := c.now
 	report := c.PromoteAfterRefusal(lostSite.GetOther(), evidence)
-	verdict = report.Verdict
-	if report.UnavailableShardCount > 0 {
+	verdict, hasUnavailableShard := report.Verdict, report.UnavailableShardCount > 0
+	if hasUnavailableShard {
 		c.restoreShards(lostSite.GetOther())
 	}
 	c.AllowsRebuilds = true
@@ -136,6 +138,7 @@ func (c *Cluster) RecoverFromSiteLoss(lostSite base.SiteID, evidence promotion.F
 	report = c.ReadPlan().Report
 	c.Counts["amendment"] += len(report.Amendments)
 	lost := c.CheckPromotion(report)
+	c.Bank.CheckPromotion(report, promotedAt, hasUnavailableShard)
 	hasRejoined := func(p *Process) bool { return len(p.Quarantined) > 0 }
 	if index := slices.IndexFunc(lost, func(write LostWrite) bool {
 		return !slices.ContainsFunc(c.GetSiteNodes(lostSite), func(p *Process) bool {
@@ -188,7 +191,11 @@ func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.Fence
 		return err
 	})
 	runCommand("promote", func(confirmation string) (err error) {
-		report, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{ConfirmDataLoss: confirmation})
+		options := promotion.PromoteOptions{ConfirmDataLoss: confirmation, KeepsAllWrites: true}
+		if report, err = promotion.PromoteSecondary(c.NewCoordinator(nil), options); errors.Is(err, promotion.ErrPartialTransactions) {
+			options.ConfirmDataLoss = ClusterName
+			report, err = promotion.PromoteSecondary(c.NewCoordinator(nil), options)
+		}
 		return err
 	})
 	if report.PromotedSite != SiteNames[site] {

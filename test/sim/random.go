@@ -38,6 +38,7 @@ func RunRandomScenario(c *Cluster) {
 	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
 	c.StartSnapshotClient(time.Second)
 	c.StartExpiryClient(200 * time.Millisecond)
+	c.StartBank()
 	c.InjectFaults(c.ListFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
 	if c.DrawChance(0.2) {
 		c.InjectFaults(c.ListFaults(), c.DrawDuration(10*time.Second, 40*time.Second))

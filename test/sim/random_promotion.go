@@ -47,6 +47,8 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 	options := c.MakePartOptions(removals, 512<<(c.Options.Seed%8))
 	if c.DrawChance(0.6) {
 		options.CreateExport, options.HoldWrites = removals.CreateExport, c.DrawChance(0.5)
+	} else if len(c.Bank.Ledgers) > 0 {
+		options.KeepsAllWrites = c.DrawChance(0.4)
 	}
 	var reports []*twinkvv1.PromotionReport
 	// A true statement about the clients is amended too, once a process shows a later state in which none got a response.
@@ -74,6 +76,10 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		case errors.Is(err, proof.ErrEvidenceRefused):
 			c.Counts["evidence refused"]++
 			evidence, isFenced = promotion.FenceOptions{ClusterName: ClusterName}, false
+		case errors.Is(err, promotion.ErrPartialTransactions):
+			if evidence.ConfirmDataLoss = ClusterName; !options.KeepsAllWrites {
+				c.CheckPartialRefusal(site, startedAt, err)
+			}
 		case errors.Is(err, proof.ErrInconsistentPlan) && mayBeAmended:
 			options.CreateExport, requiresAmendment = nil, true
 		case errors.Is(err, proof.ErrInconsistent):
@@ -84,7 +90,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 				c.Counts["salvage of a large shard"]++
 				options.CreateExport = nil
 			}
-		case errors.Is(err, promotion.ErrShardsUncovered), errors.Is(err, promotion.ErrPartialTransactions):
+		case errors.Is(err, promotion.ErrShardsUncovered):
 			evidence.ConfirmDataLoss = ClusterName
 		case attemptCount > 60 && (errors.Is(err, failover.ErrNoMajority) || errors.Is(err, failover.ErrUnreachable)) &&
 			!c.hasIntactMajority(site):
@@ -203,6 +209,7 @@ func RunRandomPromotion(c *Cluster) {
 	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(50*time.Millisecond, 300*time.Millisecond))
 	c.StartSnapshotClient(time.Second)
 	c.StartExpiryClient(200 * time.Millisecond)
+	c.StartBank()
 	for range 1 + c.Random.IntN(4)/3 {
 		if !c.runDisaster() {
 			return

@@ -16,8 +16,8 @@ import (
 var ErrApplyFirst = errors.New("the deleted keys can be found only after the earlier writes are back; " +
 	"apply this export and that of the promotion while writes are held, and export again")
 
-// errPartsMerged leaves only an unproven transaction, because its values may include parts of multi-tag transactions.
-var errPartsMerged = errors.New("the replica has neither the entries nor the history to separate its multi-tag transactions")
+// ErrPartsMerged leaves only an unproven transaction, because its values may include parts of multi-tag transactions.
+var ErrPartsMerged = errors.New("the replica has neither the entries nor the history to separate its multi-tag transactions")
 
 // keyDifference is what the entries from the cursor to the applied state of a replica changed together. It replaces
 // entries that no store has, and is whole only as one transaction with its deletes.
@@ -52,7 +52,7 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	difference := keyDifference{openReplica: r, start: r.findMergeStart(image), image: image, template: template}
 	visitWrites, isDivided := difference.visitWrites, kind == mergeByHistory && difference.isDivisible()
 	if !isDivided && r.partial == nil && difference.mayHaveParts() {
-		return errPartsMerged
+		return ErrPartsMerged
 	}
 	switch {
 	case isDivided:

@@ -358,6 +358,7 @@ func TestRandomFaultsWithLostControllers(t *testing.T) {
 	simtest.RunSeeds(t, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.StartClients(3, 200*time.Millisecond)
+		c.StartBank()
 		c.Schedule(c.DrawDuration(0, 15*time.Second), func() {
 			survivor := sim.DrawItem(c, append(c.GetControllers(), nil))
 			for _, p := range c.GetControllers() {

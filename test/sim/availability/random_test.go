@@ -31,6 +31,7 @@ func TestParallelStepsAreIndependent(t *testing.T) {
 	scenario := func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.StartClients(12, 100*time.Millisecond)
+		c.Bank.StartWorkload(100 * time.Millisecond)
 		c.InjectRandomFaults(10 * time.Second)
 		c.ConfirmNoPromotion()
 		c.Converge()

@@ -242,6 +242,7 @@ func TestRandomFaultsWithThirdVoters(t *testing.T) {
 	scenario := func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.StartClients(2+c.Random.IntN(5), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
+		c.StartBank()
 		var endFault func()
 		if c.DrawChance(0.6) {
 			endFault = c.Network.CutLink()

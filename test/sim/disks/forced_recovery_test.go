@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
+	"github.com/puvela/twinkv/test/bank"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -284,6 +285,7 @@ func TestRandomForcedRecoveries(t *testing.T) {
 		c.AllowsRebuilds = true
 		c.WaitUntilSettled()
 		c.StartClients(3, 200*time.Millisecond)
+		c.StartBank()
 		var deadNodes []string
 		var heal func()
 		cutIndex := c.Random.IntN(3)
@@ -292,13 +294,14 @@ func TestRandomForcedRecoveries(t *testing.T) {
 				heal = c.Network.CutLink()
 			}
 			c.RunFor(c.DrawDuration(0, 12*time.Second))
+			c.Bank.RunIntoBurst()
 			deadNodes = append(deadNodes, simtest.HoldDownNodes(sim.DrawItem(c, slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *sim.Process) bool { return !p.IsRunning() })))...)
 		}
 		heal()
 		c.RunFor(c.DrawDuration(0, 5*time.Second))
 		c.StopClients()
 		c.RunFor(sim.AttemptTimeout)
-		earlier := map[*command.Response]bool{}
+		earlier, recoveredAt := map[*command.Response]bool{}, c.GetTime()
 		for _, operation := range c.Operations {
 			earlier[operation.Response] = true
 		}
@@ -323,6 +326,8 @@ func TestRandomForcedRecoveries(t *testing.T) {
 				c.Failf("the report does not list the shard of the lost write %s", write.Operation)
 			}
 		}
+		mayLoseWrites := report.Verdict != verdict.NoDataLoss
+		c.Bank.CheckRecovery("dr recover", recoveredAt, 0, bank.Cut{MayBePartial: mayLoseWrites, IsProtected: func(*bank.Call) bool { return !mayLoseWrites }})
 		c.Converge()
 	}, func(seed uint64) sim.Options {
 		return sim.Options{Seed: seed, NodeCount: 3 + int(seed%2), ShardCount: 8}

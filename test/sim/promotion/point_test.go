@@ -445,6 +445,7 @@ func TestRandomOutagePromotions(t *testing.T) {
 		c.WaitUntilSettled()
 		c.StartClients(2+c.Random.IntN(5), c.DrawDuration(50*time.Millisecond, 300*time.Millisecond))
 		c.StartSnapshotClient(time.Second)
+		c.StartBank()
 		c.RunFor(c.DrawDuration(time.Second, 3*time.Second))
 		outage := c.DrawDuration(time.Second, 10*time.Second)
 		c.Schedule(outage, c.Network.CutLink())
@@ -452,9 +453,12 @@ func TestRandomOutagePromotions(t *testing.T) {
 		c.RunFor(sim.DrawItem(c, []time.Duration{
 			c.DrawDuration(0, outage), outage + c.DrawDuration(0, time.Second), outage + c.DrawDuration(0, 6*time.Second),
 		}))
+		c.Bank.RunIntoBurst()
 		c.StopClients()
-		sinceHeal := c.GetTime() - healedAt
+		stoppedAt := c.GetTime()
+		sinceHeal := stoppedAt - healedAt
 		if report, err := promoteWithoutEvidence(c); err == nil {
+			c.Bank.CheckPromotion(report, stoppedAt, false)
 			c.Counts[fmt.Sprintf("consistent promotion in %s: snapshot=%t", report.LastMode, report.Snapshot != "")]++
 		} else if sinceHeal < -fenceDelay || sinceHeal > timing.ReportTimeout || !errors.Is(err, proof.ErrUnprovenOrder) {
 			c.Failf("I14: %s after the end of the outage: %v", sinceHeal, err)

@@ -94,24 +94,29 @@ func (s *scenario) hasHistory(at time.Duration) bool {
 func (s *scenario) drawPrefix() (prefix string, selected []*account) {
 	prefix = sim.DrawItem(s.Cluster, s.accounts).prefix
 	prefix = sim.DrawItem(s.Cluster, []string{"", "", prefix[:2], prefix})
+	if s.usesLedgers {
+		prefix = ""
+	}
 	return prefix, slices.DeleteFunc(slices.Clone(s.accounts), func(a *account) bool { return !strings.HasPrefix(a.prefix, prefix) })
 }
 
-// replaceCluster starts the new, empty cluster at lostAt, and restores a backup into it.
-func (s *scenario) replaceCluster(lostAt time.Duration) {
+// replaceCluster starts the new, empty cluster at the time of lost, and restores a backup into it.
+func (s *scenario) replaceCluster(lost *sim.Cluster) {
+	lostAt := lost.GetTime()
 	for site := range base.SiteID(base.SiteCount) {
 		s.DestroySite(site)
 		s.Schedule(lostAt, func() { s.RestoreSite(site) })
 	}
 	s.RunFor(lostAt)
 	s.WaitUntilSettled()
+	s.Bank.AdoptLedgers(lost.Bank)
 	empty := map[*account]state{}
 	for _, a := range s.accounts {
 		empty[a] = makeState(nil)
 	}
 	s.checkAccounts("the start of a new cluster", s.GetTime(), empty)
 	s.historyStartedAt = s.GetTime()
-	if s.DrawChance(0.5) {
+	if s.DrawChance(0.5) && !s.usesLedgers {
 		s.rewindPartOfTag()
 	}
 	s.restoreBackup()
@@ -119,7 +124,11 @@ func (s *scenario) replaceCluster(lostAt time.Duration) {
 
 func (s *scenario) restoreInPlace() {
 	flags := []string{overwriteFlag, deleteExtraKeysFlag}
-	s.restoreBackup(flags[:sim.DrawItem(s.Cluster, []int{0, 1, 2, 2, 2, 2, 2})]...)
+	flagCount := sim.DrawItem(s.Cluster, []int{0, 1, 2, 2, 2, 2, 2})
+	if s.usesLedgers {
+		flagCount = len(flags)
+	}
+	s.restoreBackup(flags[:flagCount]...)
 }
 
 func (s *scenario) restoreBackup(flags ...string) {
@@ -180,6 +189,7 @@ func (s *scenario) restoreBackup(flags ...string) {
 			}
 		}
 	}
+	s.checkRewoundLedgers("a restore", takenAt)
 	s.checkAccounts("a restore", startedAt, expected)
 	for _, flag := range flags {
 		s.counts["restore "+strings.Split(flag, "=")[0]]++
@@ -242,6 +252,7 @@ func (s *scenario) checkRevert(result commandResult, selected []*account, starte
 		AsOf time.Time `json:"as_of"`
 	}
 	s.requireSuccess(result, &report)
+	s.checkRewoundLedgers("a revert", convertTime(report.AsOf))
 	s.checkAccounts("a revert", startedAt, s.findSnapshotStates(result, selected, asOf, convertTime(report.AsOf)))
 	s.counts["revert"]++
 }

@@ -147,6 +147,7 @@ func (s *scenario) checkRealTimeOrder(operation string, cuts map[*account]cut) {
 // checkAccounts verifies the keys after a command that began at startedAt, and adds the result to the model. An
 // account that is not in expected must be unchanged, including its versions.
 func (s *scenario) checkAccounts(operation string, startedAt time.Duration, expected map[*account]state) {
+	s.checkLastLedger(operation)
 	states := s.readAccounts()
 	for _, a := range s.accounts {
 		actual := states[a]
@@ -173,6 +174,9 @@ func (s *scenario) checkRefusal(name string, result commandResult, messages ...s
 	if result.exitCode == 0 || !containsAny(result.stderr, messages...) {
 		s.Failf("unpredicted outcome, expected success or a refusal with one of %q: %s", messages, result)
 	}
-	s.counts["refusal: "+name]++
+	if s.counts["refusal: "+name]++; s.isRewinding {
+		s.Bank.AbandonLedgers()
+		s.isRewinding = false
+	}
 	s.checkAccounts("a refusal", s.GetTime(), nil)
 }

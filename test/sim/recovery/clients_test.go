@@ -82,7 +82,7 @@ func describeResult(r command.Result) string {
 
 func (s *scenario) waitForCalls() {
 	s.WaitUntil("the responses to all clients", time.Minute, func() bool {
-		return !slices.ContainsFunc(s.accounts, func(a *account) bool { return a.call != nil })
+		return s.Bank.IsIdle() && !slices.ContainsFunc(s.accounts, func(a *account) bool { return a.call != nil })
 	})
 }
 
@@ -101,7 +101,11 @@ func (s *scenario) startTraffic() (stopTraffic func()) {
 		s.Schedule(s.DrawDuration(0, maxInterval), sendRequest)
 	}
 	sendRequest()
-	return func() { isStopped = true }
+	s.startTransfers()
+	return func() {
+		isStopped = true
+		s.Bank.StopWorkload()
+	}
 }
 
 func (s *scenario) startRandomCall(a *account) {

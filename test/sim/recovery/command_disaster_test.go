@@ -46,6 +46,7 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 	o.stopTraffic()
 	s.waitForCalls()
 	startedAt := s.GetTime()
+	s.isRewinding = s.usesLedgers
 	o.destroyDuringCommand(arguments...)
 	s.promoteAfterOutage(o)
 	s.counts["disaster during a restore or a revert"]++
@@ -105,6 +106,7 @@ func (s *scenario) interruptApply() {
 	units, conflicts := s.readExports(paths), s.runApply(append(paths, "--dry-run"))
 	exitCode := o.destroyDuringCommand(append([]string{"dr", "reconcile", "apply"}, paths...)...).exitCode
 	s.promotion = nil
+	maps.DeleteFunc(conflicts, func(id unitID, _ string) bool { return s.usesLedgers && units[id] == nil }) // A dry run prints no ID of an attempt.
 	for id := range conflicts {
 		first.blockKeys(units[id])
 	}
@@ -158,6 +160,7 @@ func (s *scenario) interruptApply() {
 			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
 			case reasons[id] == "possibly_rejected" && mergedShards[id.Shard]: // That omits the dropped rejections.
 			case reasons[id] == "possibly_rejected" && units[id].isMerged && hasKeyIn(s.promotion.rejectedKeys): // A delayed call.
+			case len(units[id].ledgerKeys) > 0:
 			case reasons[id] == "earlier_conflict" && hasKeyIn(conflictKeys):
 			case reasons[id] != "later_promotion" || isSettled || s.promotion.report.findShard(id.Shard).LastRetainedVersion == 0:
 				s.Failf("unpredicted conflict=%s after a second promotion: %v", reasons[id], units[id])
@@ -169,8 +172,9 @@ func (s *scenario) interruptApply() {
 	}
 	s.checkAccounts("the apply of an earlier promotion's exports", startedAt, expected)
 	for id, u := range units {
-		if slices.Contains(ids, id) || first.findRetry(u) != nil {
+		if slices.Contains(ids, id) || first.findRetry(u) != nil || u.isOfLedger() {
 			first.hasConflict[id] = reasons[id] != ""
 		}
 	}
+	s.checkReappliedTransfers(first, s.readExportLines(paths))
 }

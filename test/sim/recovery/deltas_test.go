@@ -76,7 +76,7 @@ func (s *scenario) checkWorkList(units map[unitID]*unit) {
 	var output struct{ Conflicts []listedConflict }
 	s.decodeJSON(result.stdout, &output)
 	for _, id := range ids {
-		if !slices.Contains(output.Conflicts, listedConflict{id.Shard, id.Transaction, len(units[id].keys)}) {
+		if !slices.Contains(output.Conflicts, listedConflict{id.Shard, id.Transaction, len(units[id].keys) + len(units[id].ledgerKeys)}) {
 			s.Failf("I14: the work list lacks the conflict %v of %v: %s", id, units[id], result)
 		}
 		s.counts["conflict on the work list"]++

@@ -31,6 +31,7 @@ func (s *scenario) promoteWithoutShard() {
 	}
 	voter.Kill()
 	learner.Kill()
+	stoppedAt := s.GetTime()
 	p := s.promoteUncoveredSite()
 	p.lateNodes = []*sim.Process{voter, learner}
 	if isReplaced {
@@ -38,6 +39,7 @@ func (s *scenario) promoteWithoutShard() {
 	} else {
 		s.readmitLateNodes(voter, learner)
 	}
+	s.checkPromotedLedgers(p, stoppedAt)
 	s.checkAccounts("the return of the unavailable shards", s.GetTime(), nil)
 	s.recordConfirmedLoss()
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()

@@ -23,11 +23,12 @@ import (
 )
 
 var (
-	seedCount  = flag.Uint64("seeds", 8, "number of random simulations")
-	firstSeed  = flag.Uint64("first-seed", 1, "seed of the first random simulation")
-	printsLog  = flag.Bool("log", false, "print commands, requests, faults and the logs of all processes")
-	scriptName = flag.String("script", "", "the element of scripts that replaces the random steps")
-	isChild    = flag.Bool("child", false, "run only -first-seed, in this process and its working directory, and print a seedResult")
+	seedCount   = flag.Uint64("seeds", 8, "number of random simulations")
+	firstSeed   = flag.Uint64("first-seed", 1, "seed of the first random simulation")
+	printsLog   = flag.Bool("log", false, "print commands, requests, faults and the logs of all processes")
+	scriptName  = flag.String("script", "", "the element of scripts that replaces the random steps")
+	ledgerShare = flag.Float64("ledger-share", 0, "share of the seeds with transactions across tags")
+	isChild     = flag.Bool("child", false, "run only -first-seed, in this process and its working directory, and print a seedResult")
 )
 
 // minCoverageSeedCount is the number of seeds from which each of requiredCounts must be positive.
@@ -54,7 +55,14 @@ var requiredCounts = []string{
 }
 
 // rareCounts must be positive after minRareCoverageSeedCount seeds.
-var rareCounts = []string{"refusal: readmission of a replaced store", "dr readmit", "shard that resumed by itself", "promotion before the finalization"}
+var rareCounts = []string{
+	"refusal: readmission of a replaced store", "dr readmit", "shard that resumed by itself", "promotion before the finalization",
+}
+
+// ledgerCounts must be positive after minCoverageSeedCount seeds with transactions across tags.
+var ledgerCounts = []string{
+	"transfer lost by a promotion", "reconciled transfer", "transfer with a conflict", "rewind of ledgers", "refusal: revert of a part of a ledger",
+}
 
 // seedResult is the output of a child process.
 type seedResult struct {
@@ -109,7 +117,7 @@ func runChild(t *testing.T, seed uint64, flags ...string) (result seedResult) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	child := exec.CommandContext(t.Context(), executable, "-test.run=^TestRandomRecoveries$", "-test.timeout=5m", "-child",
-		fmt.Sprint("-first-seed=", seed), fmt.Sprint("-log=", *printsLog))
+		fmt.Sprint("-first-seed=", seed), fmt.Sprint("-log=", *printsLog), fmt.Sprint("-ledger-share=", *ledgerShare))
 	child.Args = append(child.Args, flags...)
 	// The nodes store the absolute path of an export. With this PWD, it is the same in every run.
 	child.Dir, child.Env = t.TempDir(), append(os.Environ(), "PWD=/proc/self/cwd", "GOMAXPROCS=1", "GOGC="+cmp.Or(os.Getenv("GOGC"), "300"))
@@ -132,10 +140,13 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 		fmt.Fprintf(&summary, "\n%s: %d", name, counts[name])
 	}
 	t.Log(summary.String())
-	if counts["seed"] < minCoverageSeedCount || *scriptName != "" {
+	if counts["seed"]-counts["seed with ledgers"] < minCoverageSeedCount || *scriptName != "" {
 		return
 	}
 	names := slices.Clone(requiredCounts)
+	if counts["seed with ledgers"] >= minCoverageSeedCount {
+		names = append(names, ledgerCounts...)
+	}
 	if counts["seed"] >= minRareCoverageSeedCount {
 		names = append(names, rareCounts...)
 		for name := range maxStepCounts {

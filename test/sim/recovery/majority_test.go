@@ -19,6 +19,8 @@ const maxProcessCount = 24
 type majorityLoss struct {
 	deadNodes []*sim.Process
 	lostAt    time.Duration
+	// recoveredAt precedes the first command, or is zero without one.
+	recoveredAt time.Duration
 	// layouts are those from before the outage.
 	layouts [][topology.SlotCount]*sim.Process
 	// lastVersions has the end of each log of deadNodes.
@@ -58,6 +60,7 @@ func (s *scenario) runMajorityLoss() {
 		})
 		s.nextSteps = append(s.nextSteps, s.runDisasterInAsync)
 	}
+	s.Bank.RunIntoBurst()
 	l := s.destroyMajority()
 	l.layouts = layouts
 	s.RunFor(s.DrawDuration(0, 2*time.Second))
@@ -82,6 +85,7 @@ func (s *scenario) runMajorityLoss() {
 	}
 	unblockImages, primaryShards := func() {}, s.listPrimaryShards()
 	commands := l.listCommands()
+	l.recoveredAt = s.GetTime()
 	if s.DrawChance(0.3) { // A detached replica must outlast the wait for its successor.
 		unblockImages = s.blockImages(s.getPrimarySite().GetOther())
 		commands[len(commands)-1] = append(commands[len(commands)-1], "--no-wait") // No request for a copy reaches that site either.
@@ -182,11 +186,16 @@ func (s *scenario) listRunningNodes(site base.SiteID) []*sim.Process {
 	return slices.DeleteFunc(s.GetSiteNodes(site), func(p *sim.Process) bool { return !p.IsRunning() })
 }
 
-// listPrimaryShards returns the shards whose longest surviving log is on a primary replica with data, if another primary node runs.
+// listPrimaryShards returns the shards whose longest surviving log is on a primary replica with data, if another primary node can vote
+// at once. One that still has the data of a removed member cannot: it hosts no second replica, and the command then waits for a copy.
 func (s *scenario) listPrimaryShards() (shards []base.ShardID) {
 	s.visitReplicas(func(p *sim.Process, shard base.ShardID) {
 		isLonger := func(other *sim.Process) bool { return computeLastVersion(other, shard) > computeLastVersion(p, shard) }
-		if p.Spec.Site == s.getPrimarySite() && len(s.listRunningNodes(p.Spec.Site)) > 1 && !slices.ContainsFunc(s.GetNodes(), isLonger) {
+		canVote := func(other *sim.Process) bool {
+			group := other.GetGroup(shard)
+			return other != p && (group == nil || group.IsLogOnly() || p.GetGroup(shard).GetConfig().FindMember(group.GetID()) != nil)
+		}
+		if p.Spec.Site == s.getPrimarySite() && slices.ContainsFunc(s.listRunningNodes(p.Spec.Site), canVote) && !slices.ContainsFunc(s.GetNodes(), isLonger) {
 			shards = append(shards, shard)
 		}
 	})
@@ -233,6 +242,7 @@ func (s *scenario) checkSilentSite(l *majorityLoss) {
 
 // checkMajorityLoss verifies that each account has returned to one of its revisions, and that the reports are true.
 func (s *scenario) checkMajorityLoss(l *majorityLoss) {
+	s.checkForcedLedgers(l)
 	states, expected := s.readAccounts(), map[*account]state{}
 	for _, a := range s.accounts {
 		shard := s.computeShard(a)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ func (p *promotion) findMissingExecution() *lostExecution {
 
 // mayBeOpen reports whether the cluster may lack the proof that every write which p took back is restored.
 func (p *promotion) mayBeOpen() bool {
-	return !p.isApplied || p.lostDisk != nil || p.hasExportWarning || slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true)
+	return !p.isApplied || p.lostDisk != nil || p.hasExportWarning || p.hasAttemptConflict || slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true)
 }
 
 // checkMissingWrites verifies that the status gives no all-clear while an acknowledged write is absent.
@@ -40,10 +41,13 @@ func (s *scenario) checkMissingWrites() {
 		if e := p.findMissingExecution(); e != nil {
 			s.failAllClear(status, e.execution)
 		}
+		if len(p.lostTransfers) > 0 {
+			s.failAllClear(status, p.lostTransfers[0])
+		}
 	}
 }
 
-func (s *scenario) failAllClear(status *twinkvv1.Status, missing *execution) {
+func (s *scenario) failAllClear(status *twinkvv1.Status, missing fmt.Stringer) {
 	s.Failf("I13: %s is missing, but the status has headline=%q and missing_writes=%v", missing, status.Headline, status.MissingWrites)
 }
 

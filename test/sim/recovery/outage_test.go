@@ -40,6 +40,7 @@ func (s *scenario) runOutage() *outage {
 		func() {}, o.cutLinkBriefly, o.runInOneSite, o.runInOneSite, o.runInOneSite, o.startCatchUp, o.startCatchUp,
 		o.cutSomeNodes, o.replicateUnevenly, o.replicateUnevenly, o.rejectDivergedAttempt,
 	})()
+	s.Bank.RunIntoBurst()
 	o.stopTraffic()
 	return o
 }

@@ -15,16 +15,18 @@ import (
 	promoter "github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/test/sim"
 )
 
 // promotionReport is the part of the output of `dr promote` that the model reads.
 type promotionReport struct {
-	Consistent bool
-	HoldWrites bool `json:"hold_writes"`
-	Shards     []affectedShard
-	Removal    struct {
+	Consistent           bool
+	HoldWrites           bool   `json:"hold_writes"`
+	MultiTagTransactions string `json:"multi_tag_transactions"`
+	Shards               []affectedShard
+	Removal              struct {
 		ExportPath string `json:"export_path"`
 	}
 }
@@ -65,6 +67,10 @@ type promotion struct {
 	lateNodes []*sim.Process
 	// lost has the applied transactions that the promotion took back, in order within each account.
 	lost []*lostExecution
+	// lostTransfers are those that no apply has put back.
+	lostTransfers []lostTransfer
+	// hasAttemptConflict is set if the last apply has listed a transaction across tags.
+	hasAttemptConflict bool
 	reconciliation
 	isRejoined bool
 	// fencedStores are the logs of fencedSite at the promotion.
@@ -156,6 +162,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	if p.report.HoldWrites != s.areWritesHeld {
 		s.Failf("the report has hold_writes=%t, expected %t", p.report.HoldWrites, s.areWritesHeld)
 	}
+	s.checkPromotedLedgers(p, stoppedAt)
 	s.checkPromotion(p, o.diverged, stoppedAt)
 	watch.checkReads("a promotion", watch.listValues(nil))
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
@@ -302,7 +309,20 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 		}
 	}
 	s.recordLastReplicatedSnapshot()
-	s.requireSuccess(o.runWithFaults(promote...), &p.report)
+	keepsAllWrites := s.usesLedgers && s.DrawChance(0.3)
+	if keepsAllWrites {
+		promote = append(promote, "--consistent=false")
+	}
+	result := o.runWithFaults(promote...)
+	if result.exitCode != 0 && strings.Contains(result.stderr, promoter.ErrPartialTransactions.Error()) {
+		if !keepsAllWrites {
+			s.CheckPartialRefusal(p.fencedSite.GetOther(), s.commandStartedAt, errors.New(result.stderr))
+		}
+		result = o.runWithFaults(append(promote, "--confirm-data-loss", sim.ClusterName)...)
+	} else if s.requireSuccess(result, &p.report); p.report.MultiTagTransactions == verdict.TransactionsPossiblyPartial {
+		s.Failf("I14: a promotion may split transactions without a confirmation: %s", result)
+	}
+	s.requireSuccess(result, &p.report)
 	s.counts["plain promotion"]++
 }
 

@@ -44,6 +44,8 @@ type unit struct {
 	// keys are those of the lines. A unit of several executions may omit a key that they leave absent as it was before.
 	keys  []string
 	lines []exportLine
+	// ledgerKeys are the keys of sim.Bank, which keys omits. A merged unit can have both kinds.
+	ledgerKeys []string
 	// isMerged is set if the old site lacked the log entries, and needsHeldWrites if it also lacked the history.
 	isMerged, needsHeldWrites bool
 }
@@ -74,12 +76,14 @@ type exportLine struct {
 	Commutative  bool
 	LastDiverged base.Version `json:"last_diverged"`
 	ComparedAt   base.Version `json:"compared_at"`
+	// Part is nil unless the line belongs to a transaction across tags. Such a line is in no unit.
+	Part *struct{}
 }
 
 // conflict is an element of the output of `dr reconcile apply`.
 type conflict struct {
 	unitID
-	Reason string
+	ID, Reason string
 }
 
 // reconciliation is what decides the outcome of `dr reconcile apply`.
@@ -156,6 +160,7 @@ func (s *scenario) exportDroppedWrites() {
 	p.isExported, p.isExportPartial = true, len(partialShards) > 0
 	p.hasExportWarning = containsAny(result.stderr, "missing for these shards", "the export omits") || p.isExportPartial
 	s.readExports(p.listExports())
+	s.checkExportedTransfers(s.readExportLines(p.listExports()))
 	for _, e := range p.lost {
 		if e.isAcknowledged && e.unit == (unitID{}) && !partialShards[s.computeShard(e.account)] {
 			s.Failf("I11: no export has the acknowledged %s: %s", e, result.stderr)
@@ -192,10 +197,13 @@ func (s *scenario) readExportLines(paths []string) (lines []exportLine) {
 
 // readExports returns the units of the files at paths.
 func (s *scenario) readExports(paths []string) map[unitID]*unit {
-	lines, units := s.readExportLines(paths), map[unitID]*unit{}
+	lines := slices.DeleteFunc(s.readExportLines(paths), func(line exportLine) bool { return line.Part != nil })
+	units := map[unitID]*unit{}
 	for _, line := range lines {
 		u := cmp.Or(units[line.unitID], &unit{isMerged: line.Merged, needsHeldWrites: line.ComparedAt != 0})
-		if units[line.unitID] = u; line.Key != "" {
+		if units[line.unitID] = u; isLedgerKey(line.Key) {
+			u.ledgerKeys = append(u.ledgerKeys, line.Key)
+		} else if line.Key != "" {
 			u.keys = append(u.keys, line.Key)
 		}
 		u.lines = append(u.lines, line)
@@ -230,14 +238,14 @@ func (s *scenario) applyExports() {
 	}
 	watch := s.startWatch(s.accounts)
 	reasons, expected, wholeStates := s.runApply(paths), map[*account]state{}, []map[*account]map[string]string{watch.initialValues}
-	if preview != nil && !maps.EqualFunc(preview, reasons, func(string, string) bool { return true }) {
+	if preview != nil && slices.ContainsFunc(listUnitIDs(units), func(id unitID) bool { return (preview[id] == "") != (reasons[id] == "") && !units[id].isOfLedger() }) {
 		s.Failf("the dry run listed the conflicts %v, and the run %v", preview, reasons)
 	}
 	for _, id := range listUnitIDs(units) {
 		if hadConflict, isProcessed := p.hasConflict[id]; !isProcessed {
 			s.applyUnit(units[id], reasons[id], expected)
 			wholeStates = append(wholeStates, watch.listValues(expected))
-		} else if hadConflict != (reasons[id] != "") {
+		} else if hadConflict != (reasons[id] != "") && !units[id].isOfLedger() {
 			s.Failf("a rerun has conflict=%q for %v, and the first run had conflict=%t", reasons[id], units[id], hadConflict)
 		}
 		p.hasConflict[id], p.reasons[id] = reasons[id] != "", reasons[id]
@@ -250,6 +258,7 @@ func (s *scenario) applyExports() {
 	s.checkAccounts("dr reconcile apply", startedAt, expected)
 	watch.checkReads("a transaction of dr reconcile apply", wholeStates...)
 	s.promotion, p.isApplied = p, p.isExported
+	s.checkReappliedTransfers(p, s.readExportLines(paths))
 	s.observeApply(units)
 	s.checkWorkList(units)
 	s.counts["reconcile"]++
@@ -272,8 +281,14 @@ func (s *scenario) runApply(arguments []string) map[unitID]string {
 		s.Failf("the exit code contradicts the conflicts: %s", result)
 	}
 	reasons := map[unitID]string{}
+	s.attemptConflicts = nil
 	for _, listed := range output.Conflicts {
-		reasons[listed.unitID] = listed.Reason
+		if strings.Contains(listed.ID, ".") {
+			s.attemptConflicts = append(s.attemptConflicts, listed.unitID)
+			s.counts["conflict "+listed.Reason+" of a transfer"]++
+		} else {
+			reasons[listed.unitID] = listed.Reason
+		}
 	}
 	return reasons
 }
@@ -300,7 +315,7 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 	if reason == "" && requirement != "" {
 		s.Failf("I14: no conflict is listed, although %s: %v", requirement, u)
 	}
-	if reason != "" && !permitted[reason] {
+	if reason != "" && !permitted[reason] && len(u.ledgerKeys) == 0 {
 		s.Failf("unpredicted conflict=%s, expected one of %v: %v", reason, permitted, u)
 	}
 	if reason != "" {
@@ -422,6 +437,7 @@ func (s *scenario) predictConflicts(u *unit, expected map[*account]state) (permi
 	for _, e := range u.executions {
 		t := e.transaction
 		addReason("request_repeated", string(t.RequestID), len(t.executions) > 1, t.answeredAt > p.promotedAt)
+		addReason("key_changed", "", t.ttl > 0 && len(t.executions) > 1, false) // The retry has put the expiring key, which the model omits.
 		addReason("key_diverged", "", u.isMerged && p.undecidedShards[e.unit.Shard], false)
 		addReason("possibly_deleted", "", p.salvagedShards[e.unit.Shard], false)
 		addReason("possibly_rejected", "", p.salvagedShards[e.unit.Shard], false)

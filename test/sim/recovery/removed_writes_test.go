@@ -60,7 +60,7 @@ func (s *scenario) observeApply(units map[unitID]*unit) {
 		return
 	}
 	p.mayBeReleased = true
-	if len(p.salvagedShards) == 0 && !slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true) && s.DrawChance(0.5) {
+	if len(p.salvagedShards) == 0 && !p.hasAttemptConflict && !slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true) && s.DrawChance(0.5) {
 		generation := s.GetTopology().Generation
 		s.waitForRelease(func(stored base.Generation) bool { return stored == generation })
 	}

@@ -58,6 +58,7 @@ type scenario struct {
 	storeModel
 	tokenModel
 	replicaModel
+	ledgerModel
 }
 
 // step is an action of the operator or of the clients. No call is in progress before or after it.
@@ -81,6 +82,9 @@ func runScenario(seed uint64) seedResult {
 		s.nextSteps = append(s.nextSteps, s.switchSites)
 	}
 	firstCluster := s.drawFirstCluster(random)
+	if s.usesLedgers = *scriptName == "" && *ledgerShare > rand.New(rand.NewPCG(seed, 1)).Float64(); s.usesLedgers {
+		s.counts["seed with ledgers"]++
+	}
 	for s.Cluster == nil || s.isClusterLost {
 		options := sim.DrawOptions(random.Uint64())
 		options.Settings.HistoryRetention = []time.Duration{10 * time.Second, time.Hour, time.Hour}[random.IntN(3)]
@@ -94,6 +98,11 @@ func runScenario(seed uint64) seedResult {
 		}
 		if _, err := sim.Run(options, s.runCluster); err != nil {
 			return seedResult{Error: fmt.Sprintf("seed=%d: cluster %v", seed, err)}
+		}
+	}
+	for name, count := range s.Counts {
+		if strings.HasPrefix(name, "bank: ") {
+			s.counts[name] += count
 		}
 	}
 	return seedResult{Digest: s.digest.Sum64(), Counts: s.counts}
@@ -123,7 +132,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	s.tokenModel = tokenModel{firstTokens: map[*transaction]recoverytoken.Token{}}
 	s.replicaModel, s.restartsEndAt = makeReplicaModel(), 0
 	if previous != nil {
-		s.replaceCluster(previous.GetTime())
+		s.replaceCluster(previous)
 	}
 	s.WaitUntilSettled()
 	s.runTraffic()
@@ -149,6 +158,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	s.waitForReplicas()
 	s.checkExpiryProgress()
 	s.checkAccounts("the last step", s.GetTime(), nil)
+	s.Bank.CheckConvergence()
 }
 
 func (s *scenario) drawStep() func() {
@@ -164,7 +174,8 @@ func (s *scenario) drawStep() func() {
 		{3, hasBackup && !s.areWritesHeld, s.restoreInPlace},
 		{1, hasBackup && s.DrawChance(0.5), s.loseCluster},
 		{2, !s.areWritesHeld, s.revertKeys},
-		{2, !s.areWritesHeld, s.rewindPartOfTag},
+		{2, !s.areWritesHeld && !s.usesLedgers, s.rewindPartOfTag},
+		{1, !s.areWritesHeld && s.hasLedgers(), s.revertPartOfLedger},
 		{1, true, s.salvageShard},
 		{1, true, s.failReadsBriefly},
 		{1, hasBothSites, s.switchSites},
@@ -206,6 +217,9 @@ func (s *scenario) runCommand(arguments ...string) commandResult {
 	s.commandStartedAt = s.GetTime()
 	if s.promotion != nil && (arguments[0] == "restore" || arguments[0] == "revert") {
 		s.promotion.recordRewind(arguments)
+	}
+	if slices.Contains(arguments, "apply") && !slices.Contains(arguments, "--dry-run") {
+		s.Bank.PermitReapplication()
 	}
 	if s.bridge.jobPartSize = sim.DrawItem(s.Cluster, []int{0, 4 << 10, 16 << 10}); arguments[0] == "dr" {
 		s.bridge.jobPartSize = min(s.bridge.jobPartSize, 1<<10) // A transaction of four writes and request IDs is then a job.

@@ -1,0 +1,186 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/recovery/verdict"
+	"github.com/puvela/twinkv/test/bank"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+// In half of the seeds, sim.Bank adds transactions across tags to the traffic. Its checks follow the same commands as those of the
+// accounts. The other seeds stand for a cluster without such transactions, where a promotion or a restore has other defaults.
+
+// ledgerModel is the state of those checks.
+type ledgerModel struct {
+	usesLedgers bool
+	// mayHavePartial is set once a recovery has reported that it may have split a transaction.
+	mayHavePartial bool
+	// attemptConflicts has the home's part of each transaction across tags with a conflict in the last `dr reconcile apply`.
+	attemptConflicts []unitID
+	// isRewinding is set while a disaster interrupts a restore or a revert. The ledgers are checked after its repetition.
+	isRewinding bool
+}
+
+// lostTransfer is an acknowledged transaction of a ledger that a promotion took back.
+type lostTransfer struct {
+	*bank.Transaction
+	ledger *bank.Ledger
+}
+
+func (s *scenario) hasLedgers() bool { return len(s.Bank.Ledgers) > 0 }
+
+func (s *scenario) startTransfers() {
+	if current := s.GetTopology(); s.usesLedgers && !s.isRewinding && current != nil && current.ClusterVersion >= version.V5 {
+		s.Bank.BothSitesRate = s.bothSitesRate
+		s.Bank.StartWorkload(sim.DrawItem(s.Cluster, []time.Duration{200 * time.Millisecond, 600 * time.Millisecond}))
+	}
+}
+
+// checkLastLedger follows each command.
+func (s *scenario) checkLastLedger(operation string) {
+	if s.hasLedgers() && !s.isRewinding {
+		s.Bank.CheckLedger(operation, s.Bank.Ledgers[len(s.Bank.Ledgers)-1])
+	}
+}
+
+// checkPromotedLedgers records the transactions that the exports of p must have.
+func (s *scenario) checkPromotedLedgers(p *promotion, stoppedAt time.Duration) {
+	if !s.usesLedgers || s.isRewinding {
+		return
+	}
+	ledgers, report := s.Bank.ListCheckedLedgers(), s.ReadPlan().Report
+	s.Bank.CheckPromotion(report, stoppedAt, false)
+	s.checkAudit(ledgers, report.MultiTagTransactions == verdict.TransactionsPossiblyPartial)
+	for _, ledger := range s.Bank.ListCheckedLedgers() {
+		for _, t := range ledger.ListLost() {
+			p.lostTransfers = append(p.lostTransfers, lostTransfer{t, ledger})
+		}
+	}
+	s.counts["transfer lost by a promotion"] += len(p.lostTransfers)
+}
+
+// checkForcedLedgers permits a broken transaction only if the report has a shard that may have lost writes.
+func (s *scenario) checkForcedLedgers(l *majorityLoss) {
+	if s.promotion != nil { // It may also take back what an apply has restored.
+		s.promotion.lostTransfers = nil
+	}
+	ledgers := s.Bank.ListCheckedLedgers()
+	isComplete := !slices.ContainsFunc(l.report.Shards, func(affected affectedShard) bool { return !affected.Complete })
+	s.Bank.CheckRecovery("a forced recovery", cmp.Or(l.recoveredAt, l.lostAt), 0, bank.Cut{MayBePartial: !isComplete, IsProtected: func(call *bank.Call) bool {
+		isSync := base.StateID(call.StateID).GetMode() == base.ModeSync
+		return isComplete || l.hasReadableDisks || l.isInOneSite() && (isSync || call.IsInBothSites)
+	}})
+	s.checkAudit(ledgers, !isComplete)
+}
+
+// checkAudit follows a recovery of ledgers. `dr audit` must list each transaction that it broke, unless that precedes the history, and
+// none if no recovery can have broken one.
+func (s *scenario) checkAudit(ledgers []*bank.Ledger, mayBePartial bool) {
+	if s.mayHavePartial = s.mayHavePartial || mayBePartial; len(ledgers) == 0 {
+		return
+	}
+	var report struct {
+		UnknownBefore time.Time `json:"unknown_before"`
+		Transactions  []struct{ Writes []struct{ Key string } }
+	}
+	result := s.runCommand("dr", "audit")
+	if result.stdout == "" {
+		s.requireSuccess(result, nil)
+	}
+	if s.decodeJSON(result.stdout, &report); len(report.Transactions) > 0 && (!s.mayHavePartial || result.exitCode == 0) {
+		s.Failf("the audit lists a transaction, with possible loss=%t: %s", s.mayHavePartial, result)
+	}
+	isListed := map[string]bool{}
+	for _, listed := range report.Transactions {
+		for _, write := range listed.Writes {
+			isListed[write.Key] = true
+		}
+	}
+	for _, ledger := range ledgers {
+		for _, t := range ledger.ListBroken(ledger.GetSegment().Values) {
+			first := ledger.Calls[slices.IndexFunc(ledger.Calls, func(call *bank.Call) bool { return call.Transaction == t })]
+			if slices.ContainsFunc(t.ListReceiptKeys(), func(key string) bool { return isListed[key] }) {
+				s.counts["partial transfer in an audit"]++
+			} else if report.UnknownBefore.IsZero() || first.Start > convertTime(report.UnknownBefore)+maxRoundDuration {
+				s.Failf("I14: the audit omits the partial %s: %s", t, result)
+			}
+		}
+	}
+}
+
+// checkRewoundLedgers follows a restore or a revert of all keys to the snapshot of takenAt.
+func (s *scenario) checkRewoundLedgers(operation string, takenAt time.Duration) {
+	s.isRewinding = false
+	s.Bank.CheckRewind(operation, takenAt, takenAt+maxRoundDuration)
+	if s.hasLedgers() {
+		s.counts["rewind of ledgers"]++
+	}
+	if s.promotion != nil {
+		s.promotion.lostTransfers = nil
+	}
+}
+
+// revertPartOfLedger requires a refusal to revert one account, once the cluster has committed a transaction across tags.
+func (s *scenario) revertPartOfLedger() {
+	s.runTraffic()
+	asOf, ledger := s.pastTimes[len(s.pastTimes)-1], s.Bank.Ledgers[len(s.Bank.Ledgers)-1]
+	if s.hasHistory(asOf) && slices.ContainsFunc(ledger.Calls, func(call *bank.Call) bool {
+		return call.IsAcknowledged() && call.Start > s.historyStartedAt && call.Start > s.changedAt && len(call.Transaction.ListReceiptKeys()) > 1
+	}) {
+		result := s.runCommand("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), "--prefix="+ledger.Accounts[0])
+		s.checkRefusal("revert of a part of a ledger", result, splitRefusal)
+	}
+}
+
+func isLedgerKey(key string) bool { return strings.HasPrefix(key, sim.BankPrefix) }
+
+// checkExportedTransfers verifies that lines have each lost transaction with all of its parts.
+func (s *scenario) checkExportedTransfers(lines []exportLine) {
+	for _, t := range s.promotion.lostTransfers {
+		for _, key := range t.ListReceiptKeys() {
+			if !s.promotion.hasExportWarning && !slices.ContainsFunc(lines, func(line exportLine) bool { return line.Key == key }) {
+				s.Failf("I11: no export has key=%s of the acknowledged %s", key, t)
+			}
+		}
+	}
+}
+
+func (u *unit) isOfLedger() bool {
+	return len(u.keys) == 0 && slices.ContainsFunc(u.lines, func(line exportLine) bool { return isLedgerKey(line.Key) || isLedgerKey(line.RequestID) })
+}
+
+// checkReappliedTransfers follows an apply of lines. With all exports, it must put back each lost transaction, or list its conflict.
+func (s *scenario) checkReappliedTransfers(p *promotion, lines []exportLine) {
+	if s.isRewinding {
+		return
+	}
+	applied := map[*bank.Ledger]bank.Set{}
+	for _, ledger := range s.Bank.ListCheckedLedgers() {
+		applied[ledger] = ledger.FindApplied(s.Bank.CheckLedger("dr reconcile apply", ledger))
+	}
+	p.hasAttemptConflict = len(s.attemptConflicts) > 0
+	p.lostTransfers = slices.DeleteFunc(p.lostTransfers, func(t lostTransfer) bool {
+		present, isChecked := applied[t.ledger]
+		isListed := slices.ContainsFunc(lines, func(line exportLine) bool {
+			return slices.Contains(t.ListReceiptKeys(), line.Key) && (p.hasConflict[line.unitID] || slices.Contains(s.attemptConflicts, line.unitID))
+		})
+		switch {
+		case !isChecked:
+			return true
+		case present.Contains(t.Transaction):
+			s.counts["reconciled transfer"]++
+			return true
+		case isListed:
+			s.counts["transfer with a conflict"]++
+		case p.isApplied && !p.hasExportWarning:
+			s.Failf("I14: dr reconcile apply has neither put back nor listed %s", t)
+		}
+		return false
+	})
+}
