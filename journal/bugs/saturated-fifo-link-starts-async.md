@@ -7,7 +7,8 @@ A saturated link of 100 Mbit/s stayed in sync in both runs.
 
 **Cause**, inferred from logs. Heartbeats share the queue and its drops, so their retransmissions make healthy peers time out. The link emulator drops nothing, which hides it.
 
-**Attempt.** Only the reproduction in the simulator, which models the drops as retransmission delays. No fix was tried, for lack of time.
+**Attempt.** The simulator models the drops as retransmission delays. A monitor extended the timeouts of all peers behind the link once two of them had returned just after a timeout.
+With extensions of 0.6, 1.0 and 1.4 s, only 1, 4 and 4 of 16 seeds stayed in sync, and the longer ones would delay a learner swap beyond the lease. It was not kept.
 Counting any frame of a peer as contact is a candidate, but must still detect a one-way cut.
 
 **Test.** `TestKnownIssueSaturatedLinkWithLossStartsAsync`, expected to fail.
