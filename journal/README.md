@@ -91,6 +91,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Deletes between a promotion and `reconcile apply`](design/reconcile-deletes.md)
 - [Reapplying transactions across shards](design/reconcile-multi-tag.md)
 - [Reconcile restores whole transactions, however late](design/reconcile-whole-transactions.md)
+- [Each write crosses the link once](design/relay.md)
 - [Removing a large shard's writes](design/removal-in-steps.md)
 - [Removed writes stay in the shard](design/removed-writes.md)
 - [Repair at real size](design/repair.md)

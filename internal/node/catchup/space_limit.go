@@ -115,6 +115,14 @@ func (p *puller) setPaused(t *transfer, isPaused bool) {
 	}
 }
 
+// estimateStoredSize adds an eighth to the remaining entries, for the keys, history and request IDs that they produce.
+func (t *transfer) estimateStoredSize() int64 {
+	if t.isImage {
+		return t.remainingSize
+	}
+	return t.remainingSize + t.remainingSize/8
+}
+
 // admitTransfers runs in each sweep. It prefers the running transfers, and then the smallest.
 func (p *puller) admitTransfers(now env.Instant) {
 	if !p.isSpaceLimited() && p.newReplicaLimit == NoSpaceLimit {
@@ -135,15 +143,15 @@ func (p *puller) admitTransfers(now env.Instant) {
 		case t.isProbed:
 			paused = append(paused, t)
 		}
-		if t.remainingSize >= p.getSpaceLimit(t) && t.remainingSize > 0 {
+		if t.estimateStoredSize() >= p.getSpaceLimit(t) && t.remainingSize > 0 {
 			shortage = SpaceShortage{shortage.ShardCount + 1, shortage.RemainingSize + t.remainingSize}
 		}
 	}
 	slices.SortStableFunc(paused, func(a, b *transfer) int { return cmp.Compare(a.remainingSize, b.remainingSize) })
 	var admittedSize int64
 	for _, t := range slices.Concat(running, paused) {
-		if p.setPaused(t, t.remainingSize >= p.getSpaceLimit(t)-admittedSize); !t.isPaused {
-			admittedSize, shortage = admittedSize+t.remainingSize, SpaceShortage{}
+		if p.setPaused(t, t.estimateStoredSize() >= p.getSpaceLimit(t)-admittedSize); !t.isPaused {
+			admittedSize, shortage = admittedSize+t.estimateStoredSize(), SpaceShortage{}
 		}
 	}
 	p.shortage, p.blockedAt = SpaceShortage{}, cmp.Or(p.blockedAt, now)
@@ -157,7 +165,7 @@ func (p *puller) admitTransfers(now env.Instant) {
 // probeAlternative reports whether it has rescheduled a transfer that exceeds the space limit during a shortage. Such a
 // transfer alternates between entries and an image, which is the smaller one after overwrites and deletes.
 func (p *puller) probeAlternative(t *transfer, view *ReplicaView) bool {
-	if p.shortage.ShardCount == 0 || t.remainingSize < p.spaceLimit || t.inFlightCount > 0 {
+	if p.shortage.ShardCount == 0 || t.estimateStoredSize() < p.spaceLimit || t.inFlightCount > 0 {
 		return false
 	}
 	t.prefersImage, t.isProbed, t.partial = !t.isImage && !view.Applied.IsLogOnly && p.spaceLimit > 0, false, nil

@@ -15,7 +15,7 @@ type heldAppends map[*replica][]raft.Message
 // Other entries leave before the sync. But before version.V3, a restarted replica asks only the voters that its disk
 // knows. Because of this delay, a peer that received a later configuration from it holds a witness of that batch.
 func (r *replica) holdConfigEntry(message *raft.Message) bool {
-	if message.Type != raft.MessageAppend || !r.group.HasPendingConfig() {
+	if message.Type != raft.MessageAppend || !r.group.HasPendingConfig() || message.From != r.group.GetID() {
 		return false
 	}
 	p, held := r.partition, r.partition.heldAppends

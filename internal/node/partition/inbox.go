@@ -94,7 +94,7 @@ func (p *Partition) routeInboundItems() {
 	handleInputs(p, p.inbound, inputHandler[inboundItem]{
 		getShard:   func(item *inboundItem) base.ShardID { return item.shard },
 		getData:    func(item *inboundItem) []byte { return item.data },
-		decode:     func(p *Partition, item *inboundItem) bool { return p.getStripe(item.shard).decodeMessage(item) },
+		decode:     func(p *Partition, item *inboundItem) bool { return p.decodeMessage(item) },
 		isParallel: func(r *replica, _ *inboundItem) bool { return r.canStepInParallel(&r.getStripe().message) },
 		handle: func(p *Partition, item *inboundItem) {
 			s := p.getStripe(item.shard)
@@ -106,8 +106,9 @@ func (p *Partition) routeInboundItems() {
 	p.inbound = slices.Delete(p.inbound, 0, len(p.inbound))
 }
 
-// decodeMessage sets s.message, and reports whether it is valid.
-func (s *stripe) decodeMessage(item *inboundItem) bool {
+// decodeMessage sets the message of the item's stripe, and reports whether it is valid.
+func (p *Partition) decodeMessage(item *inboundItem) bool {
+	s := p.getStripe(item.shard)
 	reader, message := codec.MakeReader(item.data), &s.message
 	clear(message.Entries)
 	raft.ReadMessage(&reader, message)
@@ -115,7 +116,7 @@ func (s *stripe) decodeMessage(item *inboundItem) bool {
 		s.malformedSender = item.sender
 		return false
 	}
-	return message.From.GetStore() == item.sender
+	return message.From.GetStore() == item.sender || p.acceptsRelayed(message)
 }
 
 // takeMalformedSender also drops the stripe's references to the frames.

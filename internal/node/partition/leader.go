@@ -72,6 +72,7 @@ func (r *replica) visitLeader() bool {
 	}
 	r.group.SetLogOnlyTrimming(r.mayTrimLogOnlyMembers())
 	r.updateRepresentative()
+	r.group.SetRelay(r.chooseRelay())
 	hasRequests := r.expireRequests()
 	if !r.group.NeedsPromptRetry() {
 		l.retriedAt = now

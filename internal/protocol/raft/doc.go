@@ -8,6 +8,7 @@
 //   - While the two-site rule is active, an entry also needs one voter with data in each site. The rule
 //     is active in a sync state, and in a sync-recover state once the log holds that state's marker.
 //   - Learners never count. Configurations take effect when they are appended.
+//   - A voter may relay the leader's messages to the learner of its site. That changes only their delay (relay.go).
 //   - A confirmed read index covers every entry that committed before the read was requested.
 //
 // Messages may be lost, duplicated, delayed and reordered. A replica may crash and lose unsynced writes.

@@ -39,6 +39,9 @@ func (g *Group) stepFromLeader(message *Message) {
 	default:
 		g.advanceCommit(min(message.Commit, g.log.getLastIndex()))
 	}
+	if message.Context != 0 && (message.Type == MessageAppend || message.Type == MessageCommit) {
+		g.forwardMessage(message)
+	}
 }
 
 func (g *Group) handleAppend(message *Message) {

@@ -223,6 +223,7 @@ func (g *Group) TakeCommitted(maxCount int) []Entry {
 func (g *Group) Compact(through base.LogIndex) {
 	through = min(through, g.applied.Index)
 	if through > g.log.previous.Index {
+		g.bypassRelayThrough(through)
 		g.log.compactThrough(through)
 	}
 }

@@ -25,6 +25,7 @@ type leadership struct {
 	representative base.ReplicaID
 	// retiredStores is the argument of SetRetiredStores.
 	retiredStores []base.StoreID
+	relay         relayRoute
 	// isReadRequested is set if a read waits for the next Flush.
 	isReadRequested      bool
 	confirmedReadContext uint64
@@ -48,6 +49,8 @@ func (g *Group) rebuildPeers() {
 			g.leadership.site = member.Site
 		}
 	}
+	g.rewindRelayed()
+	g.leadership.relay = relayRoute{}
 	members := g.GetConfig().Members
 	peers := make([]peer, len(members))
 	for i, member := range members {

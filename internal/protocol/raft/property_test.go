@@ -111,6 +111,7 @@ func makeActions(c *testCluster, random *rand.Rand) (actions []func(*testReplica
 	add(1, 5, func(r *testReplica) { r.runInput(func() { r.group.ProbeMember(pickReplica().id) }) })
 	add(0, 4, func(r *testReplica) { r.runInput(func() { _ = r.group.TransferLeadership(pickReplica().id) }) })
 	add(2, 4, func(r *testReplica) { r.group.AbortTransfer() })
+	add(0, 10, func(r *testReplica) { r.runInput(func() { r.group.SetRelay(makeTestID(random.IntN(3))) }) })
 	add(0, 15, func(r *testReplica) {
 		r.runInput(func() { _ = r.group.ProposeConfig(mutateConfig(r.group.GetConfig(), random)) })
 	})
@@ -244,4 +245,13 @@ func TestTakenEntriesStayValid(t *testing.T) {
 	require.ErrorIs(t, group.AppendCommitted(3, 0, EntryID{Index: 9, Term: 3}, nil), ErrLogGap)
 	require.ErrorIs(t, group.AppendCommitted(3, 0, EntryID{Index: 4, Term: 2}, nil), ErrLogConflict)
 	require.ErrorIs(t, (&InitialState{Previous: EntryID{Index: 5, Term: 1}}).Validate(), ErrLogGap)
+}
+
+// TestRelayForwardsOnlyLeadersEntries gives the relay a deposed leader's entry at the index that it is asked for.
+func TestRelayForwardsOnlyLeadersEntries(t *testing.T) {
+	cluster := newTestCluster(t, 0)
+	relay := cluster.replicas[2]
+	relay.group.Step(&Message{From: makeTestID(0), To: relay.id, Term: 2, Index: 1, LogTerm: 1, Entries: []Entry{{Index: 2, Term: 2}}})
+	relay.group.Step(&Message{From: makeTestID(1), To: relay.id, Term: 3, Index: 2, LogTerm: 3, Commit: 2, Context: 1})
+	require.Empty(t, cluster.network)
 }

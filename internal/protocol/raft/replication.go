@@ -76,8 +76,15 @@ func (p *peer) reserveWindow() bool {
 	return p.openWindowSize < windowSize
 }
 
-// replicateEntries sends whatever the member's state allows.
+// replicateEntries sends whatever the member's state allows, and then what a learner has waited for its relay to get.
 func (g *Group) replicateEntries(member *peer) {
+	g.replicateToMember(member)
+	if route := &g.leadership.relay; member == route.voter && route.learner.next <= g.leadership.savedIndex {
+		g.replicateToMember(route.learner)
+	}
+}
+
+func (g *Group) replicateToMember(member *peer) {
 	if member.ID == g.id || member.State == ProgressCatchUp {
 		return
 	}
@@ -85,6 +92,7 @@ func (g *Group) replicateEntries(member *peer) {
 		member.setState(ProgressProbe)
 		return
 	}
+	through := g.prepareRoute(member)
 	if member.isProbeSent {
 		return
 	}
@@ -95,17 +103,16 @@ func (g *Group) replicateEntries(member *peer) {
 	}
 	if member.State == ProgressProbe {
 		member.isProbeSent = true
-		through := g.leadership.savedIndex
 		// An outage loses the entries in flight, so the member will probably reject this probe. With entries in it, the
 		// backlog of the outage would cross the link twice.
-		if member.next-1 > member.Match && member.next != member.missingIndex && g.isProbeLarge(member) {
+		if member.next-1 > member.Match && member.next != member.missingIndex && (member.IsLearner() && member.Match > 0 || g.isProbeLarge(member)) {
 			through = member.next - 1
 		}
 		g.sendAppend(member, through)
 		return
 	}
-	for member.next <= g.leadership.savedIndex && member.reserveWindow() {
-		count, size := g.sendAppend(member, g.leadership.savedIndex)
+	for member.next <= through && member.reserveWindow() {
+		count, size := g.sendAppend(member, through)
 		member.next += base.LogIndex(count)
 		member.openWindowSize += size
 	}
@@ -145,10 +152,12 @@ func (g *Group) sendAppend(member *peer, through base.LogIndex) (count, size int
 	entries, size := limitSize(g.log.getRange(previous.Index, through), maxMessageSize)
 	member.sentCommit = min(g.state.Commit, previous.Index+base.LogIndex(len(entries)))
 	member.sentRetain = g.getRetainFor(member)
-	g.send(Message{
+	message := Message{
 		Type: MessageAppend, To: member.ID, Index: previous.Index, LogTerm: previous.Term,
 		Commit: g.state.Commit, Retain: member.sentRetain, IsLogOnly: member.LogOnly, Entries: entries,
-	})
+	}
+	g.routeAppend(member, &message, size)
+	g.send(message)
 	return len(entries), size
 }
 
@@ -161,6 +170,8 @@ func (g *Group) sendCommit(member *peer) {
 	}
 	if member.State == ProgressCatchUp {
 		message.Type, message.Index, message.Commit = MessageCatchUp, member.Match, g.state.Commit
+	} else {
+		g.routeCommit(member, &message)
 	}
 	g.send(message)
 }
@@ -175,6 +186,9 @@ func (g *Group) isReachablePeer(member *peer) bool {
 }
 
 func (g *Group) sendCommits() {
+	if relay := g.leadership.relay.voter; relay != nil && g.isCommitOverdue(relay) && g.isReachablePeer(relay) {
+		g.sendCommit(relay) // It may serve the learner too.
+	}
 	for i := range g.leadership.peers {
 		if member := &g.leadership.peers[i]; g.isCommitOverdue(member) && g.isReachablePeer(member) {
 			g.sendCommit(member)
@@ -256,6 +270,10 @@ func (g *Group) ProbeMember(id base.ReplicaID) {
 		return
 	}
 	member.setState(ProgressProbe)
+	// An interruption has lost the entries in flight. Commits wait for this voter, so it gets them without a rejection first.
+	if member.Voter && member.Site != g.leadership.site && member.Match > 0 && g.log.hasIndex(member.Match) && g.IsTwoSiteRuleActive() {
+		member.next = member.Match + 1
+	}
 	g.replicateEntries(member)
 }
 
@@ -346,6 +364,7 @@ func (g *Group) retryMember(member *peer) {
 		member.stalledRetryCount++
 	}
 	switch {
+	case g.retryRelayed(member):
 	case member.State == ProgressCatchUp:
 		if member.retryCount >= catchUpRetryInterval {
 			member.retryCount = 0

@@ -73,6 +73,8 @@ func runCommand(t *testing.T, r *testReplica, command string, arguments []string
 		"bulk":     func() { _, err = group.Propose(make([]byte, maxUnpacedBacklogSize), 0) },
 		"marker":   func() { err = group.ProposeMarker(r.stateID) },
 		"transfer": func() { err = group.TransferLeadership(getOther().id) },
+		"relay":    func() { group.SetRelay(getOther().id) },
+		"direct":   func() { group.SetRelay(0) },
 		"probe":    func() { group.ProbeMember(getOther().id) },
 		"config": func() {
 			err = group.ProposeConfig(makeConfig(arguments[0], arguments[1], group.GetConfig().NextSerial))

@@ -91,12 +91,12 @@ func (m *ImageMeta) Advance(entry *Entry) {
 type MessageType uint8
 
 const (
-	// MessageAppend carries the Entries that follow (Index, LogTerm), with Commit and Retain.
+	// MessageAppend carries the Entries that follow (Index, LogTerm), with Commit and Retain. For Context, see relay.go.
 	MessageAppend MessageType = iota
 	// MessageAppendResponse reports that the log is durable through Index. With Reject, Index is the
 	// rejected predecessor, and (Context, LogTerm) is the last entry that may match the leader's log.
 	MessageAppendResponse
-	// MessageCommit carries Commit and Retain. It has no response.
+	// MessageCommit carries Commit and Retain. It has no response. With a Context, a relay forwards it.
 	MessageCommit
 	// MessageCatchUp tells a member to pull committed entries. It carries the leader's own Commit, Retain,
 	// and the member's match index in Index.
@@ -130,7 +130,7 @@ func (t MessageType) String() string {
 	}[t]
 }
 
-// Message is sent between the replicas of one group. Term is always the sender's current term.
+// Message is sent between the replicas of one group. Term is always the sender's current term. A relay sends with its leader as From.
 type Message struct {
 	Type   MessageType
 	Reject bool

@@ -174,11 +174,11 @@ func TestLargeProbeIsNotRepeatedOnASlowLink(t *testing.T) {
 			if frame.To != learner || frame.Lane != env.LaneForeground {
 				return true
 			}
-			if len(frame.Data) > valueSize {
+			if len(frame.Data) > valueSize && frame.From.Spec.Site == simtest.East { // The relayed copy is lost.
 				copyCount++
 				arrivesAt = cmp.Or(arrivesAt, c.GetTime()+4*time.Second)
 			}
-			return c.GetTime() >= arrivesAt
+			return c.GetTime() >= arrivesAt && frame.From.Spec.Site == simtest.East
 		}
 		learner.Start()
 		c.RunFor(4 * time.Second)

@@ -62,6 +62,7 @@ func TestUnknownLearnerIsNotSwappedIn(t *testing.T) {
 // An entry reaches only L, and B overwrites it. A promotion of L would revive it, so A must not refuse it.
 func TestOverwrittenEntryHasUnknownOutcome(t *testing.T) {
 	simtest.RunSchedule(t, func(c *sim.Cluster, a, b, s, l *sim.Process) {
+		simtest.EndRelay(a)
 		healVoters := c.Network.Block([]*sim.Process{a}, []*sim.Process{b, s})
 		c.Network.Filter = func(frame *sim.Frame) bool {
 			return frame.Header.Kind != wire.KindShardMessages || (frame.From == a) == (frame.To == l)

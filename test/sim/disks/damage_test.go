@@ -226,6 +226,9 @@ func TestDamagedReplicaKeepsFullArchive(t *testing.T) {
 		sim.MakeGroupStart(layout[:])()
 		c.Operations = nil // The history's model has no bulk keys.
 		require.False(t, c.SalvageLostCopies())
+		for _, p := range damaged {
+			c.PollUntil("the repair", time.Minute, func() bool { return p.GetNode().CollectMeasurements().Storage.DamagedReplicaCount == 0 })
+		}
 		c.CheckReplicas()
 	})
 }

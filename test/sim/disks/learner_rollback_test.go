@@ -108,6 +108,7 @@ func TestPromotionCountsRecoveredLearnerAsCurrent(t *testing.T) {
 	simtest.RunPromotionSchedule(t, func(c *sim.Cluster, a, _, _, l *sim.Process) {
 		heal := c.Network.Block([]*sim.Process{l}, c.SelectProcesses(func(p *sim.Process) bool { return p != a && p != l }))
 		backup := l.CopyDisk()
+		simtest.EndRelay(a)
 		c.RunOperations(time.Second, c.NewPut(0, 1))
 		c.RunFor(300 * time.Millisecond)
 		a.CutPower()

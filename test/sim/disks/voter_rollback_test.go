@@ -251,6 +251,7 @@ func TestRebootedVoterIgnoresUncommittedEntriesOfLearner(t *testing.T) {
 		voter.Start()
 		c.PollUntil("the demotion", time.Minute, func() bool { return !learner.GetGroup(0).CanCampaign() })
 		healVoter := c.Network.Block([]*sim.Process{leader}, []*sim.Process{voter})
+		simtest.EndRelay(leader)
 		c.SubmitAttempt(leader, c.NewPut(0, 0))
 		c.RunFor(50 * time.Millisecond)
 		require.True(t, voter.GetGroup(0).GetLastID().IsBehind(learner.GetGroup(0).GetLastID()))

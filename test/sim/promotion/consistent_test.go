@@ -212,10 +212,12 @@ func TestConsistentPromotionRefusesUnappliedOverwriteOfDamagedValue(t *testing.T
 		voter := u.GetLayout(shard)[topology.SlotSecondaryVoter]
 		group := voter.GetGroup(shard)
 		overwriteIndex := group.GetLastID().Index + 1
+		simtest.DropReplicationTo(u.Cluster, u.GetLayout(shard)[topology.SlotLearner]) // The voter would relay the overwrite.
 		overwrite := u.SubmitAttempt(u.FindLeader(shard), u.NewPut(shard, 0))
 		u.WaitUntil("the append of the overwrite", time.Minute, func() bool { return group.GetLastID().Index >= overwriteIndex })
 		u.Network.CutLink()
 		u.FencePrimary()
+		u.Network.Filter = nil
 		require.Less(t, group.GetCommitIndex(), overwriteIndex)
 		voter.DamageValue(shard, 0)
 

@@ -201,7 +201,11 @@ func TestRejoinRepeatsNodeChangesOfOutage(t *testing.T) {
 		s.RunFor(sim.RecordDelay)
 		require.Nil(t, s.GetTopology().FindNode(added.Spec.ID))
 		restoreLink()
+		// A node that is admitted before a controller of its site returns the node table stays a member.
+		reconnect := s.Network.Block([]*sim.Process{removed}, simtest.ListSiteControllers(s.Cluster, simtest.West))
 		s.Rejoin(simtest.East)
+		s.RunFor(time.Second)
+		reconnect()
 		s.RunFor(time.Minute)
 		require.Equal(t, topology.NodeRemoved, s.GetTopology().FindNode(removed.Spec.ID).State)
 		require.True(t, added.GetNode().IsServing())

@@ -315,6 +315,7 @@ func TestReportNamesStateAfterUnseenSync(t *testing.T) {
 // its client must have been told that its outcome is unknown.
 func TestPromotionRevivesOverwrittenEntry(t *testing.T) {
 	simtest.RunPromotionSchedule(t, func(c *sim.Cluster, a, b, s, l *sim.Process) {
+		simtest.EndRelay(a)
 		healVoters := c.Network.Block([]*sim.Process{a}, []*sim.Process{b, s})
 		c.Network.Filter = func(frame *sim.Frame) bool {
 			return frame.Header.Kind != wire.KindShardMessages || (frame.From == a) == (frame.To == l)

@@ -25,6 +25,7 @@ func retainUncommittedCommand(s *simtest.ReconciledShard, uncommitted *sim.Opera
 	layout := s.GetLayout(0)
 	s.Network.Block(layout[:1], layout[1:3])
 	s.Network.Block(layout[1:3], layout[3:])
+	simtest.EndRelay(layout[0])
 	s.SubmitAttempt(layout[0], uncommitted)
 	s.RunFor(200 * time.Millisecond)
 	layout[0].HoldDown()

@@ -92,6 +92,7 @@ func (s *scenario) dropRewindInSomeShards(isRestore bool) map[*account]state {
 	}
 	s.RunFor(3 * time.Second)
 	s.runTraffic()
+	requireCommand("put", s.accounts[0].prefix+"rewound", "100") // The random traffic may change no key of that shard.
 	layout := s.GetLayout(s.computeShard(s.accounts[0]))
 	stopped, oldSite := layout[topology.SlotSecondaryVoter:], s.getPrimarySite()
 	for _, p := range stopped {

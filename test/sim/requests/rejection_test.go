@@ -42,6 +42,7 @@ func TestRejectionIsFinalUnderLeaderFromBeforeOutage(t *testing.T) {
 // Only L gets the first attempt of an insert. B then rejects its retry, and the promotion keeps the first attempt.
 func TestRevivableRejectionSaysSo(t *testing.T) {
 	simtest.RunPromotionSchedule(t, func(c *sim.Cluster, a, b, s, l *sim.Process) {
+		simtest.EndRelay(a)
 		healVoters := c.Network.Block([]*sim.Process{a}, []*sim.Process{b, s})
 		c.Network.Filter = func(frame *sim.Frame) bool {
 			return frame.Header.Kind != wire.KindShardMessages || (frame.From == a) == (frame.To == l)

@@ -68,6 +68,7 @@ func TestRevivedEntryDoesNotReuseVersion(t *testing.T) {
 		c.RunFor(time.Second)
 		layout := c.GetLayout(0)
 		a, b, s, l := layout[0], layout[1], layout[2], layout[3]
+		simtest.EndRelay(a)
 		healVoters := c.Network.Block([]*sim.Process{a}, []*sim.Process{b, s})
 		c.Network.Filter = func(frame *sim.Frame) bool {
 			isAllowed := frame.From == a && frame.To == l || frame.From == b && frame.To == s || frame.From == s && frame.To == b

@@ -75,6 +75,16 @@ func RunSchedule(t *testing.T, script func(c *sim.Cluster, a, b, s, l *sim.Proce
 	}
 }
 
+// EndRelay makes leader send its next entries to each learner itself, as it does while the secondary voter is degraded.
+// The two can then get an entry independently. The leader's next visit restores the route.
+func EndRelay(leader *sim.Process) {
+	for shard := range base.ShardID(leader.Cluster.Options.ShardCount) {
+		if group := leader.GetGroup(shard); group != nil {
+			group.SetRelay(0)
+		}
+	}
+}
+
 func WaitForState(c *sim.Cluster, stateID base.StateID) {
 	c.WaitUntil(stateID.GetMode().String(), time.Minute, func() bool { return c.GetStateID() == stateID })
 }
