@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A lineDecoder reads lines until it has firstBatchSize bytes, and then twice as many each time, up to batchSize.
+	// A lineDecoder reads lines until it has firstBatchSize bytes, and then twice as many each time, up to maxDecodedSize.
 	firstBatchSize = 2 << 10
+	maxDecodedSize = 8 << 20
 	batchSize      = 1 << 20
 	// minWorkerLineCount is the least work that repays the start of a goroutine.
 	minWorkerLineCount = 64
@@ -74,7 +75,7 @@ func (d *lineDecoder) decodeBatch() {
 	}
 	d.decodeLines(d.batch[:min(chunkSize, len(d.batch))])
 	workers.Wait()
-	d.nextBatchSize = min(2*d.nextBatchSize, batchSize)
+	d.nextBatchSize = min(2*d.nextBatchSize, maxDecodedSize)
 	d.pending = d.batch
 }
 

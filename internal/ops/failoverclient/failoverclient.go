@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -26,7 +27,7 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 	if endpoints.TLS != nil {
 		operator = failoverpb.FormatOperator(operator, endpoints.TLS().Certificates[0].Leaf.Subject.CommonName)
 	}
-	coordinator := &failover.Coordinator{Caller: grpcCaller{ctx, endpoints}, Operator: operator, GetWallTime: time.Now}
+	coordinator := &failover.Coordinator{Caller: &grpcCaller{ctx: ctx, endpoints: endpoints}, Operator: operator, GetWallTime: time.Now}
 	coordinator.RunConcurrently = func(tasks []func()) {
 		var group sync.WaitGroup
 		for _, task := range tasks {
@@ -46,9 +47,49 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 type grpcCaller struct {
 	ctx       context.Context
 	endpoints rpc.Endpoints
+	// idleConnections has, by address, those whose last request has reapplied commands. A run sends thousands of those.
+	mutex           sync.Mutex
+	idleConnections map[string][]*grpc.ClientConn
 }
 
-func (c grpcCaller) CallNodes(
+// takeConnection dials again for any other request, which must not wait for the backoff of a node that has restarted.
+func (c *grpcCaller) takeConnection(address string, request *failoverpb.Request) (*grpc.ClientConn, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if idle := c.idleConnections[address]; len(idle) > 0 && request.GetReapply() != nil {
+		c.idleConnections[address] = idle[1:]
+		return idle[0], nil
+	}
+	return c.endpoints.Dial(address)
+}
+
+// releaseConnection closes connection, at the latest when c.ctx ends.
+func (c *grpcCaller) releaseConnection(address string, connection *grpc.ClientConn, isReusable bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !isReusable || c.ctx.Err() != nil {
+		_ = connection.Close() // Its call has ended.
+		return
+	}
+	if c.idleConnections == nil {
+		c.idleConnections = map[string][]*grpc.ClientConn{}
+		context.AfterFunc(c.ctx, c.closeIdleConnections)
+	}
+	c.idleConnections[address] = append(c.idleConnections[address], connection)
+}
+
+func (c *grpcCaller) closeIdleConnections() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connections := range c.idleConnections {
+		for _, connection := range connections {
+			_ = connection.Close() // It has no call.
+		}
+	}
+	clear(c.idleConnections)
+}
+
+func (c *grpcCaller) CallNodes(
 	nodes []topology.Node, request *failoverpb.Request, timeout time.Duration,
 ) []failoverpb.Reply {
 	addresses := make([]string, len(nodes))
@@ -67,13 +108,13 @@ func (c grpcCaller) CallNodes(
 	return replies
 }
 
-func (c grpcCaller) callNode(ctx context.Context, address string, request *failoverpb.Request) failoverpb.Reply {
-	connection, err := c.endpoints.Dial(address)
+func (c *grpcCaller) callNode(ctx context.Context, address string, request *failoverpb.Request) failoverpb.Reply {
+	connection, err := c.takeConnection(address, request)
 	if err != nil {
 		return failoverpb.Reply{Err: fmt.Errorf("%w: %w", failover.ErrAddressRefused, err)}
 	}
-	defer connection.Close()
 	response, err := failoverpb.NewRecoveryClient(connection).Execute(ctx, request)
+	c.releaseConnection(address, connection, err == nil && request.GetReapply() != nil)
 	if status.Code(err) == codes.PermissionDenied {
 		return failoverpb.Reply{Err: fmt.Errorf("%w: %s", failover.ErrForbidden, status.Convert(err).Message())}
 	}
