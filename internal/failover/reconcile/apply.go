@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -96,5 +98,9 @@ func ApplyTransactions(
 	if err := run.applyThrough(base.MaxEpoch); err != nil {
 		return summary, err
 	}
-	return summary, window.sendCommands()
+	err = window.sendCommands()
+	slices.SortStableFunc(summary.Conflicts, func(a, b Conflict) int {
+		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Version, b.Version))
+	})
+	return summary, err
 }

@@ -73,7 +73,11 @@ func (r *applyRun) applyThrough(epoch base.Epoch) error {
 		}
 		return true
 	})
-	ranks, err := rankTransactions(complete)
+	isFunded, err := r.findFundedCounters(complete)
+	if err != nil {
+		return err
+	}
+	ranks, err := rankTransactions(complete, isFunded)
 	for rank := 0; rank < len(ranks) && err == nil; rank++ {
 		err, ranks[rank] = r.applyRank(ranks[rank], rank), nil
 	}

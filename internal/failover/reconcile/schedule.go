@@ -26,6 +26,14 @@ type scheduledTransaction struct {
 	pendingCount int
 }
 
+// listContents returns the transaction of one shard, or the parts.
+func (t *scheduledTransaction) listContents() []*Transaction {
+	if t.single != nil {
+		return []*Transaction{t.single}
+	}
+	return t.multiTag.parts
+}
+
 // shardEvent is the prepare or the write of a part, or a transaction of one shard.
 type shardEvent struct {
 	version   base.Version
@@ -86,8 +94,9 @@ type shardSchedule struct {
 	rankAfterParts, rankAfterRemovedParts int
 }
 
-// rankTransactions returns the elements of transactions by rank. Those of one shard must be in their order.
-func rankTransactions(transactions []*scheduledTransaction) (ranks [][]*scheduledTransaction, _ error) {
+// rankTransactions returns the elements of transactions by rank. Those of one shard must be in their order. isFunded is the
+// result of findFundedCounters.
+func rankTransactions(transactions []*scheduledTransaction, isFunded map[uint64]bool) (ranks [][]*scheduledTransaction, _ error) {
 	shards, blocked := listShardSchedules(transactions), map[*scheduledTransaction][]*shardSchedule{}
 	ready := slices.Clone(shards)
 	for ; len(shards) > 0; shards = shards[1:] {
@@ -103,7 +112,7 @@ func rankTransactions(transactions []*scheduledTransaction) (ranks [][]*schedule
 					blocked[event.owner] = append(blocked[event.owner], s)
 					break
 				}
-				if err := s.handleEvent(event); err != nil {
+				if err := s.handleEvent(event, isFunded); err != nil {
 					return nil, err
 				}
 				if event.isPrepare && event.owner.pendingCount == 0 {
@@ -151,14 +160,15 @@ func listShardSchedules(transactions []*scheduledTransaction) (shards []*shardSc
 	return shards
 }
 
-func (s *shardSchedule) handleEvent(event *shardEvent) error {
+func (s *shardSchedule) handleEvent(event *shardEvent, isFunded map[uint64]bool) error {
 	t, owner := event.contents, event.owner
 	switch {
 	case event.isPrepare:
 		owner.pendingCount = max(owner.pendingCount-1, 0)
-		return visitAccesses(t, func(hash uint64, addition *command.Addition) {
-			parts, singles := s.partRanks[hash], s.singleRanks[hash]
-			owner.rank = max(owner.rank, parts.getRank(addition), singles.getRank(addition))
+		return visitAccesses(t, func(hash uint64, _ []byte, addition *command.Addition) {
+			if parts, singles := s.partRanks[hash], s.singleRanks[hash]; !isFunded[hash] {
+				owner.rank = max(owner.rank, parts.getRank(addition), singles.getRank(addition))
+			}
 		})
 	case owner.single == nil:
 		if s.rankAfterParts = max(s.rankAfterParts, owner.rank+1); t.IsRemoved {
@@ -173,7 +183,7 @@ func (s *shardSchedule) handleEvent(event *shardEvent) error {
 		owner.rank = max(owner.rank, s.rankAfterParts)
 	}
 	// Its exported sums include every earlier part, so it follows those.
-	err := visitAccesses(t, func(hash uint64, _ *command.Addition) {
+	err := visitAccesses(t, func(hash uint64, _ []byte, _ *command.Addition) {
 		parts := s.partRanks[hash]
 		owner.rank = max(owner.rank, parts.getRankAfterAll())
 	})
@@ -182,7 +192,7 @@ func (s *shardSchedule) handleEvent(event *shardEvent) error {
 }
 
 func addWrites(ranksByKey map[uint64]keyRanks, t *Transaction, nextRank int) error {
-	return visitAccesses(t, func(hash uint64, addition *command.Addition) {
+	return visitAccesses(t, func(hash uint64, _ []byte, addition *command.Addition) {
 		ranks := ranksByKey[hash]
 		ranks.addWrite(addition, nextRank)
 		ranksByKey[hash] = ranks
@@ -190,16 +200,16 @@ func addWrites(ranksByKey map[uint64]keyRanks, t *Transaction, nextRank int) err
 }
 
 // visitAccesses visits the key of each write and condition of t. addition is nil unless that commutes with other additions.
-func visitAccesses(t *Transaction, visit func(hash uint64, addition *command.Addition)) error {
+func visitAccesses(t *Transaction, visit func(hash uint64, key []byte, addition *command.Addition)) error {
 	for piece, err := range t.IteratePieces {
 		if err != nil {
 			return err
 		}
 		for index := range piece.Writes {
 			if write := &piece.Writes[index]; t.isCommutative(write) {
-				visit(xxhash.Sum64(write.Key), write.Delta)
+				visit(xxhash.Sum64(write.Key), write.Key, write.Delta)
 			} else {
-				visit(xxhash.Sum64(write.Key), nil)
+				visit(xxhash.Sum64(write.Key), write.Key, nil)
 			}
 		}
 	}

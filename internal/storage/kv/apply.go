@@ -283,8 +283,13 @@ func (b *Batch) readHeader(handle *shardHandle, key []byte) (schema.Value, error
 
 // readCachedRecord is readRecord for a key of the user. It caches the record, because a write of the key usually follows, and
 // leaves the engine key in b.key.
-func (b *Batch) readCachedRecord(handle *shardHandle, key []byte) (_ engine.Record, err error) {
+func (b *Batch) readCachedRecord(handle *shardHandle, key []byte) (engine.Record, error) {
 	b.key = handle.appendDataKey(b.key[:0], key)
+	return b.cacheRecord()
+}
+
+// cacheRecord is readRecord for b.key, whose later reads in the Batch then need no lookup.
+func (b *Batch) cacheRecord() (_ engine.Record, err error) {
 	if record, isKnown := b.findKnownRecord(b.key); isKnown {
 		return record, nil
 	}

@@ -115,6 +115,9 @@ func (b *Batch) startTombstones(handle *shardHandle, entry *raft.Entry) error {
 
 func (b *Batch) loadTombstoneHeader(handle *shardHandle, set tombstoneSet) (eventCount uint64, isComplete bool, err error) {
 	b.key = set.appendHeaderKey(b.key[:0], handle)
+	if _, err := b.cacheRecord(); err != nil { // Each reapplied transaction reads several headers.
+		return 0, false, err
+	}
 	header, isComplete, err := b.loadRequestRecord(b.key)
 	return header.fingerprint, isComplete, err
 }
@@ -233,8 +236,10 @@ func makeRejectedKeySubject(key []byte) []byte { return append([]byte{0}, key...
 // them is incomplete.
 func (s *reapplyShard) findTombstone(first tombstoneSet, subject []byte) (isFound, isKnown bool, err error) {
 	for set := first; set.promotionCount <= countPromotions(s.term); set.promotionCount++ {
-		if _, isComplete, err := s.batch.loadTombstoneHeader(s.handle, set); err != nil || !isComplete {
+		if eventCount, isComplete, err := s.batch.loadTombstoneHeader(s.handle, set); err != nil || !isComplete {
 			return false, false, err
+		} else if eventCount == 0 {
+			continue
 		}
 		if _, isFound, err := s.batch.loadRequestRecord(set.appendKey(nil, s.handle, subject)); err != nil || isFound {
 			return isFound, isFound, err

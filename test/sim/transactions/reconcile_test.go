@@ -316,3 +316,27 @@ func TestExportOmitsAttemptThatShardNeverPrepared(t *testing.T) {
 		require.Empty(t, d.getExports())
 	})
 }
+
+// Each debit of the first account needs the credit before it, unless that account has the funds for all.
+func TestFundedCounterNeedsNoOrder(t *testing.T) {
+	const transferCount = 40
+	for amount, needsOrder := range map[int64]bool{1: false, initialBalance: true} {
+		t.Run(fmt.Sprint(amount), func(t *testing.T) {
+			runDisaster(t, func(d *disaster) {
+				dropTransactions(d, simtest.HeldPromotion, func() {
+					for range transferCount / 2 {
+						d.commitTransfer(0, 1, amount)
+						d.commitTransfer(1, 0, amount)
+						d.RunFor(20 * time.Millisecond)
+					}
+				})
+				requestCount := 0
+				d.exports.BeforeStep = func(*failoverpb.Request) bool { requestCount++; return false }
+				summary, err := d.exports.TryApply(d.getExports(), false)
+				require.NoError(t, err)
+				require.Equal(t, transferCount, summary.AppliedCount)
+				require.Equal(t, needsOrder, requestCount >= transferCount/2, "requestCount=%d", requestCount)
+			})
+		})
+	}
+}
