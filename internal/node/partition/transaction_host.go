@@ -26,6 +26,11 @@ type transactionHost struct {
 	participant *txparticipant.Participant
 	// inbound is the decoded form of the current item.
 	inbound txmessage.Message
+	// wallTime is the reading at clocksReadAt.
+	wallTime     time.Time
+	clocksReadAt env.Instant
+	// planVersion is that of the partition at the last AdvanceTransactions.
+	planVersion uint32
 }
 
 func newTransactionHost(p *Partition) *transactionHost {
@@ -37,7 +42,12 @@ func newTransactionHost(p *Partition) *transactionHost {
 
 // AdvanceTransactions must precede FlushReplicas. It returns when it must be called again.
 func (p *Partition) AdvanceTransactions() env.Instant {
-	for h := p.transactions; ; {
+	h := p.transactions
+	if h.planVersion != p.planVersion { // The health of a peer may have changed.
+		h.planVersion = p.planVersion
+		h.coordinator.ObserveFailure()
+	}
+	for {
 		h.exchange.DeliverLocalMessages()
 		deadline := min(h.coordinator.Advance(), h.participant.Advance())
 		if !p.HasTransactionWork() {
@@ -71,12 +81,24 @@ func (p *Partition) GetTransactionCounters() TransactionCounters {
 }
 
 func (h *transactionHost) GetInstant() env.Instant         { return h.partition.now }
-func (h *transactionHost) GetWallTime() time.Time          { return h.partition.environment.GetWallTime() }
 func (h *transactionHost) GetStateID() base.StateID        { return h.partition.identity.StateID }
 func (h *transactionHost) GetNextRound() env.Instant       { return h.partition.GetNextRound() }
 func (h *transactionHost) GetShardCount() int              { return len(h.partition.topology.Layouts) }
 func (h *transactionHost) GetMaxWriteStall() time.Duration { return h.partition.settings.MaxWriteStall }
 func (h *transactionHost) MustHold(epoch base.Epoch) bool  { return h.partition.mustHoldResponse(epoch) }
+
+// readClocks reads the wall clock once for each input.
+func (h *transactionHost) readClocks() {
+	if p := h.partition; h.clocksReadAt != p.now {
+		p.readProposalClocks()
+		h.wallTime, h.clocksReadAt = p.environment.GetWallTime(), p.now
+	}
+}
+
+func (h *transactionHost) GetWallTime() time.Time {
+	h.readClocks()
+	return h.wallTime
+}
 
 func (h *transactionHost) GetLayout(shard base.ShardID) *topology.Layout {
 	return &h.partition.topology.Layouts[shard]
@@ -186,7 +208,7 @@ func isStepsEntry(entry raft.Entry) bool {
 func (p *Partition) endTransactions(l *leadership) {
 	if l.transactions != nil {
 		l.transactions.End()
-		p.transactions.coordinator.ObserveLeadershipEnd()
+		p.transactions.coordinator.ObserveFailure()
 	}
 }
 
@@ -238,7 +260,7 @@ func (t *transactionLeadership) CheckPrepare(prepare *transaction.Prepare) comma
 
 func (t *transactionLeadership) ProposeSteps(entry []byte) {
 	r, p := t.replica, t.replica.partition
-	p.readProposalClocks()
+	p.transactions.readClocks()
 	index, err := r.proposeCommand(entry)
 	invariants.Assert(err == nil, "a leader that has passed CheckSteps cannot propose")
 	r.leadership.writes = append(r.leadership.writes, pendingWrite{waiter: waiter{acceptedAt: p.now, deadline: env.Never}, index: index, hasSteps: true})

@@ -1,6 +1,8 @@
 package txcoordinator
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -18,6 +20,7 @@ type attempt struct {
 	// parts starts with the home. indexByShard is nil unless there are many.
 	parts        []part
 	indexByShard map[base.ShardID]int
+	inlineParts  [2]part
 	// stepKind is that of the phase. pendingCount parts have no result for it, and deferredCount of those are partDeferred.
 	stepKind                    transaction.StepKind
 	pendingCount, deferredCount int
@@ -26,6 +29,7 @@ type attempt struct {
 	commitEpoch base.Epoch
 
 	outcome   transaction.Outcome
+	votes     command.Parts
 	rejection *transaction.Rejection
 	// failure, unless it is command.CodeOK, ends the request after an abort.
 	failure command.Code
@@ -37,19 +41,13 @@ type attempt struct {
 	isPaced, isEnded bool
 }
 
-func (c *Coordinator) addAttempt(home Home, id transaction.AttemptID, r *request, parts []part) *attempt {
-	a := &attempt{coordinator: c, home: home, id: id, request: r, parts: parts, votedAt: c.host.GetInstant()}
-	if len(parts) > maxNarrowPartCount {
+func (a *attempt) setParts(parts []part) {
+	if a.parts = parts; len(parts) > maxNarrowPartCount {
 		a.indexByShard = make(map[base.ShardID]int, len(parts))
 		for index := range parts {
 			a.indexByShard[parts[index].shard] = index
 		}
 	}
-	if len(c.attempts) == 0 {
-		c.checkAt = a.votedAt.Add(minCheckInterval)
-	}
-	c.attempts, c.attemptsByID[id] = append(c.attempts, a), a
-	return a
 }
 
 func (a *attempt) findPart(shard base.ShardID) *part {
@@ -65,13 +63,17 @@ func (a *attempt) findPart(shard base.ShardID) *part {
 }
 
 func (r *request) startAttempt(firstParts []int) {
-	c, parts := r.coordinator, make([]part, len(r.parts))
-	for index := range parts {
-		parts[index].shard = r.parts[index].Shard
+	c := r.coordinator
+	a := &attempt{coordinator: c, home: r.home, id: transaction.AttemptID{Home: r.home.GetShard(), Term: r.home.GetTerm()}, request: r}
+	parts := slices.Grow(a.inlineParts[:0], len(r.parts))
+	for index := range r.parts {
+		parts = append(parts, part{shard: r.parts[index].Shard})
 	}
-	c.sequence++
+	a.setParts(parts)
+	a.votedAt = c.host.GetInstant()
+	c.attempts.addNewAttempt(a, a.votedAt)
+	c.scheduleCheck(checkInterval)
 	c.AttemptCount++
-	a := c.addAttempt(r.home, transaction.AttemptID{Home: r.home.GetShard(), Term: r.home.GetTerm(), Sequence: c.sequence}, r, parts)
 	a.beginPhase(transaction.StepPrepare, parts)
 	if len(firstParts) > 0 {
 		for index := range parts {
@@ -120,18 +122,19 @@ func (a *attempt) handleVote(p *part, vote *txmessage.Message) {
 }
 
 func (a *attempt) listVotes() command.Parts {
-	votes := make([]command.Part, len(a.parts))
+	votes := make([]command.Part, 0, 4)
 	for index := range a.parts {
-		votes[index] = command.Part{Shard: a.parts[index].shard, Version: a.parts[index].version}
+		votes = append(votes, command.Part{Shard: a.parts[index].shard, Version: a.parts[index].version})
 	}
 	return command.MakeParts(votes...)
 }
 
 func (a *attempt) commitAttempt() {
 	a.coordinator.CommitCount++
+	a.votes = a.listVotes()
 	a.request.isAnswered = a.stepKind != transaction.StepPrepare // An earlier call has started an inherited attempt.
 	a.decideAttempt(transaction.OutcomeCommit)
-	a.request.acknowledgeCalls(command.MakeCommitResult(a.listVotes()), a.commitEpoch)
+	a.request.acknowledgeCalls(command.MakeCommitResult(a.votes), a.commitEpoch)
 }
 
 // rejectAttempt answers no call yet. Until the decide has committed, a new leader may find a vote for a repeated prepare.
@@ -141,7 +144,7 @@ func (a *attempt) rejectAttempt(p *part, result command.Result) {
 		result = (&transaction.Part{Shard: p.shard}).TranslateRejection(result, &c.decoded, c.host.GetShardCount())
 	}
 	a.rejection = &transaction.Rejection{
-		RequestID: []byte(r.requestID), Fingerprint: r.fingerprint, Result: result, WasResent: p.mayBeAppended || r.mayBeRevived,
+		RequestID: r.requestID, Fingerprint: r.fingerprint, Result: result, WasResent: p.mayBeAppended || r.mayBeRevived,
 	}
 	if r.reappliedParts != nil {
 		a.rejection.RequestID, a.rejection.Result.Version = nil, base.Version(p.shard)
@@ -205,7 +208,8 @@ func (a *attempt) handleResolve(p *part) {
 }
 
 func (a *attempt) endAttempt() {
-	if a.isEnded = true; a.coordinator.attemptsByID[a.id] == a {
-		delete(a.coordinator.attemptsByID, a.id)
+	if !a.isEnded {
+		a.isEnded = true
+		a.coordinator.attempts.removeAttempt(a)
 	}
 }

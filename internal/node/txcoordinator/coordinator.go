@@ -76,17 +76,16 @@ type Coordinator struct {
 	Counters
 	host     Host
 	exchange *txmessage.Exchange
-	// sequence numbers the attempts of all homes.
-	sequence     uint64
-	attemptsByID map[transaction.AttemptID]*attempt
-	// attempts are in the order of their start. It may contain ended ones until the next check.
-	attempts []*attempt
-	requests map[requestKey]*request
+	attempts attemptTable
+	// requests has those with a request ID, by the result of hashRequestID.
+	requests map[uint64]*request
 	// wideRequests run one at a time, in order.
 	wideRequests []*request
 	// paced are the attempts that have reached maxBurstCount.
 	paced            []*attempt
 	checkAt, burstAt env.Instant
+	// isFullCheck makes the check at checkAt include the recent attempts.
+	isFullCheck      bool
 	outages          outageTable
 	blockedCallCount int
 	// decoded is scratch space.
@@ -96,7 +95,8 @@ type Coordinator struct {
 // New returns a Coordinator without attempts.
 func New(host Host, exchange *txmessage.Exchange) *Coordinator {
 	return &Coordinator{
-		host: host, exchange: exchange, attemptsByID: map[transaction.AttemptID]*attempt{}, requests: map[requestKey]*request{}, outages: outageTable{},
+		host: host, exchange: exchange, requests: map[uint64]*request{}, outages: outageTable{}, checkAt: env.Never,
+		attempts: attemptTable{firstSequence: 1, watchedByID: map[transaction.AttemptID]*attempt{}},
 	}
 }
 
@@ -106,10 +106,10 @@ func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
 	if reply.Kind == txmessage.KindRefusal && isRoutingFailure(reply.Code) {
 		c.exchange.ObserveRefusal(reply.Shard, from, reply.Leader)
 	}
-	if reply.Kind == txmessage.KindResult && c.outages.endOutage(reply.Shard) {
-		c.checkAt = min(c.checkAt, c.host.GetInstant().Add(c.computeCheckDuration()))
+	if reply.Kind == txmessage.KindResult && len(c.outages) > 0 && c.outages.endOutage(reply.Shard) {
+		c.scheduleFullCheck(0)
 	}
-	a := c.findAttempt(reply.Step.Attempt)
+	a := c.attempts.findAttempt(reply.Step.Attempt)
 	if a == nil {
 		return
 	}
@@ -131,19 +131,11 @@ func isRoutingFailure(code command.Code) bool {
 	return code == command.CodeNotLeader || code == command.CodeNoMajority || code == command.CodeNotServing
 }
 
-// findAttempt returns nil unless the attempt is running under a current leadership.
-func (c *Coordinator) findAttempt(id transaction.AttemptID) *attempt {
-	if a := c.attemptsByID[id]; a != nil && !a.home.HasEnded() {
-		return a
-	}
-	return nil
-}
-
-// ObserveLeadershipEnd makes the next Advance fail the calls of the homes that have ended.
-func (c *Coordinator) ObserveLeadershipEnd() { c.checkAt = c.host.GetInstant() }
+// ObserveFailure makes the next Advance check all attempts. It must follow the end of a leadership, and the loss of a peer.
+func (c *Coordinator) ObserveFailure() { c.scheduleFullCheck(0) }
 
 // CountBlockedCalls returns the number of calls that wait for a shard without a leader.
 func (c *Coordinator) CountBlockedCalls() int { return c.blockedCallCount }
 
 // CountAttempts returns the number of attempts that lack a vote, a decide or a resolve.
-func (c *Coordinator) CountAttempts() int { return len(c.attemptsByID) }
+func (c *Coordinator) CountAttempts() int { return c.attempts.runningCount }

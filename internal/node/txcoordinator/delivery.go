@@ -7,14 +7,18 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 )
 
 const (
-	// The attempts are checked every minCheckInterval. Many of them lengthen that to checkCost for each.
-	minCheckInterval = 10 * time.Millisecond
-	checkCost        = 2 * time.Microsecond
+	// The attempts that are older than maxRecentAge are checked every checkInterval.
+	checkInterval = timing.TickInterval
+	maxRecentAge  = 100 * time.Millisecond
+	// All are checked retryInterval after a refusal. Each running attempt delays that by checkCost, up to checkInterval.
+	retryInterval = 5 * time.Millisecond
+	checkCost     = time.Microsecond
 	// An attempt sends up to maxBurstCount steps in each burstInterval, so that a wide one fills no round.
 	maxBurstCount = 256
 	burstInterval = time.Millisecond
@@ -87,8 +91,8 @@ func (a *attempt) sendStep(index int, kind txmessage.Kind) {
 		p.startedAt = now
 	}
 	isAbort := a.stepKind == transaction.StepResolve && a.outcome != transaction.OutcomeCommit
-	if index > 0 && kind == txmessage.KindStep && !isAbort && !c.outages.admitStep(p.shard, now) {
-		p.state, p.retryAt = partUnsent, now
+	if index > 0 && kind == txmessage.KindStep && !isAbort && len(c.outages) > 0 && !c.outages.admitStep(p.shard, now) {
+		a.scheduleRetry(p, now)
 		return
 	}
 	a.buildStep(index, &message)
@@ -107,7 +111,7 @@ func (a *attempt) sendStep(index int, kind txmessage.Kind) {
 	case isAbort:
 		a.handleResolve(p)
 	case p.node == 0:
-		p.state, p.retryAt = partUnsent, now
+		a.scheduleRetry(p, now)
 		c.outages.beginOutage(p.shard, now)
 	}
 }
@@ -129,7 +133,7 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 		}
 	case a.stepKind == transaction.StepFence:
 	case a.outcome == transaction.OutcomeCommit && index == 0:
-		step.Outcome, step.CommitEpoch, step.Votes = a.outcome, a.commitEpoch, a.listVotes()
+		step.Outcome, step.CommitEpoch, step.Votes = a.outcome, a.commitEpoch, a.votes
 	case a.outcome == transaction.OutcomeCommit:
 		step.Outcome, step.CommitEpoch, step.Version = a.outcome, a.commitEpoch, a.parts[index].version
 	case index == 0:
@@ -150,16 +154,16 @@ func (a *attempt) handleRefusal(p *part, from base.NodeID, code command.Code) {
 		}
 		a.abortAttempt(AbortRefusal)
 	case isRoutingFailure(code) && p != &a.parts[0]:
-		p.state, p.retryAt = partUnsent, now
+		a.scheduleRetry(p, now)
 		a.coordinator.outages.beginOutage(p.shard, now)
 	default:
-		p.state, p.retryAt = partUnsent, now.Add(computeBackoff(now.Sub(p.startedAt)))
+		a.scheduleRetry(p, now.Add(computeBackoff(now.Sub(p.startedAt))))
 	}
 }
 
 // Advance runs the timers, and returns when it must be called again.
 func (c *Coordinator) Advance() env.Instant {
-	now, deadline := c.host.GetInstant(), env.Never
+	now := c.host.GetInstant()
 	if len(c.paced) > 0 && now >= c.burstAt {
 		paced := c.paced
 		c.paced = nil
@@ -169,27 +173,46 @@ func (c *Coordinator) Advance() env.Instant {
 			}
 		}
 	}
-	if len(c.attempts) > 0 && now >= c.checkAt {
-		c.expireWideRequests()
-		c.blockedCallCount = 0
-		for index := 0; index < len(c.attempts); index++ { //nolint:intrange // checkAttempt can start an attempt.
-			c.attempts[index].checkAttempt(now)
-		}
-		c.attempts = slices.DeleteFunc(c.attempts, func(a *attempt) bool { return a.isEnded })
-		c.checkAt = now.Add(max(minCheckInterval, c.computeCheckDuration()))
+	if now >= c.checkAt {
+		c.checkAttempts(now)
 	}
 	if len(c.paced) > 0 {
-		deadline = c.burstAt
+		return min(c.burstAt, c.checkAt)
 	}
-	if len(c.attempts) > 0 {
-		deadline = min(deadline, c.checkAt)
-	}
-	return deadline
+	return c.checkAt
 }
 
-// computeCheckDuration returns the least interval with which the checks take a small share of the processor.
-func (c *Coordinator) computeCheckDuration() time.Duration {
-	return time.Duration(len(c.attempts)) * checkCost
+func (c *Coordinator) scheduleCheck(delay time.Duration) {
+	c.checkAt = min(c.checkAt, c.host.GetInstant().Add(delay))
+}
+
+func (c *Coordinator) scheduleFullCheck(delay time.Duration) {
+	if !c.attempts.isEmpty() {
+		c.isFullCheck = true
+		c.scheduleCheck(min(max(delay, time.Duration(c.attempts.runningCount)*checkCost), checkInterval))
+	}
+}
+
+func (c *Coordinator) checkAttempts(now env.Instant) {
+	if t := &c.attempts; c.isFullCheck {
+		t.watchOldAttempts(now)
+	} else {
+		t.watchOldAttempts(now.Add(-maxRecentAge))
+	}
+	c.checkAt, c.isFullCheck, c.blockedCallCount = env.Never, false, 0
+	c.expireWideRequests()
+	for _, a := range c.attempts.watched {
+		a.checkAttempt(now)
+	}
+	if c.attempts.removeEndedAttempts(); !c.attempts.isEmpty() {
+		c.scheduleCheck(checkInterval)
+	}
+}
+
+// scheduleRetry makes a check from retryAt on send the step of p.
+func (a *attempt) scheduleRetry(p *part, retryAt env.Instant) {
+	p.state, p.retryAt = partUnsent, retryAt
+	a.coordinator.scheduleFullCheck(retryInterval)
 }
 
 func (a *attempt) checkAttempt(now env.Instant) {
@@ -223,7 +246,7 @@ func (a *attempt) countBlockedCalls(now env.Instant) {
 func (a *attempt) repeatSteps(now env.Instant) {
 	for index := range a.nextIndex {
 		switch p := &a.parts[index]; {
-		case p.state == partSent && index > 0 && now.Sub(p.startedAt) >= minCheckInterval && !a.coordinator.exchange.IsReachable(p.node):
+		case p.state == partSent && index > 0 && !a.coordinator.exchange.IsReachable(p.node):
 			p.mayBeAppended = true
 			a.sendStep(index, txmessage.KindStep)
 		case p.state != partUnsent && p.state != partSent || now < p.retryAt:

@@ -3,6 +3,7 @@
 //
 //	request.go   one execution of a client's transaction, the calls that wait for it, and its attempts
 //	attempt.go   the votes, the decide and the resolves of one attempt
+//	attempt_table.go  finds the attempts, and selects those that the timers check
 //	delivery.go  sends the steps, and repeats those that may be lost
 //	outages.go   sends one probe at a time to a shard without a leader
 //	recovery.go  the attempts of earlier leaders, and the queries of participants

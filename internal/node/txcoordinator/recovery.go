@@ -18,10 +18,18 @@ func (c *Coordinator) ResumeAttempts(home Home) {
 		for vote := range decision.Votes.IterateParts() {
 			parts = append(parts, part{shard: vote.Shard, version: vote.Version})
 		}
-		a := c.addAttempt(home, decision.Attempt, nil, parts)
+		a := c.inheritAttempt(home, decision.Attempt, nil, parts)
 		a.outcome, a.commitEpoch = transaction.OutcomeCommit, decision.CommitEpoch
 		a.beginResolves()
 	}
+}
+
+func (c *Coordinator) inheritAttempt(home Home, id transaction.AttemptID, r *request, parts []part) *attempt {
+	a := &attempt{coordinator: c, home: home, id: id, request: r}
+	a.setParts(parts)
+	c.attempts.addInheritedAttempt(a)
+	c.scheduleCheck(checkInterval)
+	return a
 }
 
 // recoverAttempt asks every other shard for its vote. The earlier leader may have acknowledged the attempt if all have voted.
@@ -30,8 +38,8 @@ func (c *Coordinator) recoverAttempt(home Home, intent *transaction.Intent) {
 	for _, shard := range intent.Participants {
 		parts = append(parts, part{shard: shard, isInvolved: true})
 	}
-	r := c.addRequest(requestKey{home, string(intent.RequestID)}, intent.Fingerprint, intent.Priority)
-	a := c.addAttempt(home, intent.Attempt, r, parts)
+	r := c.addRequest(home, intent.RequestID, intent.Fingerprint, intent.Priority)
+	a := c.inheritAttempt(home, intent.Attempt, r, parts)
 	a.commitEpoch = intent.Epoch
 	c.AttemptCount++
 	c.RecoveredCount++
@@ -49,7 +57,7 @@ func (c *Coordinator) recoverAttempt(home Home, intent *transaction.Intent) {
 // terms that can ever commit, and knows the attempts of its own term. So a deposed one can be wrong only about later terms.
 func (c *Coordinator) ReceiveQuery(home Home, from base.NodeID, query *txmessage.Message) {
 	id := query.Step.Attempt
-	if a := c.findAttempt(id); a != nil && a.request != nil {
+	if a := c.attempts.findAttempt(id); a != nil && a.request != nil {
 		if query.Kind == txmessage.KindAbortRequest {
 			a.handleAbortRequest(query.IsOlder)
 		}

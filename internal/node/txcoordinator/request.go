@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -17,16 +19,13 @@ const (
 	initialVoteTimeout = 100 * time.Millisecond
 )
 
-// requestKey has a requestID that is not empty.
-type requestKey struct {
-	home      Home
-	requestID string
-}
-
 // request is one execution of a transaction. It ends with the decide of its last attempt.
 type request struct {
 	coordinator *Coordinator
-	requestKey
+	home        Home
+	requestID   []byte
+	// key is that in Coordinator.requests.
+	key         uint64
 	fingerprint uint64
 	priority    transaction.Priority
 	// data is the client's command, and parts are its parts. An inherited request has neither until a retry joins it.
@@ -36,8 +35,9 @@ type request struct {
 	// reappliedParts replace data if the request executes an exported transaction again.
 	reappliedParts []command.ReappliedPart
 	// calls have no result yet. isAnswered is set once one has had it.
-	calls      []Call
-	isAnswered bool
+	calls       []Call
+	isAnswered  bool
+	inlineCalls [1]Call
 	// expiresAt ends the wait for votes. It does not depend on the timeouts of the calls, which may be too short for any attempt.
 	expiresAt   env.Instant
 	voteTimeout time.Duration
@@ -47,7 +47,7 @@ type request struct {
 
 // IsRunning reports whether a call of the encoded transaction in data would join an attempt.
 func (c *Coordinator) IsRunning(home Home, data []byte) bool {
-	return command.DecodeCommand(data, &c.decoded) == nil && c.requests[requestKey{home, string(c.decoded.RequestID)}] != nil
+	return command.DecodeCommand(data, &c.decoded) == nil && c.findRequest(home, c.decoded.RequestID) != nil
 }
 
 // StartCall executes a valid transaction of home, or joins its running attempt.
@@ -56,12 +56,11 @@ func (c *Coordinator) StartCall(home Home, data []byte, requireBothSites bool, c
 		call.Fail(command.CodeInvalid)
 		return
 	}
-	key, fingerprint := requestKey{home, string(c.decoded.RequestID)}, command.ComputeFingerprint(data)
-	r := c.requests[key]
+	r, fingerprint := c.findRequest(home, c.decoded.RequestID), command.ComputeFingerprint(data)
 	isNew := r == nil
 	if isNew {
-		r = c.addRequest(key, fingerprint, c.exchange.AllocatePriority(c.host.GetWallTime()))
-	} else if r.fingerprint != fingerprint { // Its retry learns whether the request ID has a result.
+		r = c.addRequest(home, c.decoded.RequestID, fingerprint, c.exchange.AllocatePriority(c.host.GetWallTime()))
+	} else if r.fingerprint != fingerprint || r.home != home { // Its retry learns whether the request ID has a result.
 		call.Fail(command.CodeNotServing)
 		return
 	}
@@ -82,12 +81,11 @@ func (c *Coordinator) StartReapplication(home Home, parts []command.ReappliedPar
 		call.Fail(command.CodeInvalid)
 		return
 	}
-	key := requestKey{home, string(c.decoded.RequestID)}
-	if c.requests[key] != nil {
+	if c.findRequest(home, c.decoded.RequestID) != nil {
 		call.Fail(command.CodeNotServing)
 		return
 	}
-	r := c.addRequest(key, 0, c.exchange.AllocatePriority(c.host.GetWallTime()))
+	r := c.addRequest(home, c.decoded.RequestID, 0, c.exchange.AllocatePriority(c.host.GetWallTime()))
 	for _, part := range parts {
 		r.parts = append(r.parts, transaction.Part{Shard: part.Shard, Data: part.Data})
 	}
@@ -95,10 +93,24 @@ func (c *Coordinator) StartReapplication(home Home, parts []command.ReappliedPar
 	r.scheduleAttempt(nil)
 }
 
-func (c *Coordinator) addRequest(key requestKey, fingerprint uint64, priority transaction.Priority) *request {
-	r := &request{coordinator: c, requestKey: key, fingerprint: fingerprint, priority: priority, voteTimeout: initialVoteTimeout}
-	if key.requestID != "" {
-		c.requests[key] = r
+func hashRequestID(home Home, requestID []byte) uint64 {
+	return xxhash.Sum64(requestID) + uint64(home.GetShard())
+}
+
+// findRequest returns the running request with the hash of requestID, or nil. Its fingerprint covers its own ID.
+func (c *Coordinator) findRequest(home Home, requestID []byte) *request {
+	if r := c.requests[hashRequestID(home, requestID)]; r != nil && len(requestID) > 0 && !r.home.HasEnded() {
+		return r
+	}
+	return nil
+}
+
+// addRequest retains requestID.
+func (c *Coordinator) addRequest(home Home, requestID []byte, fingerprint uint64, priority transaction.Priority) *request {
+	r := &request{coordinator: c, home: home, requestID: requestID, fingerprint: fingerprint, priority: priority, voteTimeout: initialVoteTimeout}
+	if r.calls = r.inlineCalls[:0]; len(requestID) > 0 {
+		r.key = hashRequestID(home, requestID)
+		c.requests[r.key] = r
 	}
 	return r
 }
@@ -138,8 +150,8 @@ func (r *request) acknowledgeCalls(result command.Result, epoch base.Epoch) {
 // endRequest fails the remaining calls with code, and starts the next wide request.
 func (r *request) endRequest(code command.Code) {
 	c, calls := r.coordinator, r.calls
-	if r.calls = nil; c.requests[r.requestKey] == r {
-		delete(c.requests, r.requestKey)
+	if r.calls = nil; c.requests[r.key] == r {
+		delete(c.requests, r.key)
 	}
 	if index := slices.Index(c.wideRequests, r); index >= 0 {
 		c.wideRequests = slices.Delete(c.wideRequests, index, index+1)

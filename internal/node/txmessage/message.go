@@ -91,6 +91,8 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 		return codec.AppendUvarint(append(buffer, byte(m.Code)), m.Leader)
 	case KindAbortRequest:
 		return codec.AppendBool(buffer, m.IsOlder)
+	case KindPoll:
+		return codec.AppendBool(buffer, m.RequireBothSites)
 	default:
 		return buffer
 	}
@@ -121,7 +123,9 @@ func (m *Message) ReadFrom(reader *codec.Reader, shard base.ShardID) {
 		m.Code, m.Leader = command.Code(reader.ReadUint8()), base.NodeID(reader.ReadBounded(math.MaxUint16))
 	case KindAbortRequest:
 		m.IsOlder = reader.ReadBool()
-	case KindPoll, KindQuery:
+	case KindPoll:
+		m.RequireBothSites = reader.ReadBool()
+	case KindQuery:
 	default:
 		reader.Fail()
 	}

@@ -59,6 +59,9 @@ type Participant struct {
 	contentionCheckAt, recordCheckAt env.Instant
 	// claims is the scratch space of grantWaiters.
 	claims map[string]claim
+	// freeRequests and freeQueues are reused, the latest first, because those are still in the processor's cache.
+	freeRequests []*request
+	freeQueues   [][]*request
 }
 
 // New returns a Participant without shards.
@@ -89,6 +92,39 @@ func (p *Participant) Advance() env.Instant {
 	}
 	p.proposing.drainShards((*Shard).proposeQueue)
 	return deadline
+}
+
+// maxFreeCount bounds the free requests and queues, and the capacity of such a queue.
+const maxFreeCount = 4096
+
+func (p *Participant) allocateRequest() *request {
+	if r := takeLast(&p.freeRequests); r != nil {
+		*r = request{}
+		return r
+	}
+	return &request{}
+}
+
+// recycleEntry takes the requests of an applied entry.
+func (p *Participant) recycleEntry(requests []*request) {
+	for _, r := range requests {
+		if !r.isListed && len(p.freeRequests) < maxFreeCount {
+			r.step.Prepare.Part = nil
+			p.freeRequests = append(p.freeRequests, r)
+		}
+	}
+	if clear(requests); max(len(p.freeQueues), cap(requests)) < maxFreeCount {
+		p.freeQueues = append(p.freeQueues, requests[:0])
+	}
+}
+
+// takeLast returns the zero value if items is empty.
+func takeLast[T any](items *[]T) (last T) {
+	if index := len(*items) - 1; index >= 0 {
+		last, (*items)[index] = (*items)[index], last
+		*items = (*items)[:index]
+	}
+	return last
 }
 
 // shardList has each Shard at most once.

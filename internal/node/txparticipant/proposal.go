@@ -14,6 +14,8 @@ const (
 	targetEntrySize = 128 << 10
 	// stepSizeEstimate is the size of a typical step without its part.
 	stepSizeEstimate = 48
+	// minLargePartSize is the size from which a part also counts for the entry that writes it.
+	minLargePartSize = 4 << 10
 	// maxForgetCount bounds the forgets of one round.
 	maxForgetCount = 4096
 	// forgetDelay is how long a forget waits for another step with which it can share an entry.
@@ -31,6 +33,9 @@ type proposalState struct {
 }
 
 func (s *Shard) queueRequest(r *request) {
+	if s.queue == nil {
+		s.queue = takeLast(&s.participant.freeQueues)
+	}
 	s.queue = append(s.queue, r)
 	s.participant.proposing.addShard(s)
 }
@@ -63,18 +68,19 @@ func (s *Shard) checkForgets(now env.Instant) {
 // queueForgets must run in the input that proposes the queue, because it depends on the node's state ID.
 func (s *Shard) queueForgets() {
 	stateID, count := s.participant.host.GetStateID(), min(len(s.forgettable), maxForgetCount)
-	requests := make([]request, count)
-	for index, attempt := range s.forgettable[:count] {
+	for _, attempt := range s.forgettable[:count] {
 		mayForget := transaction.MayForgetVoteRecord(stateID)
-		if decision := s.table.FindDecision(attempt); decision != nil {
-			mayForget = transaction.MayForgetDecision(decision.CommitEpoch, stateID, s.leadership.GetEpoch())
+		if !mayForget {
+			decision := s.table.FindDecision(attempt)
+			mayForget = decision != nil && transaction.MayForgetDecision(decision.CommitEpoch, stateID, s.leadership.GetEpoch())
 		}
 		if !mayForget {
 			s.retainRecord(attempt)
 			continue
 		}
-		requests[index].step = transaction.Step{Kind: transaction.StepForget, Attempt: attempt}
-		s.queue = append(s.queue, &requests[index])
+		r := s.participant.allocateRequest()
+		r.step.Kind, r.step.Attempt = transaction.StepForget, attempt
+		s.queue = append(s.queue, r)
 	}
 	s.forgettable = slices.Delete(s.forgettable, 0, count)
 }
@@ -85,7 +91,7 @@ func (s *Shard) proposeQueue() {
 	if shardCode == command.CodeOK {
 		s.queueForgets()
 	}
-	queue, size := s.queue, 0
+	queue, size, writtenSize := s.queue, 0, 0
 	s.queue = nil
 	batch := queue[:0]
 	for _, r := range queue {
@@ -97,17 +103,28 @@ func (s *Shard) proposeQueue() {
 			s.refuseRequest(r, code)
 			continue
 		}
-		if r.write != nil || size+len(r.step.Prepare.Part) > targetEntrySize {
-			s.proposeEntry(batch, size)
-			batch, size = batch[len(batch):], 0
+		partSize := s.measureWrittenPart(&r.step)
+		if r.write != nil || size+writtenSize+partSize+len(r.step.Prepare.Part) > targetEntrySize {
+			s.proposeEntry(slices.Clip(batch), size)
+			batch, size, writtenSize = batch[len(batch):], 0, 0
 		}
 		if r.write != nil {
 			r.write.Propose()
 		} else {
-			batch, size = append(batch, r), size+stepSizeEstimate+len(r.step.Prepare.Part)
+			batch, size, writtenSize = append(batch, r), size+stepSizeEstimate+len(r.step.Prepare.Part), writtenSize+partSize
 		}
 	}
 	s.proposeEntry(batch, size)
+}
+
+// measureWrittenPart returns the size of the part that step commits, or zero if no part is large. An entry applies as one batch.
+func (s *Shard) measureWrittenPart(step *transaction.Step) int {
+	if s.hasLargeIntent && step.Outcome == transaction.OutcomeCommit {
+		if intent := s.table.FindIntent(step.Attempt); intent != nil {
+			return len(intent.Part)
+		}
+	}
+	return 0
 }
 
 func (s *Shard) proposeEntry(requests []*request, size int) {

@@ -40,8 +40,9 @@ type readState struct {
 	// deferredReads wait for the table.
 	deferredReads []Read
 	// withheld are the prepares whose intent is stored, and whose vote has not been sent. It may contain canceled ones.
-	withheld  []*request
-	voteCount uint64
+	withheld        []*request
+	withheldIntents map[*transaction.Intent]bool
+	voteCount       uint64
 }
 
 // scope is the key of a get, or the prefix of a scan.
@@ -165,6 +166,10 @@ func (s *Shard) handleNewIntent(r *request, intent *transaction.Intent) {
 	if r.intent = intent; s.releaseVote(r) {
 		return
 	}
+	if s.withheldIntents == nil {
+		s.withheldIntents = map[*transaction.Intent]bool{}
+	}
+	r.isListed, s.withheldIntents[intent] = true, true
 	if r.wait != nil {
 		s.removeWaiter(r)
 	}
@@ -180,7 +185,7 @@ func (s *Shard) releaseVote(r *request) bool {
 	isWithheldBy := func(h *hold) bool {
 		return (h.phase == phaseReading || h.phase == phaseDraining && r.intent.Priority > h.threshold) && h.isWrittenBy(r.intent)
 	}
-	if s.leadership.NeedsPartner() || slices.ContainsFunc(s.holds, isWithheldBy) || r.requireBothSites && !s.leadership.IsInPrimarySite(r.intent.Position.Index) {
+	if slices.ContainsFunc(s.holds, isWithheldBy) || !s.isDurable(r.intent, r.requireBothSites) {
 		return false
 	}
 	s.finishRequest(r)
@@ -191,14 +196,10 @@ func (s *Shard) releaseVote(r *request) bool {
 // observeVote must precede each message with the vote of intent.
 func (s *Shard) observeVote(intent *transaction.Intent) {
 	s.voteCount++
+	delete(s.withheldIntents, intent)
 	for _, h := range s.holds {
 		h.isViolated = h.isViolated || len(h.running) > 0 && h.isWrittenBy(intent)
 	}
-}
-
-func (s *Shard) isVoteWithheld(intent *transaction.Intent) bool {
-	r := s.prepares[intent.Attempt]
-	return r != nil && r.intent == intent
 }
 
 // advanceReads releases the votes of the finished lookups before it begins the next ones, so that reads starve no transaction.
@@ -228,7 +229,7 @@ func (s *Shard) advanceReads() {
 // advanceHold takes a hold with only waiting reads.
 func (s *Shard) advanceHold(h *hold) {
 	writers := s.listWriters(h.keyBytes, h.isPrefix)
-	isVoted := func(intent *transaction.Intent) bool { return !s.isVoteWithheld(intent) }
+	isVoted := func(intent *transaction.Intent) bool { return !s.withheldIntents[intent] }
 	isOld := func(intent *transaction.Intent) bool { return intent.Priority <= h.threshold && isVoted(intent) }
 	if h.phase == phaseSuspended && !slices.ContainsFunc(writers, isOld) {
 		s.beginDraining(h)

@@ -55,6 +55,9 @@ func (s *testShard) makeResult(table *transaction.Table, step *transaction.Step)
 	result := &transaction.StepResult{Kind: step.Kind, Attempt: step.Attempt, Status: transaction.StatusPrepared}
 	switch step.Kind {
 	case transaction.StepPrepare:
+		if table.FindIntent(step.Attempt) != nil {
+			break
+		}
 		var err error
 		result.Added, err = transaction.NewIntent(step.Attempt, &step.Prepare)
 		require.NoError(s.t, err)
@@ -157,6 +160,15 @@ func TestFenceReleasesVoteAndRepeatsLookup(t *testing.T) {
 	require.True(t, s.FinishLookup(read))
 }
 
+func TestRepeatedPrepareReleasesVote(t *testing.T) {
+	s, read := newTestShard(t, 20), &testRead{}
+	require.False(t, s.AdmitRead(read))
+	require.Empty(t, s.applyStep(transaction.StepPrepare, 30))
+	require.Equal(t, []uint64{30}, s.applyStep(transaction.StepPrepare, 30))
+	s.applyStep(transaction.StepResolve, 20)
+	require.Zero(t, read.lookupCount)
+}
+
 func TestVoteWaitsForSecondDisk(t *testing.T) {
 	s := newTestShard(t, 10)
 	s.needsPartner = true
@@ -172,6 +184,7 @@ func TestBothSitesVoteWaitsForPrimaryCopy(t *testing.T) {
 	s.lacksPrimaryCopy = true
 	require.Equal(t, []uint64{10}, s.applyStep(transaction.StepPrepare, 10))
 	s.requiresBothSites = true
+	require.Empty(t, s.applyStep(transaction.StepPrepare, 20))
 	require.Empty(t, s.applyStep(transaction.StepPrepare, 20))
 	s.lacksPrimaryCopy, s.Now = false, s.participant.Advance()
 	require.Equal(t, []uint64{20}, s.takeVotes())

@@ -19,12 +19,14 @@ type Shard struct {
 	// table has the records after the last entry whose results have arrived. It is nil until it is loaded.
 	table *transaction.Table
 	loadState
-	// prepares has the prepares that are neither answered nor canceled.
+	// prepares indexes the requests with isPending. It is nil unless an abort, a fence or a poll has arrived since checkRecords.
 	prepares map[transaction.AttemptID]*request
 	// highestPriority is that of the youngest intent that the leadership has had.
 	highestPriority transaction.Priority
 	// oldIndex is the highest index of any intent at the last checkRecords.
 	oldIndex base.LogIndex
+	// hasLargeIntent is false if each intent is below minLargePartSize.
+	hasLargeIntent bool
 
 	proposalState
 	waiterQueue
@@ -44,7 +46,10 @@ type request struct {
 	// write is nil for a step.
 	write                    Write
 	isWide, requireBothSites bool
-	isCanceled               bool
+	// isPending is set for a prepare that is neither answered nor canceled.
+	isPending, isCanceled bool
+	// isListed is set once the request has been in Shard.waiters or Shard.withheld, which may still refer to it.
+	isListed bool
 	// wait is nil unless the request is in Shard.waiters.
 	wait *wait
 	// intent is set while the vote is withheld.
@@ -53,7 +58,7 @@ type request struct {
 
 // NewShard returns the Shard of a leader whose state and log have no record or step.
 func (p *Participant) NewShard(id base.ShardID, leadership Leadership) *Shard {
-	return &Shard{participant: p, leadership: leadership, id: id, table: &transaction.Table{}, prepares: map[transaction.AttemptID]*request{}}
+	return &Shard{participant: p, leadership: leadership, id: id, table: &transaction.Table{}}
 }
 
 // ResumeShard returns the Shard of any other leader. It refuses steps until it has loaded its records and called onLoad. With
@@ -87,45 +92,72 @@ func (s *Shard) finishLoad(table *transaction.Table) {
 func (s *Shard) observeIntent(intent *transaction.Intent) {
 	s.highestPriority = max(s.highestPriority, intent.Priority)
 	s.participant.exchange.ObservePriority(intent.Priority)
-	s.markRecording()
+	if s.markRecording(); len(intent.Part) >= minLargePartSize {
+		s.hasLargeIntent = true
+	}
 }
 
 func (s *Shard) markChanged() { s.participant.changed.addShard(s) }
 
 // ReceiveMessage takes a KindStep or a KindPoll. The table must be loaded.
 func (s *Shard) ReceiveMessage(from base.NodeID, message *txmessage.Message) {
-	attempt := message.Step.Attempt
-	pending, intent := s.prepares[attempt], s.table.FindIntent(attempt)
-	if message.Step.Kind == transaction.StepPrepare {
-		switch {
-		case pending != nil, intent != nil && s.leadership.NeedsPartner():
-		case intent != nil:
-			s.sendVote(from, transaction.StepPrepare, intent)
-		case message.Kind == txmessage.KindPoll:
-			s.sendMessage(from, new(message.MakeRefusal(command.CodeLeadershipLost, 0)))
-		default:
-			s.acceptPrepare(&request{step: message.Step, requester: from, isWide: message.IsWide, requireBothSites: message.RequireBothSites})
+	step := &message.Step
+	switch {
+	case message.Kind == txmessage.KindPoll:
+		s.answerPoll(from, message)
+		return
+	case step.Kind == transaction.StepPrepare:
+		r := s.participant.allocateRequest()
+		r.step, r.requester, r.isWide, r.requireBothSites = *step, from, message.IsWide, message.RequireBothSites
+		s.acceptPrepare(r)
+		return
+	case step.Outcome != transaction.OutcomeCommit:
+		pending := s.findPrepare(step.Attempt)
+		if pending != nil {
+			s.cancelPrepare(pending)
+		} else if step.Kind == transaction.StepResolve && s.table.FindIntent(step.Attempt) == nil {
+			return
 		}
-		return
 	}
-	if pending != nil {
-		s.cancelPrepare(pending)
+	r := s.participant.allocateRequest()
+	r.step, r.requester = *step, from
+	if s.queueRequest(r); step.Kind != transaction.StepFence {
+		s.observeEndingIntent(step.Attempt)
 	}
-	if message.Step.Kind == transaction.StepResolve && message.Step.Outcome == transaction.OutcomeAbort && pending == nil && intent == nil {
-		return
-	}
-	s.queueRequest(&request{step: message.Step, requester: from})
-	if intent != nil && message.Step.Kind != transaction.StepFence {
-		s.observeEndingIntent(attempt)
+}
+
+func (s *Shard) answerPoll(from base.NodeID, poll *txmessage.Message) {
+	switch intent := s.table.FindIntent(poll.Step.Attempt); {
+	case s.findPrepare(poll.Step.Attempt) != nil:
+	case intent == nil:
+		s.sendMessage(from, new(poll.MakeRefusal(command.CodeLeadershipLost, 0)))
+	case s.isDurable(intent, poll.RequireBothSites):
+		s.sendVote(from, transaction.StepPrepare, intent)
 	}
 }
 
 func (s *Shard) acceptPrepare(r *request) {
-	s.prepares[r.step.Attempt] = r
+	if r.isPending = true; s.prepares != nil {
+		s.prepares[r.step.Attempt] = r
+	}
 	s.participant.exchange.ObservePriority(r.step.Prepare.Priority)
 	if !s.queueBehindWaiters(r) {
 		s.queueRequest(r)
 	}
+}
+
+// findPrepare returns a pending prepare of attempt, or nil.
+func (s *Shard) findPrepare(attempt transaction.AttemptID) *request {
+	if s.prepares == nil {
+		s.prepares = map[transaction.AttemptID]*request{}
+		for _, r := range slices.Concat(slices.Concat(s.proposedEntries...), s.queue, s.waiters, s.withheld) {
+			if r.isPending {
+				s.prepares[r.step.Attempt] = r
+			}
+		}
+		s.markRecording()
+	}
+	return s.prepares[attempt]
 }
 
 // cancelPrepare keeps r from being answered, and from being proposed again. An intent that it has stored counts as voted.
@@ -136,11 +168,14 @@ func (s *Shard) cancelPrepare(r *request) {
 
 // finishRequest removes r from the indexes of s.
 func (s *Shard) finishRequest(r *request) {
-	if s.prepares[r.step.Attempt] == r {
+	if r.isPending = false; s.prepares != nil && s.prepares[r.step.Attempt] == r {
 		delete(s.prepares, r.step.Attempt)
 	}
 	if r.wait != nil {
 		s.removeWaiter(r)
+	}
+	if r.intent != nil {
+		delete(s.withheldIntents, r.intent)
 	}
 }
 
@@ -154,6 +189,7 @@ func (s *Shard) HandleResults(result *command.Result) {
 		}
 		s.handleResult(r, &results[index])
 	}
+	s.participant.recycleEntry(requests)
 	if len(s.waiters)+len(s.holds) > 0 {
 		s.markChanged()
 	}
@@ -164,7 +200,7 @@ func (s *Shard) handleResult(r *request, result *transaction.StepResult) {
 	if result.Added != nil {
 		s.observeIntent(result.Added)
 	}
-	if result.Removed != nil {
+	if len(s.endingIntents) > 0 && result.Kind != transaction.StepPrepare {
 		delete(s.endingIntents, result.Attempt)
 	}
 	if result.VoteRecord != nil {
@@ -179,13 +215,20 @@ func (s *Shard) handleResult(r *request, result *transaction.StepResult) {
 		s.refuseRequest(r, command.CodeWritesHeld)
 	case result.Added != nil:
 		s.handleNewIntent(r, result.Added)
+	case result.Status == transaction.StatusPrepared && s.table.FindIntent(result.Attempt) != nil: // The vote may have been sent.
+		s.finishRequest(r)
+		if intent := s.table.FindIntent(result.Attempt); s.isDurable(intent, r.requireBothSites) {
+			s.sendVote(r.requester, result.Kind, intent)
+		}
 	default:
 		s.finishRequest(r)
-		if intent := s.table.FindIntent(result.Attempt); intent != nil {
-			s.observeVote(intent)
-		}
 		s.sendResult(r.requester, result)
 	}
+}
+
+// isDurable reports whether enough disks hold intent for its vote.
+func (s *Shard) isDurable(intent *transaction.Intent, requireBothSites bool) bool {
+	return !s.leadership.NeedsPartner() && (!requireBothSites || s.leadership.IsInPrimarySite(intent.Position.Index))
 }
 
 func (s *Shard) sendVote(to base.NodeID, kind transaction.StepKind, intent *transaction.Intent) {

@@ -105,6 +105,7 @@ func (s *Shard) requestAborts(now env.Instant) int {
 // checkRecords asks for the resolves of the old intents, and returns their number. The home's own intents belong to its coordinator.
 func (s *Shard) checkRecords(now env.Instant) (queryCount int) {
 	oldIndex := s.oldIndex
+	s.prepares, s.hasLargeIntent = nil, s.hasLargeIntent && s.table.CountIntents() > 0
 	for _, intent := range s.table.ListIntents() {
 		if s.oldIndex = max(s.oldIndex, intent.Position.Index); intent.Position.Index <= oldIndex && intent.Attempt.Home != s.id {
 			s.sendToHome(intent.Attempt, txmessage.KindQuery, false)

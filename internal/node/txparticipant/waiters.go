@@ -42,7 +42,7 @@ type wait struct {
 	retryAt env.Instant
 	// isUncertain is set if the outcome of an addition depends on the intents. It then waits until its keys have none.
 	isUncertain bool
-	// isGranted is set while the request is proposed again. It keeps younger requests from overtaking it meanwhile.
+	// isGranted is set while a request with an exclusive lock is proposed again. It keeps younger requests from overtaking it meanwhile.
 	isGranted bool
 }
 
@@ -133,6 +133,7 @@ func (s *Shard) addWaiter(r *request, age age, locks []transaction.Lock) {
 	for index > 0 && (s.waiters[index-1].wait == nil || compareAges(s.waiters[index-1].wait.age, age) > 0) {
 		index--
 	}
+	r.isListed = true
 	r.wait, s.waiters = &wait{age: age, locks: locks, startedAt: now}, slices.Insert(s.waiters, index, r)
 	s.participant.LockWaitCount++
 	s.markChanged()
@@ -177,6 +178,9 @@ func (s *Shard) grantWaiters() {
 				s.removeWaiter(r)
 				continue
 			}
+			if !slices.ContainsFunc(w.locks, isExclusive) { // Otherwise a stream of additions would keep passing through the queue.
+				s.removeWaiter(r)
+			}
 		}
 		for _, lock := range w.locks {
 			c := s.getClaim(lock.Key)
@@ -189,6 +193,8 @@ func (s *Shard) grantWaiters() {
 	clear(claims)
 	s.waiters = slices.DeleteFunc(s.waiters, func(r *request) bool { return r.wait == nil })
 }
+
+func isExclusive(lock transaction.Lock) bool { return !lock.IsShared }
 
 func (s *Shard) getClaim(key []byte) claim {
 	c, isKnown := s.participant.claims[string(key)]

@@ -19,20 +19,24 @@ const epochKindBegin = 3
 // would be in the snapshot, and the transfer would not.
 func TestVoteWaitsForHoldOfSnapshotRound(t *testing.T) {
 	runSchedule(t, func(f *fixture) {
-		homeNode := f.FindLeader(f.third)
-		begins := f.dropItems(func(i *item) bool {
-			return i.kind == itemEpoch && i.frame.To == homeNode && i.body[0] == epochKindBegin
-		})
-		begin := f.waitForDrop(begins)
-		begins.release()
-		f.RunFor(time.Millisecond)
-		transfer := f.startTransfer(f.third, f.other, 30)
-		f.waitForIntents(f.other, 1)
-		f.waitForIntents(f.third, 1)
-		require.Nil(t, transfer.response)
-		f.deliverItem(begin)
-		f.RunFor(2 * time.Millisecond)
-		require.NotNil(t, transfer.response)
+		homeNode, minDelay := f.FindLeader(f.third), time.Hour
+		for range 5 { // A slow task may delay the vote of one round beyond the hold.
+			begins := f.dropItems(func(i *item) bool {
+				return i.kind == itemEpoch && i.frame.To == homeNode && i.body[0] == epochKindBegin
+			})
+			begin := f.waitForDrop(begins)
+			begins.release()
+			f.RunFor(time.Millisecond)
+			transfer := f.startTransfer(f.third, f.other, 6)
+			f.RunFor(7 * time.Millisecond)
+			require.Nil(t, transfer.response)
+			f.deliverItem(begin)
+			deliveredAt := f.GetTime()
+			f.requireApplied(transfer)
+			minDelay = min(minDelay, transfer.endedAt-deliveredAt)
+			f.RunFor(100 * time.Millisecond)
+		}
+		require.Less(t, minDelay, time.Millisecond)
 		f.requireBalances(100, 130, 70)
 	})
 }

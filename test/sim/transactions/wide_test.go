@@ -3,6 +3,7 @@ package transactions
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,5 +106,27 @@ func TestWideTransactionReleasesKeysWhileShardIsSilent(t *testing.T) {
 		prepares.release()
 		f.requireApplied(payroll)
 		f.requireEmployeeValues(5000, "1")
+	})
+}
+
+// The resolves arrive in one round. An entry applies as one batch, so they must not all share one.
+func TestLargePartsEndInSeparateEntries(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		const count = 4
+		resolves := f.dropSteps(f.other, transaction.StepResolve)
+		for index := range count {
+			large := command.Write{Key: f.GetKey(f.other, index), Value: make([]byte, 200<<10)}
+			f.requireApplied(f.startWrite(f.makeAddition(f.home, 1), large))
+		}
+		f.RunFor(20 * time.Millisecond)
+		group, frame := f.FindLeader(f.other).GetGroup(f.other), *resolves.dropped[0]
+		for _, resolve := range resolves.dropped[1:] {
+			frame.encoded = slices.Concat(frame.encoded, resolve.encoded)
+		}
+		previousIndex := group.GetLastID().Index
+		f.deliverItem(&frame)
+		f.waitForIntents(f.other, 0)
+		require.EqualValues(t, count, group.GetLastID().Index-previousIndex)
+		resolves.release()
 	})
 }
