@@ -50,8 +50,6 @@ type Options struct {
 	Basis *offline.Basis
 	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.
 	Watermark *watermark.Record
-	// EnableMultiTag accepts transactions with keys of several tags. It is off until snapshots and recovery keep them whole.
-	EnableMultiTag bool
 }
 
 // Node implements env.Machine. Except where noted, its methods run on the Machine's thread.

@@ -91,7 +91,7 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
 		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize, Basis: n.options.Basis,
-		RemovalStepSize: cmp.Or(n.options.RemovalStepSize, kv.DefaultRemovalStepSize), EnableMultiTag: n.options.EnableMultiTag,
+		RemovalStepSize: cmp.Or(n.options.RemovalStepSize, kv.DefaultRemovalStepSize),
 	}, contents.Replicas)
 	if err != nil {
 		return err

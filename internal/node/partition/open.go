@@ -37,7 +37,6 @@ type Options struct {
 	RemovalStepSize int
 	MaxArchiveSize  int64
 	Basis           *offline.Basis
-	EnableMultiTag  bool
 }
 
 // Dependencies are all that a Partition shares with the rest of its node.

@@ -153,9 +153,7 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return code
 	case request.ReappliedParts != nil && p.topology == nil:
 		return command.CodeNotServing
-	case request.IsMultiTag && (!p.options.EnableMultiTag || p.topology.ClusterVersion < version.V5):
-		return command.CodeInvalid
-	case request.HasManyAdditions && (p.topology == nil || p.topology.ClusterVersion < version.V5):
+	case (request.IsMultiTag || request.HasManyAdditions) && (p.topology == nil || p.topology.ClusterVersion < version.V5):
 		return command.CodeInvalid
 	case r.leadership.removal.IsLocked():
 		return command.CodeNotServing

@@ -1,13 +1,11 @@
 package interfaces_test
 
 import (
-	"fmt"
 	"math"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 func checkCounters(c checker) {
@@ -49,20 +47,4 @@ func checkCounters(c checker) {
 	requireFailure(client.CodeNotInteger, 0, makePosting("fraction", debit))
 	_, err = c.Commit(c.t.Context(), makePosting("empty range", client.Addition{Min: new(int64(1)), Max: new(int64(0))}))
 	require.Contains(c.t, c.requireRefusal(client.CodeInvalid, err).Message, "min=1 above max=0")
-}
-
-// checkTags uses keys with different tags that are in the same shard.
-func checkTags(c checker) {
-	first, second := c.makeKey("{first}"), c.makeKey("{0}")
-	for index := 1; topology.ComputeShard(first, 64) != topology.ComputeShard(second, 64); index++ {
-		second = c.makeKey(fmt.Sprintf("{%d}", index))
-	}
-	for _, transaction := range []*client.Transaction{
-		{Writes: []client.Write{{Key: first}, {Key: second}}},
-		{Writes: []client.Write{{Key: first}}, Conditions: []client.Condition{{Key: second}}},
-	} {
-		_, err := c.Commit(c.t.Context(), transaction)
-		require.Contains(c.t, c.requireRefusal(client.CodeInvalid, err).Message, "{tag}")
-	}
-	c.requireAbsent(first)
 }

@@ -83,7 +83,7 @@ func TestOperations(t *testing.T) {
 	// A node of the secondary site leads nothing, so it forwards every request across the link.
 	runChecks(t, connectDrivers(f, "west-1"), map[string]func(checker){
 		"single key": checkSingleKey, "conditions": checkConditions, "request ID": checkRequestID, "transaction": checkTransaction,
-		"batch": checkBatch, "scan": checkScan, "limits": checkLimits, "counters": checkCounters, "tags": checkTags,
+		"batch": checkBatch, "scan": checkScan, "limits": checkLimits, "counters": checkCounters,
 		"transaction count limits": checkTransactionCountLimits, "batch count limit": checkBatchCountLimit, "expiry": checkExpiry,
 	})
 

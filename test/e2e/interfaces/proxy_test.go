@@ -44,7 +44,7 @@ func TestProxyOperationsAndEvidence(t *testing.T) {
 	drivers := connectProxyDrivers(t, proxy)
 	runChecks(t, drivers, map[string]func(checker){
 		"single key": checkSingleKey, "conditions": checkConditions, "request ID": checkRequestID, "transaction": checkTransaction,
-		"batch": checkBatch, "scan": checkScan, "limits": checkLimits, "counters": checkCounters, "tags": checkTags, "expiry": checkExpiry,
+		"batch": checkBatch, "scan": checkScan, "limits": checkLimits, "counters": checkCounters, "expiry": checkExpiry,
 	})
 	for _, path := range []string{"/healthz", "/readyz", "/v1/status"} {
 		requireResponse(t, http.StatusOK, proxy, "", path)
