@@ -75,6 +75,8 @@ public final class ClusterTest {
   public static void main(String[] arguments) throws Exception {
     Client client = connectClient(arguments[0], arguments[1], true);
     checkBatchesAndSnapshots(client);
+    Client.WriteResult transfer = client.commit(new Transaction().add(makeKey(1), -1).add(makeKey(2), 1));
+    assert transfer.version() == 0 && transfer.counters().isEmpty() && transfer.parts().get(0).version() > 0 : transfer;
     checkRefusals(client, connectClient(arguments[0], arguments[1], false));
   }
 }

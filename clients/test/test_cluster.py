@@ -36,6 +36,12 @@ class ClusterTest(unittest.TestCase):
             self.assertEqual(b"5", client.run_batch([keys[0]], snapshot=snapshot)[0].value)
             self.assertEqual(keys, [item.key.decode() for item in client.scan("ledger/python/", snapshot=snapshot)])
 
+    def test_parts(self):
+        with connect_client() as client:
+            result = client.commit(Transaction().add("ledger/{payer}", -1).add("ledger/{payee}", 1))
+            self.assertEqual((0, []), (result.version, result.counters))
+            self.assertTrue(result.parts and all(part.version for part in result.parts), result)
+
     def test_refusals(self):
         with connect_client() as client:
             self.assertEqual(["forbidden"] * 2, [result.code for result in client.run_batch([Transaction().put("ledger/refused", ""), "foreign"])])

@@ -48,7 +48,12 @@ func convertGetResponse(key []byte, response *twinkvv1.GetResponse) (client.Item
 }
 
 func convertWriteResponse(response *twinkvv1.WriteResponse, err error) (client.WriteResult, error) {
+	var parts []client.Part
+	for _, part := range response.GetParts() {
+		parts = append(parts, client.Part{Shard: part.Shard, Version: part.Version})
+	}
 	return client.WriteResult{
+		Parts:   parts,
 		StateID: response.GetStateId(), Mode: client.Mode(response.GetMode()), BothSites: response.GetBothSites(),
 		Shard: response.GetShard(), Version: response.GetVersion(), Counters: response.GetCounters(), RecoveryToken: response.GetRecoveryToken(),
 	}, convertStatus(err)
