@@ -15,14 +15,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Records payments until stdin ends, and then checks that each has applied once. Usage: Payments URL... */
+/** Pays from one account to several others until stdin ends, and then checks that each has applied once. Usage: Payments URL... */
 public final class Payments {
   private static final int WRITER_COUNT = 4;
   private static final long AMOUNT = 25;
+  private static final byte[] PAYER = (UUID.randomUUID() + "/position").getBytes(UTF_8);
   private static volatile boolean isStopped;
 
-  private static String describeItem(Client.Item item) {
-    return new String(item.key(), UTF_8) + " " + HexFormat.of().formatHex(item.value()) + " " + item.version();
+  private static String describeRecord(byte[] key, byte[] value) {
+    return new String(key, UTF_8) + " " + HexFormat.of().formatHex(value);
   }
 
   /** Returns the acknowledged records in key order, and prints each new state ID. */
@@ -33,8 +34,9 @@ public final class Payments {
       byte[] key = String.format("%s/payment/%09d", account, records.size()).getBytes(UTF_8);
       byte[] value = new byte[16];
       ThreadLocalRandom.current().nextBytes(value);
-      Client.WriteResult result = client.commit(new Transaction().requireAbsent(key).put(key, value).add((account + "/total").getBytes(UTF_8), AMOUNT));
-      records.add(describeItem(new Client.Item(key, value, result.version())));
+      Client.WriteResult result = client.commit(
+          new Transaction().requireAbsent(key).put(key, value).add(PAYER, -AMOUNT).add((account + "/total").getBytes(UTF_8), AMOUNT));
+      records.add(describeRecord(key, value));
       if (result.stateId() > highestStateId) {
         highestStateId = result.stateId();
         System.err.println("acknowledged in state_id=" + result.stateId() + " mode=" + result.mode() + " recovery_token=" + result.recoveryToken());
@@ -46,7 +48,7 @@ public final class Payments {
   private static void verifyAccount(Client client, String account, List<String> records) {
     byte[] totalKey = (account + "/total").getBytes(UTF_8);
     List<String> stored = new ArrayList<>();
-    client.scan(account.getBytes(UTF_8), null, totalKey, Client.ReadOptions.DEFAULT, item -> stored.add(describeItem(item)));
+    client.scan(account.getBytes(UTF_8), null, totalKey, Client.ReadOptions.DEFAULT, item -> stored.add(describeRecord(item.key(), item.value())));
     assert stored.equals(records) : "the stored records differ from the acknowledged ones";
     long total = Long.parseLong(new String(client.get(totalKey).orElseThrow().value(), UTF_8));
     assert total == AMOUNT * records.size() : "total=" + total + ", expected " + AMOUNT * records.size();
@@ -78,6 +80,8 @@ public final class Payments {
     for (Future<Integer> writer : writers) {
       paymentCount += writer.get();
     }
+    long position = Long.parseLong(new String(client.get(PAYER).orElseThrow().value(), UTF_8));
+    assert position == -AMOUNT * paymentCount : "position=" + position + ", expected " + -AMOUNT * paymentCount;
     System.out.println("verified payment_count=" + paymentCount);
   }
 }

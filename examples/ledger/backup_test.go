@@ -12,14 +12,14 @@ import (
 	"github.com/puvela/twinkv/internal/dev/devtest"
 )
 
-// waitForCredits returns once the ledger has at least minCount credits.
-func (f *fixture) waitForCredits(ctx context.Context, minCount int) (creditCount int) {
-	for creditCount < minCount {
+// waitForPayments returns once the ledger has at least minCount payments.
+func (f *fixture) waitForPayments(ctx context.Context, minCount int) (paymentCount int) {
+	for paymentCount < minCount {
 		result, err := auditLive(ctx, f.store, "")
 		require.NoError(f.t, err)
-		creditCount = result.creditCount
+		paymentCount = result.paymentCount
 	}
-	return creditCount
+	return paymentCount
 }
 
 func TestTotalSurvivesBackupUnderLoad(t *testing.T) {
@@ -32,21 +32,21 @@ func TestTotalSurvivesBackupUnderLoad(t *testing.T) {
 		senders.Go(func() { f.runPayments(ctx, rand.New(rand.NewPCG(1, index))) })
 	}
 	fullPath, incrementalPath := t.TempDir(), t.TempDir()
-	fullCount := f.waitForCredits(ctx, 100)
+	fullCount := f.waitForPayments(ctx, 100)
 	f.runCommand("backup", fullPath, "--concurrency=1")
-	incrementalCount := f.waitForCredits(ctx, f.waitForCredits(ctx, 1)+100)
+	incrementalCount := f.waitForPayments(ctx, f.waitForPayments(ctx, 1)+100)
 	f.runCommand("backup", incrementalPath, "--concurrency=1", "--incremental-from", fullPath)
 	stopPayments()
 	senders.Wait()
 	require.NoError(t, f.cluster.Stop())
 
-	checkRestore := func(minCreditCount int, paths ...string) {
+	checkRestore := func(minPaymentCount int, paths ...string) {
 		f.cluster = devtest.StartCluster(t, devcluster.Options{NodeCount: 4, ShardCount: 8, ControllersPerSite: 1})
 		f.store = devtest.ConnectClient(t, f.cluster)
 		f.runCommand(append([]string{"restore"}, paths...)...)
-		creditCount := f.checkTotal()
-		require.GreaterOrEqual(t, creditCount, minCreditCount)
-		t.Logf("creditCount=%d", creditCount)
+		paymentCount := f.checkTotal()
+		require.GreaterOrEqual(t, paymentCount, minPaymentCount)
+		t.Logf("paymentCount=%d", paymentCount)
 	}
 	checkRestore(fullCount, fullPath)
 	checkRestore(incrementalCount, fullPath, incrementalPath)

@@ -27,9 +27,8 @@ const testOpeningCents = 1_000_000
 
 // fixture is a ledger on a cluster of real processes.
 type fixture struct {
-	t       *testing.T
-	cluster *devcluster.Cluster
-	// store does not require both sites, so it can audit the ledger after a promotion.
+	t        *testing.T
+	cluster  *devcluster.Cluster
 	store    *client.Client
 	books    ledger
 	accounts []string
@@ -43,7 +42,7 @@ func startFixture(t *testing.T) *fixture {
 	f.store, err = client.Connect(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(f.store.Close)
-	f.books = newLedger(f.store)
+	f.books = ledger{f.store}
 	for index := range max(16, *chainCount) {
 		f.accounts = append(f.accounts, fmt.Sprint("account-", index))
 		require.NoError(t, f.books.openAccount(t.Context(), f.accounts[index], testOpeningCents))
@@ -73,16 +72,19 @@ func (f *fixture) promoteSecondary(primarySite string) {
 	require.NoError(f.t, f.cluster.WipeProcesses(f.t.Context(), primarySite))
 	require.NoError(f.t, f.cluster.HealLink(f.t.Context()))
 	f.runCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
-	f.runCommand("dr", "promote")
+	f.runCommand("dr", "promote", "--export-directory", f.t.TempDir())
 }
 
-// checkTotal verifies that the balances and the payments in transit add up to the opening balances, and returns
-// the number of credits. No payment may be running.
-func (f *fixture) checkTotal() (creditCount int) {
+// checkTotal verifies that each balance follows from the records of the payments, and returns their number.
+// No payment may be running.
+func (f *fixture) checkTotal() (paymentCount int) {
 	result, err := auditAccounts(f.t.Context(), f.store, "")
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, len(f.accounts)*testOpeningCents, result.totalCents)
-	return result.creditCount
+	for account, cents := range result.openingCents {
+		require.EqualValues(f.t, testOpeningCents, cents, "account=%s", account)
+	}
+	return result.paymentCount
 }
 
 func TestLiveAuditsBalance(t *testing.T) {
@@ -90,39 +92,32 @@ func TestLiveAuditsBalance(t *testing.T) {
 }
 
 // An earlier attempt that a paused node delivers late is the same request as the last one here.
-func TestDelayedDebitStaysRejected(t *testing.T) {
+func TestDelayedPaymentStaysRejected(t *testing.T) {
 	f := startFixture(t)
 	p := payment{ID: "1", From: f.accounts[0], To: f.accounts[1], Cents: testOpeningCents + 1}
 	require.ErrorIs(t, f.books.postPayment(t.Context(), p), errInsufficientFunds)
 	require.NoError(t, f.books.postPayment(t.Context(), payment{ID: "2", From: p.To, To: p.From, Cents: 1}))
-	_, err := f.books.postDebit(t.Context(), p)
-	require.ErrorIs(t, err, errInsufficientFunds)
+	require.ErrorIs(t, f.books.postPayment(t.Context(), p), errInsufficientFunds)
 }
 
-func TestCreditDoesNotFollowDroppedDebit(t *testing.T) {
+func TestPaymentDroppedByPromotionAppliesOnceWhenRepeated(t *testing.T) {
 	f := startFixture(t)
 	require.NoError(t, f.cluster.CutLink(t.Context(), link.Cut{}))
 	_, err := f.cluster.WaitForMode(t.Context(), "async")
 	require.NoError(t, err)
-	books, p := ledger{f.store}, payment{ID: "1", From: f.accounts[0], To: f.accounts[1], Cents: 250}
-	debitToken, err := books.postDebit(t.Context(), p)
-	require.NoError(t, err)
-	require.NoError(t, f.cluster.KillProcesses(t.Context(), devcluster.SiteEast))
-	f.runCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
-	f.runPromotion()
-
-	err = books.postCredit(t.Context(), p, debitToken)
-	require.Equal(t, client.CodeRecoveryTokenChanged, client.GetCode(err), err)
-	require.False(t, client.IsOutcomeUnknown(err))
-	f.checkTotal()
-	require.NoError(t, books.postPayment(t.Context(), p))
-	require.NoError(t, checkBalance(t.Context(), books, p.To, testOpeningCents+p.Cents))
-	f.checkTotal()
+	p := payment{ID: "1", From: f.accounts[0], To: f.accounts[1], Cents: testOpeningCents}
+	require.NoError(t, f.books.postPayment(t.Context(), p))
+	f.promoteSecondary(devcluster.SiteEast)
+	require.Zero(t, f.checkTotal())
+	for range 2 {
+		require.Eventually(t, func() bool { return f.books.postPayment(t.Context(), p) == nil }, time.Minute, 20*time.Millisecond)
+		require.Equal(t, 1, f.checkTotal())
+	}
 }
 
-// The payer's shard loses its secondary replicas. Its debit then commits in the primary site alone, where a
-// retry can read it, while the payee's shard still replicates.
-func TestRetryDoesNotCreditSingleSiteDebit(t *testing.T) {
+// The payer's shard loses its secondary replicas. Its debit then commits in the primary site alone, while the payee's shard
+// still replicates.
+func TestPromotionKeepsNoCreditOfSingleSiteDebit(t *testing.T) {
 	f := startFixture(t)
 	p := payment{ID: "1", From: f.accounts[0], Cents: 250}
 	cutNodes := f.listSecondaryNodes(p.From)
@@ -133,25 +128,15 @@ func TestRetryDoesNotCreditSingleSiteDebit(t *testing.T) {
 	}
 	require.NotEmpty(t, p.To)
 	require.NoError(t, f.cluster.CutLink(t.Context(), link.Cut{Nodes: cutNodes}))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	require.Error(t, f.books.postPayment(ctx, p))
-	_, err := f.cluster.WaitForMode(t.Context(), "async")
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		_, err := f.store.Get(t.Context(), makeKey(p.From, "debit/"+p.ID))
-		return err == nil
-	}, time.Minute, 20*time.Millisecond, "the debit must commit in the primary site")
-
-	retryError := f.books.postPayment(t.Context(), p)
-	relayError := f.books.relayOutbox(t.Context(), p.From)
+	// The blocked write starts async.
+	require.Eventually(t, func() bool { return f.books.postPayment(t.Context(), p) == nil }, time.Minute, 20*time.Millisecond)
+	require.NoError(t, checkBalance(t.Context(), f.books, p.To, testOpeningCents+p.Cents))
+	time.Sleep(time.Second) // The credit reaches the secondary site.
 	f.promoteSecondary(devcluster.SiteEast)
 	require.Zero(t, f.checkTotal())
-	require.Equal(t, client.CodeSecondaryUnavailable, client.GetCode(retryError))
-	require.Equal(t, client.CodeSecondaryUnavailable, client.GetCode(relayError))
 }
 
-// runPayments posts, relays and settles random payments until ctx ends. It retries as postPayment prescribes.
+// runPayments posts random payments until ctx ends. It retries as postPayment prescribes.
 func (f *fixture) runPayments(ctx context.Context, random *rand.Rand) {
 	for ctx.Err() == nil {
 		order := random.Perm(len(f.accounts))
@@ -160,8 +145,6 @@ func (f *fixture) runPayments(ctx context.Context, random *rand.Rand) {
 			attemptContext, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 			err := f.books.postPayment(attemptContext, p)
 			isFinished = err == nil || errors.Is(err, errInsufficientFunds)
-			// A failure leaves records that a later call picks up.
-			_ = f.books.relayOutbox(attemptContext, p.From)
 			cancel()
 		}
 	}
@@ -219,9 +202,9 @@ func TestTotalSurvivesRandomFaults(t *testing.T) {
 			stopPayments()
 			senders.Wait()
 			f.promoteSecondary(devcluster.SiteWest)
-			creditCount := f.checkTotal()
-			require.Positive(t, creditCount)
-			t.Logf("creditCount=%d", creditCount)
+			paymentCount := f.checkTotal()
+			require.Positive(t, paymentCount)
+			t.Logf("paymentCount=%d", paymentCount)
 		})
 	}
 }

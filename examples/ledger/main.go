@@ -1,5 +1,5 @@
-// Command ledger is a payment ledger on twinkv. Customers pay one hot merchant account concurrently, every
-// payment is submitted twice, and some senders stop halfway. It audits the books while that runs, and then checks
+// Command ledger is a payment ledger on twinkv. Customers pay one hot merchant account concurrently, and every
+// payment is submitted twice. It audits the books while that runs, and then checks
 // that each cent moved once.
 //
 //	go run ./examples/ledger --config DIR/client.toml
@@ -43,7 +43,7 @@ func runLedger(ctx context.Context, configPath string) error {
 		return err
 	}
 	defer store.Close()
-	books, prefix := newLedger(store), fmt.Sprint("ledger-", time.Now().UnixNano())
+	books, prefix := ledger{store}, fmt.Sprint("ledger-", time.Now().UnixNano())
 	merchant := prefix + "-merchant"
 	if err := books.openAccount(ctx, merchant, 0); err != nil {
 		return err
@@ -75,7 +75,7 @@ func runLedger(ctx context.Context, configPath string) error {
 
 func checkLiveTotal(ctx context.Context, store *client.Client, accountPrefix string) error {
 	result, err := auditLive(ctx, store, accountPrefix)
-	expectedCents := int64(result.accountCount-1) * openingCents // The merchant starts with nothing.
+	expectedCents := int64(len(result.openingCents)-1) * openingCents // The merchant starts with nothing.
 	if err == nil && result.totalCents != expectedCents {
 		err = fmt.Errorf("an audit found %d cents, expected %d", result.totalCents, expectedCents)
 	}
@@ -88,23 +88,13 @@ func runCustomer(ctx context.Context, books ledger, customer, merchant string) e
 	}
 	for index := range paymentsPerCustomer {
 		p := payment{ID: fmt.Sprint(customer, "-", index), From: customer, To: merchant, Cents: paymentCents}
-		post := books.postPayment
-		if index%3 == 0 {
-			post = func(ctx context.Context, p payment) error { // The sender stops before the credit.
-				_, err := books.postDebit(ctx, p)
-				return err
-			}
-		}
 		var duplicates errgroup.Group
 		for range 2 {
-			duplicates.Go(func() error { return post(ctx, p) })
+			duplicates.Go(func() error { return books.postPayment(ctx, p) })
 		}
 		if err := duplicates.Wait(); err != nil {
 			return err
 		}
-	}
-	if err := books.relayOutbox(ctx, customer); err != nil {
-		return err
 	}
 	return checkBalance(ctx, books, customer, openingCents-paymentsPerCustomer*paymentCents)
 }

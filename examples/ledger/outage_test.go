@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -63,16 +62,15 @@ func (l *bothSitesLoad) startClients(seed uint64) (stopClients func()) {
 func (l *bothSitesLoad) postPayment(ctx context.Context, random *rand.Rand) error {
 	order := random.Perm(len(l.accounts))
 	p := payment{ID: fmt.Sprint(random.Uint64()), From: l.accounts[order[0]], To: l.accounts[order[1]], Cents: 1 + random.Int64N(500)}
-	err := l.books.postPayment(ctx, p)
+	err := ledger{l.store.WithBothSites()}.postPayment(ctx, p)
 	if err == nil {
-		l.returnedKeys.Store(string(makeKey(p.From, "debit/"+p.ID)), true)
-		l.returnedKeys.Store(string(makeKey(p.To, "credit/"+p.ID)), true)
+		l.returnedKeys.Store(string(p.makeRecordKey()), true)
 	}
 	return err
 }
 
 func (l *bothSitesLoad) scanCurrentState(ctx context.Context, random *rand.Rand) error {
-	return l.scanCredits(ctx, l.books.store, random)
+	return l.scanPayments(ctx, l.store.WithBothSites(), random)
 }
 
 func (l *bothSitesLoad) scanSnapshot(ctx context.Context, random *rand.Rand) error {
@@ -80,12 +78,12 @@ func (l *bothSitesLoad) scanSnapshot(ctx context.Context, random *rand.Rand) err
 	if err != nil {
 		return err
 	}
-	return l.scanCredits(ctx, l.books.store.WithSnapshot(snapshot), random)
+	return l.scanPayments(ctx, l.store.WithBothSites().WithSnapshot(snapshot), random)
 }
 
-// scanCredits reads the credits of one account, which include those of senders that accept async acknowledgments.
-func (l *bothSitesLoad) scanCredits(ctx context.Context, store *client.Client, random *rand.Rand) error {
-	for item, err := range store.ScanAll(ctx, makeKey(l.accounts[random.IntN(len(l.accounts))], "credit/")) {
+// scanPayments reads the payments of one account, which include those of senders that accept async acknowledgments.
+func (l *bothSitesLoad) scanPayments(ctx context.Context, store *client.Client, random *rand.Rand) error {
+	for item, err := range store.ScanAll(ctx, makeKey(l.accounts[random.IntN(len(l.accounts))], "payment/")) {
 		if err != nil {
 			return err
 		}
@@ -94,18 +92,12 @@ func (l *bothSitesLoad) scanCredits(ctx context.Context, store *client.Client, r
 	return nil
 }
 
-// listAbsentKeys returns those of keys that no account has. It also requires a debit for each credit.
+// listAbsentKeys returns those of keys that no account has.
 func (f *fixture) listAbsentKeys(keys *sync.Map) (absent []string, totalCount int) {
-	isStored, isDebited := map[string]bool{}, map[string]bool{}
+	isStored := map[string]bool{}
 	for item, err := range f.store.ScanAll(f.t.Context(), []byte("{")) {
 		require.NoError(f.t, err)
-		_, id, _ := strings.Cut(string(item.Key), "/debit/")
-		isStored[string(item.Key)], isDebited[id] = true, true
-	}
-	for key := range isStored {
-		if _, id, isCredit := strings.Cut(key, "/credit/"); isCredit {
-			require.True(f.t, isDebited[id], "key=%s has no debit", key)
-		}
+		isStored[string(item.Key)] = true
 	}
 	for key := range keys.Range {
 		if totalCount++; !isStored[key.(string)] {
@@ -193,7 +185,7 @@ func runPromotionAfterOutage(t *testing.T, seed uint64, runOutage func(*fixture)
 	takenBack, returnedCount := f.listAbsentKeys(&bothSites.returnedKeys)
 	require.Empty(t, takenBack)
 	require.Positive(t, returnedCount)
-	missing, paymentCount := f.listAbsentKeys(&chains.creditKeys)
+	missing, paymentCount := f.listAbsentKeys(&chains.recordKeys)
 	t.Logf("promoted from %s: %d keys removed, %d of %d ordinary payments missing, all %d records of both-sites requests present",
 		report.LastMode, report.Removal.KeyCount, len(missing), paymentCount, returnedCount)
 
@@ -206,7 +198,7 @@ func runPromotionAfterOutage(t *testing.T, seed uint64, runOutage func(*fixture)
 	f.runCommand(arguments...)
 	f.checkTotal()
 	require.GreaterOrEqual(t, f.countChainSteps(), int(chains.stepCount.Load()))
-	for _, keys := range []*sync.Map{&chains.creditKeys, &bothSites.returnedKeys} {
+	for _, keys := range []*sync.Map{&chains.recordKeys, &bothSites.returnedKeys} {
 		missing, _ = f.listAbsentKeys(keys)
 		require.Empty(t, missing)
 	}

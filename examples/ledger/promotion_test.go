@@ -39,8 +39,8 @@ const (
 
 // chainLoad is senders that each alternate between a payment and the next key of a chain of dependent writes.
 type chainLoad struct {
-	// creditKeys has the acknowledged payments, and stepCount counts the acknowledged keys of all chains.
-	creditKeys sync.Map
+	// recordKeys has the acknowledged payments, and stepCount counts the acknowledged keys of all chains.
+	recordKeys sync.Map
 	stepCount  atomic.Int64
 }
 
@@ -60,10 +60,10 @@ func (l *chainLoad) startChains(f *fixture) (stopChains func()) {
 func (l *chainLoad) runChain(ctx context.Context, f *fixture, chain int) {
 	for step := 0; ctx.Err() == nil; time.Sleep(stepInterval) {
 		p := payment{ID: fmt.Sprint(chain, "-", step), From: f.accounts[chain], To: f.accounts[(chain+step)%len(f.accounts)], Cents: 7}
-		if (ledger{f.store}).postPayment(ctx, p) != nil {
+		if f.books.postPayment(ctx, p) != nil {
 			continue
 		}
-		l.creditKeys.Store(string(makeKey(p.To, "credit/"+p.ID)), true)
+		l.recordKeys.Store(string(p.makeRecordKey()), true)
 		value := make([]byte, stepValueSize)
 		_, _ = rand.Read(value)
 		if _, err := f.store.Put(ctx, fmt.Appendf(nil, "chain/%d/%d", chain, step), value); err == nil {
@@ -144,7 +144,7 @@ func TestConsistentPromotionDuringCatchUp(t *testing.T) {
 	report := f.runPromotion("--consistent", "--hold-writes", "--export-directory", directory)
 	f.waitForHeldWrites()
 	t.Logf("all shards served %s after the start of the promotion", time.Since(startedAt))
-	require.False(t, preview.Consistent)
+	require.True(t, preview.Consistent, "it is the default outside sync, once a cluster has had multi-tag transactions")
 	require.True(t, report.Consistent)
 	require.Equal(t, preview.Removal.KeyCount, report.Removal.KeyCount)
 	_, err = f.store.Put(ctx, []byte("key"), nil)
@@ -170,7 +170,7 @@ func TestConsistentPromotionDuringCatchUp(t *testing.T) {
 	require.Contains(t, f.runCommand(arguments...), `"applied_count": 0`)
 	require.GreaterOrEqual(t, f.countChainSteps(), int(load.stepCount.Load()))
 	f.checkTotal()
-	for key := range load.creditKeys.Range {
+	for key := range load.recordKeys.Range {
 		_, err := f.store.Get(ctx, []byte(key.(string)))
 		require.NoError(t, err, key)
 	}
