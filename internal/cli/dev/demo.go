@@ -52,8 +52,11 @@ func fillDemoTable(t *cmdutil.Table, result *demo.Result) {
 	t.AddRow("Promotion verdict", result.Verdict)
 	t.AddRow("From the fence to every shard serving", fmt.Sprintf("%.1f s", result.PromotionSeconds))
 	t.AddRow("Keys read back", humanize.Comma(int64(result.ReadBackCount)))
+	t.AddRow("Transfers across shards", humanize.Comma(int64(result.Transfers.AppliedCount)))
+	t.AddRow("Total of all accounts at the start", humanize.Comma(result.Transfers.OpeningTotal))
+	t.AddRow("  after the loss of both sites in turn", humanize.Comma(result.Transfers.ClosingTotal))
 	t.AddRow("Missing writes", result.MissingWriteCount)
 	t.AddRow("Wrong answers", result.WrongAnswerCount)
 	t.AddRow()
-	t.AddRow(fmt.Sprintf("Verified in %.0f s: no acknowledged write was lost.", result.DurationSeconds))
+	t.AddRow(fmt.Sprintf("Verified in %.0f s: no acknowledged write was lost, and the total is unchanged.", result.DurationSeconds))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/internal/dev/transfers"
 	"github.com/puvela/twinkv/internal/dev/workload"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/net/rpc"
@@ -29,6 +30,8 @@ const (
 	observationTime = 3 * time.Second
 	// recoverAfter shortens the wait for a stable link, which is 10 s by default.
 	recoverAfter = 3 * time.Second
+	// transferWeight is added to the weights of the workload "mixed".
+	transferWeight = 30
 )
 
 // Options configure RunDemo.
@@ -52,6 +55,8 @@ type Result struct {
 	MissingWriteCount int     `json:"missing_write_count"`
 	WrongAnswerCount  int     `json:"wrong_answer_count"`
 	DurationSeconds   float64 `json:"duration_seconds"`
+	// Transfers has the sum of all accounts before the load and after the last stage.
+	Transfers *transfers.Audit `json:"transfers"`
 }
 
 type demo struct {
@@ -70,7 +75,7 @@ type demo struct {
 }
 
 // RunDemo starts a cluster, runs every stage and stops the cluster. It fails unless the promotion reports
-// no data loss and every acknowledged write is read back.
+// no data loss, every acknowledged write is read back, and the transfers have conserved their total.
 func RunDemo(ctx context.Context, options Options) (_ *Result, err error) {
 	options.Cluster.Settings.RecoverAfter = recoverAfter
 	d := &demo{options: options, startedAt: time.Now()}
@@ -89,7 +94,7 @@ func RunDemo(ctx context.Context, options Options) (_ *Result, err error) {
 		{"Start east with empty disks and make it the secondary (twinkv dr rejoin)", d.rejoinSite},
 		{"Kill west, whose disks stay intact, and promote east", d.promoteAfterPowerLoss},
 		{"Start west and make it the secondary. It receives only what changed (twinkv dr rejoin)", d.rejoinIncrementally},
-		{"Read back every key and check the clients' history", d.verifyHistory},
+		{"Read back every key and check the clients' history and every balance", d.verifyHistory},
 	}
 	for index, stage := range stages {
 		d.printLine("\n[%d/%d] %s.", index+1, len(stages), stage.title)
@@ -177,6 +182,7 @@ func (d *demo) startLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	spec.Operations = append(spec.Operations, workload.Operation{Kind: workload.KindTransfer, Keys: workload.KeysPositions, Weight: transferWeight})
 	if d.pool, err = workload.Connect(ctx, d.endpoints, 0); err != nil {
 		return err
 	}
@@ -186,6 +192,7 @@ func (d *demo) startLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.printEvent("Beside other requests, transactions move money between %d accounts in different shards.", spec.Transfers.AccountCount)
 	return d.waitForMode(ctx, base.ModeSync)
 }
 
@@ -255,10 +262,14 @@ func (d *demo) rejoinSite(ctx context.Context) error {
 
 func (d *demo) verifyHistory(ctx context.Context) error {
 	report, recorded := d.load.Stop()
-	d.load = nil
+	audit, err := d.load.AuditTransfers(ctx, d.pool.Clients[0], true)
+	if d.load = nil; err != nil {
+		return err
+	}
+	d.result.Transfers = audit
 	verification := workload.Verify(ctx, d.pool.Clients[0], recorded, workload.VerifyOptions{})
 	d.result.WriteCount, d.result.WritesByStateID, d.result.ErrorCount = report.WriteCount, report.WritesByStateID, report.ErrorCount
-	d.result.ReadBackCount, d.result.MissingWriteCount = verification.ReadBackCount, verification.MissingWriteCount
-	d.result.WrongAnswerCount = verification.WrongAnswerCount
-	return verification.GetError()
+	d.result.ReadBackCount, d.result.MissingWriteCount = verification.ReadBackCount+audit.ReadBackCount, verification.MissingWriteCount
+	d.result.WrongAnswerCount = verification.WrongAnswerCount + audit.WrongAnswerCount
+	return errors.Join(verification.GetError(), audit.GetError())
 }

@@ -331,4 +331,5 @@ func TestDemo(t *testing.T) {
 	result := devtest.RunCommand(t, nil, "demo", "--nodes", "4", "--shards", "32", "--rate", "200")
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stdout, "no acknowledged write was lost")
+	require.Regexp(t, `Transfers across shards +[1-9]`, result.Stdout)
 }
