@@ -5,5 +5,5 @@
 - **Cause.** Each attempt had a generated request ID. The debit record makes a success idempotent, but a rejection writes no record.
 - **Fix.** The key of the debit record is also the request ID, so the shard replays the rejection.
 - **Elsewhere.** A credit has no rejection that its caller reports. The Java and Python payments already choose their IDs.
-- **Test.** `TestDelayedDebitStaysRejected` in examples/ledger.
+- **Test.** `TestDelayedPaymentStaysRejected` in examples/ledger.
 - **Cost.** A refused payment needs a new payment ID to be tried again.

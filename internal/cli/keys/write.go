@@ -154,8 +154,8 @@ func readDocument[T any](session *clientSession, arguments []string, decode func
 func newTransactionCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "txn [FILE]",
-		Short: "Apply conditions and writes on the keys of one {tag} atomically",
-		Long:  "Apply conditions and writes on the keys of one {tag} atomically. The JSON document comes from FILE or stdin.",
+		Short: "Apply conditions and writes on any keys atomically",
+		Long:  "Apply conditions and writes on any keys atomically. The JSON document comes from FILE or stdin.",
 		Example: `  twinkv txn <<'END'
   {"conditions": [{"key": "{acct-7}/hold/9", "version": 42}, {"key": "{acct-7}/outbox/9", "absent": true}],
    "writes": [{"key": "{acct-7}/balance", "add": -30, "min": 0}, {"key": "{acct-7}/outbox/9", "value": "pay 30", "ttl": "720h"},
