@@ -127,8 +127,8 @@ func FuzzDecodeCommand(f *testing.F) {
 }
 
 // The encoding omits the value of a delete, so only the sender can refuse it.
-func TestValidateCommandRefusesDeleteWithValue(t *testing.T) {
-	_, err := ValidateCommand(&Command{Writes: []Write{{Key: []byte("a"), Value: []byte("b"), Delete: true}}}, 1)
+func TestValidateTransactionRefusesDeleteWithValue(t *testing.T) {
+	_, err := ValidateTransaction(&Command{Writes: []Write{{Key: []byte("a"), Value: []byte("b"), Delete: true}}}, 1)
 	require.ErrorIs(t, err, ErrInvalid)
 }
 

@@ -36,7 +36,7 @@ type Expiry struct {
 	TTL, ExpiresAt int64
 }
 
-// MakeExpiry rounds ttl up. A zero argument is unset, and an invalid one gives a result that ValidateCommand refuses.
+// MakeExpiry rounds ttl up. A zero argument is unset, and an invalid one gives a result that ValidateTransaction refuses.
 func MakeExpiry(ttl time.Duration, expiresAt time.Time) Expiry {
 	expiry := Expiry{TTL: ttl.Milliseconds() + int64(min(max(ttl%time.Millisecond, -1), 1))}
 	if !expiresAt.IsZero() {

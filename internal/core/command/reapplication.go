@@ -472,7 +472,7 @@ func DecodeRemovalPiece(data []byte) (*Reapplication, error) {
 
 // ValidateExportedWrite checks the limits of write, and that its key belongs to shard.
 func ValidateExportedWrite(write *ExportedWrite, shard base.ShardID, shardCount int) error {
-	if _, err := ValidateCommand(&Command{Writes: []Write{write.Write}}, shardCount); err != nil {
+	if _, err := ValidateTransaction(&Command{Writes: []Write{write.Write}}, shardCount); err != nil {
 		return err
 	}
 	return checkShard(write.Key, shard, shardCount)

@@ -19,16 +19,6 @@ var (
 	ErrLimitExceeded = errors.New("limit exceeded")
 )
 
-// ValidateCommand is ValidateTransaction for a command whose keys must share a tag.
-func ValidateCommand(command *Command, shardCount int) (base.ShardID, error) {
-	shard, err := ValidateTransaction(command, shardCount)
-	if err == nil && command.IsMultiTag() {
-		return 0, fmt.Errorf("%w: key=%.64q and another key have different tags: the keys of a transaction must share a {tag}",
-			ErrInvalid, command.Writes[0].Key)
-	}
-	return shard, err
-}
-
 // ValidateTransaction checks the limits of command, whose keys may have any tags. It returns the shard of the first write.
 func ValidateTransaction(command *Command, shardCount int) (base.ShardID, error) {
 	if len(command.Writes) == 0 {

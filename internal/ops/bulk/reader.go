@@ -73,7 +73,7 @@ func parseLine(number int, text []byte) (Line, error) {
 	put, err := jsonapi.DecodeItem(text)
 	if err == nil {
 		write := command.Write{Key: put.Key, Value: put.Value, Expiry: command.MakeExpiry(put.TTL, put.ExpiresAt)}
-		_, err = command.ValidateCommand(&command.Command{Writes: []command.Write{write}}, 1)
+		_, err = command.ValidateTransaction(&command.Command{Writes: []command.Write{write}}, 1)
 	}
 	return Line{Number: number, Key: put.Key, Value: put.Value, ExpiresAt: put.ExpiresAt, TTL: put.TTL}, err
 }
