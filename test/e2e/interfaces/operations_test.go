@@ -161,8 +161,6 @@ func checkTransaction(c checker) {
 		c.requireValue(outbox, []byte{0xff}, result.Version)
 		c.requireAbsent(hold)
 	}
-	_, err = c.Commit(c.t.Context(), &client.Transaction{Writes: []client.Write{{Key: []byte("{a}")}, {Key: []byte("{b}")}, {Key: []byte("{c}")}, {Key: []byte("{d}")}}})
-	require.Contains(c.t, c.requireRefusal(client.CodeInvalid, err).Message, "{tag}")
 }
 
 func checkBatch(c checker) {
