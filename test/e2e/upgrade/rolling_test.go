@@ -56,7 +56,7 @@ func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
 	require.Equal(t, computeContents(1), scanRoundValues(t, connected))
 }
 
-// requireFinalizationRefusals runs each recovery and bulk command on a cluster of version 4.
+// requireFinalizationRefusals runs each recovery and bulk command, and a multi-tag transaction, on a cluster of version 4.
 func requireFinalizationRefusals(c *mixedCluster, backupPath string) {
 	filePath := filepath.Join(c.t.TempDir(), keyExportName)
 	require.NoError(c.t, os.WriteFile(filePath, []byte(`{"key":"imported","value":"1"}`+"\n"), 0o600))
@@ -73,6 +73,8 @@ func requireFinalizationRefusals(c *mixedCluster, backupPath string) {
 	} {
 		c.RequireRefusal(1, "`twinkv upgrade finalize`", arguments...)
 	}
+	require.NoError(c.t, os.WriteFile(filePath, []byte(`{"writes":[{"key":"{a}","add":-1},{"key":"{b}","add":1}]}`), 0o600))
+	c.RequireRefusal(2, "below cluster version 5, the keys of a transaction must share a {tag}", "txn", filePath)
 }
 
 // Each shard has a replica of each release in each site, so every kind of transfer runs in both directions.
