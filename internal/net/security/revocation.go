@@ -17,8 +17,8 @@ type RefusalObserver func(identity Identity, remoteAddress net.Addr, reason erro
 type revocationState struct {
 	// flags maps a name to its *atomic.Bool. Only the cluster's authority and its operators can add names.
 	flags sync.Map
-	// waitForUpdate is nil unless DelayClients was called.
-	waitForUpdate atomic.Pointer[func()]
+	// updated is closed at the end of the delay of DelayClients, and nil without one.
+	updated atomic.Pointer[chan struct{}]
 	observer      atomic.Pointer[RefusalObserver]
 }
 
@@ -44,24 +44,26 @@ func MakeRevocationError(name string) error {
 	return fmt.Errorf("%w: certificate name=%q is revoked", ErrForbidden, name)
 }
 
-// DelayClients holds the gRPC and HTTP handshakes of the roles read, write and operator until isUpdated reports that
+// DelayClients holds the gRPC and HTTP handshakes of the roles read, write and operator until isUpdated first reports that
 // RevokeNames has had the current names, for at most timeout from now. It must precede the start of the listeners, and does
 // nothing for nil Credentials.
 func (c *Credentials) DelayClients(isUpdated func() bool, timeout time.Duration) {
 	if c == nil {
 		return
 	}
-	deadline := time.Now().Add(timeout)
-	c.revocation.waitForUpdate.Store(new(func() {
-		for time.Now().Before(deadline) && !isUpdated() {
+	updated := make(chan struct{})
+	c.revocation.updated.Store(&updated)
+	go func() {
+		defer close(updated)
+		for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && !isUpdated(); {
 			time.Sleep(updatePollInterval)
 		}
-	}))
+	}()
 }
 
 func (c *Credentials) waitForRevocations(role Role) {
-	if wait := c.revocation.waitForUpdate.Load(); wait != nil && role != RoleNode && role != RoleMonitor {
-		(*wait)()
+	if updated := c.revocation.updated.Load(); updated != nil && role != RoleNode && role != RoleMonitor {
+		<-*updated
 	}
 }
 

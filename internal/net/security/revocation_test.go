@@ -3,6 +3,7 @@ package security_test
 import (
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,12 +39,18 @@ func TestDelayedHandshakeFollowsMissedRevocation(t *testing.T) {
 	server.DelayClients(func() bool { return false }, 50*time.Millisecond)
 	require.NoError(t, acceptOperator(), "the timeout must end the delay")
 
+	var hasReportedUpdate atomic.Bool
+	server.DelayClients(func() bool { return !hasReportedUpdate.Swap(true) }, time.Hour)
+	for range 2 {
+		require.NoError(t, acceptOperator(), "a fence must not resume the delay")
+	}
+
 	pollCount := 0
 	server.DelayClients(func() bool {
-		if pollCount++; pollCount == 3 {
+		if pollCount++; pollCount == 20 {
 			server.RevokeNames([]string{config.DefaultIdentity})
 		}
-		return pollCount >= 3
+		return pollCount >= 20
 	}, time.Hour)
 	require.ErrorContains(t, acceptOperator(), "is revoked")
 }
