@@ -45,7 +45,16 @@ The controller's poll carries the names to the arbiter, which stores them. An ar
 ## Cost
 
 The reference workload at 10,000 operations a second for 15 s, with TLS, 4 nodes and 64 shards, on a machine with a load average above 100. In alternating runs, the nodes used
-14.9, 14.4 and 13.6 s of CPU before the change, and 15.4, 14.5 and 13.4 s after it: 0.8% more in total, which is within the noise. The full reference run has not been repeated.
+14.9, 14.4 and 13.6 s of CPU before the change, and 15.4, 14.5 and 13.4 s after it: 0.8% more in total, which is within the noise.
+
+On an idle 32-core machine, `DEV_FLAGS=--tls CERTIFICATE_PREFIX=bench/ bench/targets.sh reference` alternated with a build whose `NewGuard` returns nil:
+
+| | Server CPU per write | Write p99 |
+|---|---|---|
+| Without checks and log | 226, 210 and 213 µs | 21, 21 and 33 ms |
+| With them | 205, 208 and 211 µs | 17, 17 and 22 ms |
+
+The cost is below the noise, which is about 3%.
 
 ## Further rules
 

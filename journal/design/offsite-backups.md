@@ -27,6 +27,9 @@ Backups and exports were plain files on the command's machine. Nothing scheduled
 | Restore | 4.9, 4.6 and 3.9 s | 5.1, 4.7 and 5.3 s |
 | Backup | 1.9 s | 7.4 s, as the first write to that server |
 
+`bench/offsite-restore.sh 256 2000000` restores a chain of 2.2 million keys on an idle 32-core machine. The plain restore took 25.5 and 17.3 s, and the encrypted one from S3 21.0 and 16.1 s.
+It always ran second. A third run exceeded the 80 s allowed for the whole script, without a result.
+
 ## Open
 
 - Only SeaweedFS has been tried, over plain HTTP. The timers have not run under systemd; a test runs their commands.
