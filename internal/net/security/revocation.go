@@ -18,8 +18,8 @@ type revocationState struct {
 	// flags maps a name to its *atomic.Bool. Only the cluster's authority and its operators can add names.
 	flags sync.Map
 	// updated is closed at the end of the delay of DelayClients, and nil without one.
-	updated atomic.Pointer[chan struct{}]
-	observer      atomic.Pointer[RefusalObserver]
+	updated  atomic.Pointer[chan struct{}]
+	observer atomic.Pointer[RefusalObserver]
 }
 
 // RevokeNames makes the servers with c refuse every certificate with one of names, for the life of the process. They refuse its
