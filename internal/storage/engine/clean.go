@@ -50,22 +50,17 @@ func (j *job) runCleaning() error {
 	current := j.database.buffer.acquireVersion()
 	defer current.releaseReader()
 	planner := planner{options: &j.database.options, version: current, conditions: j.database.getConditions()}
-	c := cleaning{job: j, version: current, outputs: planner.planCleaning().groups, unreadable: map[address]bool{}}
+	plan := planner.planCleaning()
+	c := cleaning{job: j, version: current, outputs: plan.groups, unreadable: map[address]bool{}}
 	if len(c.outputs) == 0 {
 		return nil
 	}
 	c.skippedKeys = planner.exclusion.skippedKeys
-	for range c.outputs {
-		file, err := j.createFile(fileValues)
-		if err != nil {
-			return err
-		}
-		c.writers = append(c.writers, valueFileWriter{file, table.MakeBuilder(file)})
+	copyGroups := c.copyValueFiles
+	if plan.hasLogSegments {
+		copyGroups = c.copyLogSegments
 	}
-	collectBody := func(_ []byte, body reference) {
-		c.bodies = append(c.bodies, liveBody{reference: body, order: uint32(len(c.bodies))})
-	}
-	if err := c.scanLiveBodies(collectBody, c.copyBodies); err != nil {
+	if err := copyGroups(); err != nil {
 		return err
 	}
 	if len(c.unreadable) > 0 {
@@ -81,6 +76,30 @@ func (j *job) runCleaning() error {
 			next.replaceExtents(output)
 		}
 	})
+}
+
+// createWriters starts the file of each output.
+func (c *cleaning) createWriters() error {
+	for range c.outputs {
+		file, err := c.createFile(fileValues)
+		if err != nil {
+			return err
+		}
+		c.writers = append(c.writers, valueFileWriter{file, table.MakeBuilder(file)})
+	}
+	return nil
+}
+
+func (c *cleaning) addBody(body reference) {
+	c.bodies = append(c.bodies, liveBody{reference: body, order: uint32(len(c.bodies))})
+}
+
+// copyValueFiles copies during the scan, because the files have its order.
+func (c *cleaning) copyValueFiles() error {
+	if err := c.createWriters(); err != nil {
+		return err
+	}
+	return c.scanLiveBodies(func(_ []byte, body reference) { c.addBody(body) }, c.copyBodies)
 }
 
 // scanLiveBodies visits the visible records that refer to the cleaned extents, one shard at a time.

@@ -33,6 +33,8 @@ const (
 type cleanPlan struct {
 	// groups have only a start and an end. Each covers adjacent extents, and becomes one file.
 	groups extentList
+	// hasLogSegments is true for all groups or for none.
+	hasLogSegments bool
 	// dueSize is the size of all extents that are due, including those that a later job will take.
 	dueSize int64
 	debt    Debt
@@ -43,6 +45,8 @@ type extentTotals struct {
 	size, garbageSize int64
 	// untidyLiveSize is the live size of the value files that have any garbage.
 	untidyLiveSize int64
+	// logGroupCount is the number of groups with log segments that share one scan, which can cover the whole index.
+	logGroupCount int
 	// expiredLogSize is the size of the log segments that are older than their retention.
 	expiredLogSize int64
 	// hasOverdueLog is set if one of those is twice as old.
@@ -67,6 +71,11 @@ func (p *planner) isSmallPair(index int) bool {
 }
 
 func (p *planner) sumExtents() (totals extentTotals) {
+	var indexSize int64
+	for _, t := range p.version.trees {
+		indexSize += t.runs.sumTables().size
+	}
+	totals.logGroupCount = int(min(1+indexSize/p.options.getValueFileSize(), maxGroupCount))
 	for index := range p.version.extents {
 		e := &p.version.extents[index]
 		if !p.canClean(e) {
@@ -113,7 +122,7 @@ func (p *planner) isExtentDue(index int, totals *extentTotals) (isDue, isUrgent 
 			maxShare = minYoungLogGarbageShare
 		}
 		isUrgent = totals.logSegmentCount > p.options.MaxLogSegmentCount ||
-			p.getLogAge(e) >= 1 && (totals.expiredLogSize >= p.options.getValueFileSize() || totals.hasOverdueLog)
+			p.getLogAge(e) >= 1 && (totals.expiredLogSize >= int64(totals.logGroupCount)*p.options.getValueFileSize() || totals.hasOverdueLog)
 	} else {
 		isDue = p.isCleanupDue(e.garbageSince, totals.untidyLiveSize, cleanupCopyRate) ||
 			totals.smallFileCount >= maxSmallFileCount && (p.isSmallPair(index-1) || p.isSmallPair(index))
@@ -150,7 +159,8 @@ func (p *planner) planCleaning() (plan cleanPlan) {
 	if len(groups) == 0 {
 		return plan
 	}
-	plan.groups, plan.debt = p.selectGroups(groups), minDebt+Debt(urgentSize)/Debt(maxDebtFileCount*fileSize+totals.size/8)
+	plan.groups, plan.hasLogSegments = p.selectGroups(groups, totals.logGroupCount)
+	plan.debt = minDebt + Debt(urgentSize)/Debt(maxDebtFileCount*fileSize+totals.size/8)
 	if p.conditions.IsSpaceLow || totals.logSegmentCount/2 >= p.options.MaxLogSegmentCount {
 		plan.debt = MaxDebt
 	}
@@ -182,9 +192,8 @@ func (p *planner) addToGroups(groups []extentGroup, index int) []extentGroup {
 	return append(groups, added)
 }
 
-// selectGroups takes a damaged file first, and otherwise the groups that free the most space for their copying. It takes
-// log segments for only one group, because they are read in the order of the keys and so must fit in the page cache.
-func (p *planner) selectGroups(groups []extentGroup) (selected extentList) {
+// selectGroups takes a damaged file first, and otherwise the groups that free the most space for their copying.
+func (p *planner) selectGroups(groups []extentGroup, logGroupCount int) (selected extentList, hasLogSegments bool) {
 	computeCost := func(g extentGroup) float64 {
 		if g.isDamaged {
 			return -1
@@ -192,12 +201,17 @@ func (p *planner) selectGroups(groups []extentGroup) (selected extentList) {
 		return float64(g.liveSize) / float64(g.size)
 	}
 	slices.SortStableFunc(groups, func(a, b extentGroup) int { return cmp.Compare(computeCost(a), computeCost(b)) })
-	isSingle := groups[0].isDamaged || groups[0].logSize > 0 || p.conditions.IsSpaceLow
-	for index, g := range groups {
-		if index == 0 || !isSingle && g.logSize == 0 && len(selected) < maxGroupCount {
+	maxCount, hasLogSegments := maxGroupCount, groups[0].logSize > 0
+	if groups[0].isDamaged || p.conditions.IsSpaceLow {
+		maxCount = 1
+	} else if hasLogSegments {
+		maxCount = logGroupCount
+	}
+	for _, g := range groups {
+		if g.logSize > 0 == hasLogSegments && len(selected) < maxCount {
 			selected = append(selected, extent{start: g.start, end: g.end})
 		}
 	}
 	slices.SortFunc(selected, func(a, b extent) int { return cmp.Compare(a.start, b.start) })
-	return selected
+	return selected, hasLogSegments
 }

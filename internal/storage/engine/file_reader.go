@@ -13,6 +13,8 @@ const (
 	bulkPrefetchSize = 128 << 10
 	// residentLogSize is the size up to which the log is assumed to fit in the page cache.
 	residentLogSize = 1 << 30
+	// A log beyond maxReusedLogFactor times Options.CacheSize is assumed to leave the page cache before a unit is read again.
+	maxReusedLogFactor = 8
 )
 
 // ErrNotCached ends a read that would have to wait for the disk. The missing data is being loaded.

@@ -76,5 +76,8 @@ func (c *scanCursor) getLogPrefetchSize() int64 {
 	if c.state.version.logSize <= residentLogSize || c.state.database.options.Kinds[c.kindIndex].Separation == SeparateTemporary {
 		return bulkPrefetchSize
 	}
+	if c.state.version.logSize > maxReusedLogFactor*c.state.database.options.CacheSize {
+		return 1
+	}
 	return scanPrefetchSize
 }
