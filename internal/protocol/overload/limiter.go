@@ -25,6 +25,8 @@ const (
 	// rampTime is how long the queue of a node that does not know its capacity may fill without that counting as
 	// growth. On a starved node a closed loop takes that long to start, and its first large batch to complete.
 	rampTime = time.Second
+	// resumeTime is the same after a stall, for a node that has spare CPU. Replication resumes for one peer after the other.
+	resumeTime = 3 * time.Second
 	// targetQueueDelay is the latency that an overloaded node keeps its accepted requests within.
 	targetQueueDelay = 250 * time.Millisecond
 	// relaxAfter is how long the limit outlasts the last refusal or completion.
@@ -82,6 +84,8 @@ type Limiter struct {
 	refusedAt env.Instant
 	// completedAt ends the last window that had a completion, or in which the node was starved of CPU.
 	completedAt env.Instant
+	// stalledAt ends the last window in which nothing completed during a failover, or is zero.
+	stalledAt env.Instant
 
 	// The completions since windowStart.
 	windowStart    env.Instant
@@ -199,7 +203,9 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	l.bytes.updateQueueLimit(l.isPeerSuspected)
 	isFailingOver = isFailingOver && !isStarved
 	isStalled := isFailingOver && l.completedCount == 0
-	if !isStalled {
+	if isStalled {
+		l.stalledAt = now
+	} else {
 		l.throughput += (float64(l.completedCount)/window.Seconds() - l.throughput) / throughputWindowCount
 	}
 	// Fast requests prove nothing about a long queue: it may wait for one congested peer, or hold only writes.
@@ -216,6 +222,9 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	if duration := now.Sub(l.longSince); duration >= warmupTime {
 		l.capacity = l.highestThroughput
 	} else if duration < rampTime && l.measuredTime < warmupTime {
+		l.lowestCount = queueLength
+	}
+	if l.stalledAt != 0 && now.Sub(l.stalledAt) < resumeTime && !isStarved {
 		l.lowestCount = queueLength
 	}
 	if queueLength <= l.previousCount {

@@ -60,6 +60,18 @@ func TestLimiterKeepsBacklogOfStall(t *testing.T) {
 	require.Empty(t, m.acceptedTimes)
 }
 
+// The peers return one after the other, and each first gets a probe for every shard.
+func TestLimiterKeepsBacklogWhileReplicationResumes(t *testing.T) {
+	for _, arrivalCount := range []int{8, 30} {
+		var m queueModel
+		m.runFor(10*time.Second, 20, func() int { return 8 })
+		m.runFor(3*time.Second, 0, func() int { return 8 })
+		m.runFor(2500*time.Millisecond, 1, func() int { return 8 })
+		m.runFor(10*time.Second, 20, func() int { return arrivalCount })
+		require.Equal(t, arrivalCount > 20, m.refusedCount > 0, "arrivalCount=%d", arrivalCount)
+	}
+}
+
 func TestLimitEndsWhileNothingCompletes(t *testing.T) {
 	var m queueModel
 	m.runFor(5*time.Second, 10, func() int { return 30 })
