@@ -18,6 +18,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Write latency during catch-up](design/catch-up-latency.md)
 - [Catch-up: log replay or key deltas](design/catch-up-log-or-delta.md)
 - [Catch-up: pacing](design/catch-up-pacing.md)
+- [Dense nodes](design/dense-nodes.md)
 - [Catch-up: making every transfer finish](design/catch-up-termination.md)
 - [Packages of the command line](design/cli-packages.md)
 - [A portable client whose router runs in the simulation](design/client-structure.md)
@@ -140,6 +141,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Runs of the fault scenarios](runs/fault-scenario-runs.md)
 - [A fifth review of changed checks and code](runs/fifth-review.md)
 - [Runs of the independent check](runs/independent-check-runs.md)
+- [The national run](runs/national.md)
 - [Following the manual as an operator](runs/operator-review.md)
 - [What delays writes in an outage on two cores](runs/outage-latency.md)
 - [Review of the recovery fixes](runs/recovery-review.md)

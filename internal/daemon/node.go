@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/statedir"
@@ -23,6 +24,8 @@ const (
 	// The log between checkpoints is a fraction of the cache size, within these bounds.
 	minCheckpointSize = 16 << 20
 	maxCheckpointSize = 256 << 20
+	// The filters of request IDs may take 1/requestFilterDivisor of cache_size, in addition to it.
+	requestFilterDivisor = 8
 )
 
 // RunNode runs a storage node until ctx ends or the node fails. When ctx ends, the node first hands its
@@ -65,7 +68,8 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 			SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount, RevokeNames: p.Credentials.RevokeNames,
 		},
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
-		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
+		RequestFilterSize: max(p.Self.CacheSize/requestFilterDivisor, kv.DefaultFilterMemorySize),
+		CheckpointSize:    int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
 		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis,
 		RecordAdmission: func(admission datadir.Admission) error {
 			return datadir.RecordAdmission(p.Self.DataDirectory, admission)

@@ -36,6 +36,8 @@ type Options struct {
 	// CheckpointSize is the average number of log bytes between checkpoints. It bounds both the
 	// replay at startup and the entries kept in memory for lagging replicas. The default is 64 MiB.
 	CheckpointSize int
+	// RequestFilterSize is kv.Options.FilterMemorySize.
+	RequestFilterSize int64
 	// RemovalStepSize bounds one step of the removal of a consistent promotion. The default is kv.DefaultRemovalStepSize.
 	RemovalStepSize int
 	// MaxArchiveSize bounds the log entries that are kept on disk for lagging replicas. The default is 64 GiB.

@@ -20,7 +20,8 @@ const (
 	FormatVersion = 2
 	// DefaultDeduplicationWindow is the default of Options.DeduplicationWindow.
 	DefaultDeduplicationWindow = 10 * time.Minute
-	defaultFilterMemorySize    = 128 << 20
+	// DefaultFilterMemorySize holds the filters of about 40 million request IDs.
+	DefaultFilterMemorySize = 128 << 20
 )
 
 // ErrCorrupt reports damage in the applied state.
@@ -38,7 +39,7 @@ type Options struct {
 	// fixed when the store is created. Zero means the stored value, or the default for a new store.
 	DeduplicationWindow time.Duration
 	// FilterMemorySize limits the filters that avoid an engine lookup for a new request ID, which need
-	// about 3 bytes per remembered ID. It affects only speed. The default is 128 MiB.
+	// about 3 bytes per remembered ID. It affects only speed. The default is DefaultFilterMemorySize.
 	FilterMemorySize int64
 }
 
@@ -68,7 +69,7 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{engine: database, windowSeconds: windowSeconds, damage: damageSet{shards: map[base.ShardID]bool{}}}
-	s.filterBudget.remainingSize.Store(cmp.Or(options.FilterMemorySize, defaultFilterMemorySize))
+	s.filterBudget.remainingSize.Store(cmp.Or(options.FilterMemorySize, DefaultFilterMemorySize))
 	prefix := []byte{byte(schema.KindShard)}
 	err = engine.ScanValues(database, prefix, schema.MakePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 		if len(key) != schema.ShardPrefixSize {

@@ -99,7 +99,7 @@ func TestFiltersAreRebuiltAfterRestart(t *testing.T) {
 		require.Equal(t, command.Result{Status: command.StatusApplied, Replayed: true, Version: base.ComputeVersion(1, base.LogIndex(index+1))}, result)
 	}
 	require.NoError(t, batch.DeleteShard(0))
-	require.EqualValues(t, defaultFilterMemorySize, store.filterBudget.remainingSize.Load())
+	require.EqualValues(t, DefaultFilterMemorySize, store.filterBudget.remainingSize.Load())
 }
 
 func TestOpenRefusesIncompatibleStore(t *testing.T) {

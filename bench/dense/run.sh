@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Measures one storage node whose data is many times its memory. Each step prints lines of JSON.
 #
-#   dense.sh fill DIRECTORY RECORD_COUNT    create a cluster with that many records of payment-lifecycle, and stop it
-#   dense.sh measure DIRECTORY              time a restart after SIGKILL, cold gets, a fixed rate, the peak, and a backup
-#   dense.sh repair DIRECTORY               time the first minute of the partner's rebuild from the measured node
+#   run.sh fill DIRECTORY RECORD_COUNT    create a cluster with that many records, and stop it
+#   run.sh measure DIRECTORY              time a restart after SIGKILL, cold gets, a fixed rate, the peak, and a backup
+#   run.sh repair DIRECTORY               time the first minute of the partner's rebuild from the measured node
 #
 # Every record has four replicas, which would fill the disk with four copies. So the secondary site stays down, and the
 # partner of the measured node keeps its data below PARTNER_DIRECTORY, which may be on another disk or in a tmpfs.
@@ -11,7 +11,7 @@
 # Environment: TWINKV (bin/twinkv), PARTNER_DIRECTORY (required), MEMORY_CGROUP (required: a cgroup whose limit applies to the
 # measured node and its page cache), RATE (4200 operations/s, those of a node in the aged run), DURATION (30s).
 set -euo pipefail
-readonly twinkv=${TWINKV:-bin/twinkv} directory=${2:?expected STEP DIRECTORY} sample_count=2000
+readonly twinkv=${TWINKV:-bin/twinkv} directory=${2:?expected STEP and an absolute DIRECTORY}
 readonly partner_directory=${PARTNER_DIRECTORY:?}/${directory##*/} memory_cgroup=${MEMORY_CGROUP:?}
 export TWINKV_CONFIG=$directory/client.toml
 
@@ -70,10 +70,8 @@ fill_cluster() {
 	ln --symbolic "$partner_directory" "$directory/data/east-2"
 	start_cluster >/dev/null
 	local start=$EPOCHREALTIME
-	run_load fill --preload "$1" --rate "${RATE:-4200}" --duration 5s >/dev/null
+	go run -C "$(dirname "$0")" . -records "$1" >"$directory/sample"
 	echo "{\"step\": \"fill\", \"seconds\": $(get_elapsed_seconds "$start"), \"data_bytes\": $(get_data_size)}"
-	# The IDs are random, so consecutive keys are in unrelated shards and files.
-	"$twinkv" scan bench/ --limit "$sample_count" -o json | jq -r '.items[].key' >"$directory/sample"
 }
 
 # measure_cold_gets reports the slower half, because the partner leads the other shards.
