@@ -4,7 +4,8 @@
 #   bench/targets.sh                   # all of them
 #   bench/targets.sh reference peak    # some
 #
-# Environment: DURATION (20s), WARMUP (5s, a part of DURATION), CONCURRENCY (of the peaks), and that of run.sh.
+# Environment: DURATION (20s), WARMUP (5s, a part of DURATION), CONCURRENCY (of the peaks), CORES (8, of each node of
+# two-primaries), and that of run.sh.
 set -euo pipefail
 run="$(dirname "$0")/run.sh"
 timing=(--duration "${DURATION:-20s}" --warmup "${WARMUP:-5s}")
@@ -35,6 +36,8 @@ measure_target() {
 	unique-60-nodes) "$run" "${timing[@]}" --rate 60000 --connections 2000 --workload unique-records ;;
 	hot-key-60-nodes) "$run" "${timing[@]}" --rate 60000 --connections 2000 --workload hot-key ;;
 	peak) run_small_peak --workload unique-records ;;
+	two-primaries) NODES=4 CORES_PER_NODE=${CORES:-8} DEV_FLAGS="--gomaxprocs ${CORES:-8} ${DEV_FLAGS:-}" run_small_peak --workload unique-records ;;
+	gets) NODES=4 run_peak 4096 --value-size 256 --preload 200000 --workload <(printf '[[operation]]\nkind = "get"\nkeys = "records"\nweight = 1\n') ;;
 	peak-200-shards) SHARDS=200 run_small_peak --workload unique-records ;;
 	peak-tls) DEV_FLAGS="--tls ${DEV_FLAGS:-}" run_small_peak --workload unique-records ;;
 	put-if-absent | hot-key | heavy-deletes) run_small_peak --workload "$1" ;;
