@@ -1,6 +1,10 @@
 package partition
 
-import "github.com/puvela/twinkv/internal/core/base"
+import (
+	"unsafe"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
 
 const (
 	// prefetchCount is the number of inputs whose replicas are loaded together.
@@ -37,15 +41,25 @@ func prefetchData(data []byte) (sum uint64) {
 	return sum
 }
 
-// prefetchReplicas has one loop for each level of pointers. Each loads one field of every cache line that an input uses.
+// prefetchObject loads every cache line of object, whatever its layout and alignment.
+func prefetchObject[T any](object *T) uint64 {
+	data := unsafe.Slice((*byte)(unsafe.Pointer(object)), unsafe.Sizeof(*object))
+	sum := data[len(data)-1]
+	for offset := 0; offset < len(data); offset += cacheLineSize {
+		sum += data[offset]
+	}
+	return uint64(sum)
+}
+
+// prefetchReplicas has one loop for each level of pointers.
 func prefetchReplicas(replicas []*replica) (sum uint64) {
 	for _, r := range replicas {
-		sum += uint64(r.partition.now) + uint64(r.shard) + r.group.PrefetchState()
+		sum += prefetchObject(r)
 	}
 	for _, r := range replicas {
 		sum += r.group.PrefetchReferences()
 		if l := r.leadership; l != nil {
-			sum += uint64(l.term) + uint64(len(l.unconfirmedReads)) + uint64(l.retriedAt) + uint64(l.status)
+			sum += prefetchObject(l)
 		}
 	}
 	for _, r := range replicas {
