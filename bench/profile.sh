@@ -17,7 +17,7 @@ done
 for interface in grpc http; do
 	"$twinkv" bench --config "$directory/cluster/client.toml" --rate 12000 --interface $interface --duration 5s --verify values --quiet
 done
-for workload in unique-records reference read-mostly transactions; do
+for workload in unique-records reference read-mostly transfers; do
 	"$twinkv" bench --config "$directory/cluster/client.toml" --rate 0 --workload $workload --value-size 256 --duration 3s --verify values --quiet
 done
 wait
