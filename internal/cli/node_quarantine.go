@@ -43,7 +43,7 @@ func newNodeRebuildCommand(globals *cmdutil.Globals) *cobra.Command {
 			return err
 		}
 		owner := datadir.Owner{ClusterName: file.Name, NodeID: uint16(self.ID)}
-		path, err := quarantine.MoveStoreAside(self.DataDirectory, owner, func() (cluster quarantine.Cluster, refusal error) {
+		path, err := quarantine.QuarantineStore(self.DataDirectory, owner, func() (cluster quarantine.Cluster, refusal error) {
 			deadline := time.Now().Add(rebuildCheckTimeout)
 			err := retry.PollUntil(command.Context(), rebuildCheckInterval, func() (bool, error) {
 				cluster, refusal = fetchQuarantineFacts(command.Context(), globals)

@@ -796,11 +796,11 @@ func (x *LayoutChanges) GetLayouts() []byte {
 
 // ModeState is a mode.State.
 type ModeState struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	ActiveId     uint64                 `protobuf:"varint,1,opt,name=active_id,json=activeId,proto3" json:"active_id,omitempty"`
-	ConfirmedId  uint64                 `protobuf:"varint,2,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
-	RelapseCount uint32                 `protobuf:"varint,3,opt,name=relapse_count,json=relapseCount,proto3" json:"relapse_count,omitempty"`
-	Maintenance  bool                   `protobuf:"varint,4,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	ActiveId            uint64                 `protobuf:"varint,1,opt,name=active_id,json=activeId,proto3" json:"active_id,omitempty"`
+	ConfirmedId         uint64                 `protobuf:"varint,2,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
+	UnplannedAsyncCount uint32                 `protobuf:"varint,3,opt,name=unplanned_async_count,json=unplannedAsyncCount,proto3" json:"unplanned_async_count,omitempty"`
+	Maintenance         bool                   `protobuf:"varint,4,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	// Written only at cluster version 1: one lease limit for all members of the sets.
 	PreviousLeaseNs int64 `protobuf:"varint,5,opt,name=previous_lease_ns,json=previousLeaseNs,proto3" json:"previous_lease_ns,omitempty"`
 	// Indexed by site.
@@ -862,9 +862,9 @@ func (x *ModeState) GetConfirmedId() uint64 {
 	return 0
 }
 
-func (x *ModeState) GetRelapseCount() uint32 {
+func (x *ModeState) GetUnplannedAsyncCount() uint32 {
 	if x != nil {
-		return x.RelapseCount
+		return x.UnplannedAsyncCount
 	}
 	return 0
 }
@@ -1559,11 +1559,11 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\bdetached\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\bdetached\"A\n" +
 	"\rLayoutChanges\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x18\n" +
-	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xed\x04\n" +
+	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xfc\x04\n" +
 	"\tModeState\x12\x1b\n" +
 	"\tactive_id\x18\x01 \x01(\x04R\bactiveId\x12!\n" +
-	"\fconfirmed_id\x18\x02 \x01(\x04R\vconfirmedId\x12#\n" +
-	"\rrelapse_count\x18\x03 \x01(\rR\frelapseCount\x12 \n" +
+	"\fconfirmed_id\x18\x02 \x01(\x04R\vconfirmedId\x122\n" +
+	"\x15unplanned_async_count\x18\x03 \x01(\rR\x13unplannedAsyncCount\x12 \n" +
 	"\vmaintenance\x18\x04 \x01(\bR\vmaintenance\x12*\n" +
 	"\x11previous_lease_ns\x18\x05 \x01(\x03R\x0fpreviousLeaseNs\x12+\n" +
 	"\x04sets\x18\x06 \x03(\v2\x17.twinkv.control.NodeSetR\x04sets\x12=\n" +

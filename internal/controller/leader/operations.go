@@ -89,7 +89,7 @@ func (l *Leader) setMaintenance(enabled bool) (*controlpb.Change, string, error)
 		next.Maintenance = true
 		return &controlpb.Change{Mode: metadata.EncodeMode(&next)}, "started link maintenance", nil
 	default:
-		next.Maintenance, next.RelapseCount = false, 0
+		next.Maintenance, next.UnplannedAsyncCount = false, 0
 		return &controlpb.Change{Mode: metadata.EncodeMode(&next)}, "ended link maintenance", nil
 	}
 }

@@ -52,8 +52,8 @@ func EncodeMode(state *mode.State) *controlpb.ModeState {
 	}
 	return &controlpb.ModeState{
 		ActiveId: uint64(state.ActiveID), ConfirmedId: uint64(state.ConfirmedID),
-		RelapseCount: uint32(state.RelapseCount),
-		Maintenance:  state.Maintenance, LeaseLimits: limits,
+		UnplannedAsyncCount: uint32(state.UnplannedAsyncCount),
+		Maintenance:         state.Maintenance, LeaseLimits: limits,
 		Sets:  sets,
 		Guard: encodeGuard(state.Guard), PreviousGuards: previousGuards, ForcedId: uint64(state.ForcedID),
 		ProposedSyncId: uint64(state.ProposedSyncID), RequiredAsyncId: uint64(state.RequiredAsyncID),
@@ -65,7 +65,7 @@ func EncodeMode(state *mode.State) *controlpb.ModeState {
 func DecodeMode(stored *controlpb.ModeState) mode.State {
 	state := mode.State{
 		ActiveID: base.StateID(stored.GetActiveId()), ConfirmedID: base.StateID(stored.GetConfirmedId()),
-		RelapseCount: int(stored.GetRelapseCount()), Maintenance: stored.GetMaintenance(),
+		UnplannedAsyncCount: int(stored.GetUnplannedAsyncCount()), Maintenance: stored.GetMaintenance(),
 		Guard: decodeGuard(stored.GetGuard()), ForcedID: base.StateID(stored.GetForcedId()),
 		ProposedSyncID: base.StateID(stored.GetProposedSyncId()), RequiredAsyncID: base.StateID(stored.GetRequiredAsyncId()),
 		IsBarrierPending: stored.GetBarrierPending(), CompleteBarrierID: base.StateID(stored.GetCompleteBarrierId()),

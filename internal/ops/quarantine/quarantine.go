@@ -43,9 +43,9 @@ func visitIdentity(path string, visit func(raftlog.Identity) error) error {
 	return visit(identity)
 }
 
-// MoveStoreAside quarantines the store of the stopped node owner, and returns its new path. While the store is locked,
+// QuarantineStore quarantines the store of the stopped node owner, and returns its new path. While the store is locked,
 // it calls waitUntilUnneeded, which must return a Cluster that has passed CheckRebuild.
-func MoveStoreAside(dataDirectory string, owner datadir.Owner, waitUntilUnneeded func() (Cluster, error)) (string, error) {
+func QuarantineStore(dataDirectory string, owner datadir.Owner, waitUntilUnneeded func() (Cluster, error)) (string, error) {
 	path, quarantinePath := filepath.Join(dataDirectory, datadir.StoreDirectory), datadir.MakeQuarantinePath(dataDirectory, time.Now())
 	if _, err := os.Stat(path); err != nil {
 		return "", err

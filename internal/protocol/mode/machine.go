@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// maxRecoverDelay bounds the doubling of recover_after with each relapse.
-	maxRecoverDelay = 5 * time.Minute
-	maxRelapseCount = 16
-	// relapseDecay is the time in sync that cancels one relapse.
-	relapseDecay = 2 * time.Minute
+	// maxRecoverDelay bounds the doubling of recover_after with each unplanned switch to async.
+	maxRecoverDelay        = 5 * time.Minute
+	maxUnplannedAsyncCount = 16
+	// unplannedAsyncDecay is the time in sync that cancels one such switch.
+	unplannedAsyncDecay = 2 * time.Minute
 )
 
 // Report is what an admitted storage node says about its current disk. The IDs and versions are durable.
@@ -112,7 +112,7 @@ type Machine struct {
 	stalledSince env.Instant
 	// stableSince and lastStable are the first and last decision of the secondary site's latest period of stability.
 	stableSince, lastStable env.Instant
-	// decayStart is the start of the unimpaired time that counts towards relapseDecay.
+	// decayStart is the start of the unimpaired time that counts towards unplannedAsyncDecay.
 	decayStart env.Instant
 
 	// leaseDuration has been the lease duration since leaseChangedAt.
@@ -295,7 +295,7 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 		return nil, ""
 	}
 	if !state.Maintenance {
-		state.RelapseCount = min(state.RelapseCount+1, maxRelapseCount)
+		state.UnplannedAsyncCount = min(state.UnplannedAsyncCount+1, maxUnplannedAsyncCount)
 	}
 	state.ProposedSyncID = input.State.GetProposedSyncID()
 	state.IsBarrierPending = state.ProposedSyncID+1 == state.ActiveID && m.canCompleteBarrier(input)
@@ -361,7 +361,7 @@ func (m *Machine) isSecondaryStable(input *Input) bool {
 	return input.State.HasMajorities(isFresh) && connectedCount >= isolatedCount
 }
 
-// decideSync activates and confirms sync, and lets relapses decay.
+// decideSync activates and confirms sync, and lets UnplannedAsyncCount decay.
 func (m *Machine) decideSync(input *Input) (*State, string) {
 	state := input.State
 	switch {
@@ -377,8 +377,8 @@ func (m *Machine) decideSync(input *Input) (*State, string) {
 		}
 		state.ConfirmedID = state.ActiveID
 		return &state, ""
-	case state.RelapseCount > 0 && input.Now.Sub(m.decayStart) >= relapseDecay:
-		state.RelapseCount--
+	case state.UnplannedAsyncCount > 0 && input.Now.Sub(m.decayStart) >= unplannedAsyncDecay:
+		state.UnplannedAsyncCount--
 		m.decayStart = input.Now
 		return &state, ""
 	}

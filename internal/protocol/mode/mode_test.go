@@ -225,13 +225,13 @@ func TestOnlyConfirmedSetChangesWithoutMajority(t *testing.T) {
 func TestRecoverDelayDoublesAndDecays(t *testing.T) {
 	var delays []time.Duration
 	for count := range 8 {
-		delays = append(delays, (&State{RelapseCount: count}).ComputeRecoverDelay(10*time.Second)/time.Second)
+		delays = append(delays, (&State{UnplannedAsyncCount: count}).ComputeRecoverDelay(10*time.Second)/time.Second)
 	}
 	require.Equal(t, []time.Duration{10, 10, 20, 40, 80, 160, 300, 300}, delays)
 	l := newTestLeader(1)
-	l.State.RelapseCount = 3
-	l.runFor(2*relapseDecay + time.Second)
-	require.Equal(t, 1, l.State.RelapseCount)
+	l.State.UnplannedAsyncCount = 3
+	l.runFor(2*unplannedAsyncDecay + time.Second)
+	require.Equal(t, 1, l.State.UnplannedAsyncCount)
 }
 
 func TestLatencyWindowFollowsTail(t *testing.T) {

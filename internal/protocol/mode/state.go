@@ -67,8 +67,8 @@ type State struct {
 	ActiveID base.StateID
 	// ConfirmedID is the last sync state that a majority of each node set has persisted.
 	ConfirmedID base.StateID
-	// RelapseCount counts recent unplanned switches to async.
-	RelapseCount int
+	// UnplannedAsyncCount counts recent unplanned switches to async.
+	UnplannedAsyncCount int
 	// Maintenance holds the cluster in async mode.
 	Maintenance bool
 	// LeaseLimits has the nodes whose leases async_after does not bound. It is replaced, never modified.
@@ -142,7 +142,7 @@ func (s *State) HasMajorities(test func(base.NodeID) bool) bool {
 func (s *State) ComputeRecoverDelay(recoverAfter time.Duration) time.Duration {
 	limit := max(recoverAfter, maxRecoverDelay)
 	delay := recoverAfter
-	for count := 1; count < s.RelapseCount && delay < limit; count++ {
+	for count := 1; count < s.UnplannedAsyncCount && delay < limit; count++ {
 		delay *= 2
 	}
 	return min(delay, limit)

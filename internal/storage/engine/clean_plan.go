@@ -43,8 +43,8 @@ type cleanPlan struct {
 // extentTotals are sums over the extents that can be cleaned.
 type extentTotals struct {
 	size, garbageSize int64
-	// untidyLiveSize is the live size of the value files that have any garbage.
-	untidyLiveSize int64
+	// fragmentedLiveSize is the live size of the value files that have any garbage.
+	fragmentedLiveSize int64
 	// logGroupCount is the number of groups with log segments that share one scan, which can cover the whole index.
 	logGroupCount int
 	// expiredLogSize is the size of the log segments that are older than their retention.
@@ -93,7 +93,7 @@ func (p *planner) sumExtents() (totals extentTotals) {
 				totals.hasOverdueLog = totals.hasOverdueLog || age >= 2
 			}
 		} else if e.garbageSince != 0 {
-			totals.untidyLiveSize += e.estimateLiveSize()
+			totals.fragmentedLiveSize += e.estimateLiveSize()
 		}
 	}
 	return totals
@@ -124,7 +124,7 @@ func (p *planner) isExtentDue(index int, totals *extentTotals) (isDue, isUrgent 
 		isUrgent = totals.logSegmentCount > p.options.MaxLogSegmentCount ||
 			p.getLogAge(e) >= 1 && (totals.expiredLogSize >= int64(totals.logGroupCount)*p.options.getValueFileSize() || totals.hasOverdueLog)
 	} else {
-		isDue = p.isCleanupDue(e.garbageSince, totals.untidyLiveSize, cleanupCopyRate) ||
+		isDue = p.isCleanupDue(e.garbageSince, totals.fragmentedLiveSize, cleanupCopyRate) ||
 			totals.smallFileCount >= maxSmallFileCount && (p.isSmallPair(index-1) || p.isSmallPair(index))
 	}
 	isUrgent = isUrgent || lacksSpace && float64(e.estimateGarbageSize()) > maxShare*float64(e.info.size)
