@@ -24,7 +24,7 @@ func makeTestPrepare(expiry command.Expiry) Prepare {
 }
 
 func listTestSteps() []Step {
-	rejection := &Rejection{RequestID: []byte("id"), Fingerprint: 6, WasResent: true, Result: command.Result{
+	rejection := &Rejection{RequestID: []byte("id"), Fingerprint: 6, FirstKey: []byte("key"), WasResent: true, Result: command.Result{
 		Status: command.StatusOutOfBounds, FailedCondition: command.MaxOperationCount - 1, Counters: command.MakeCounters(-7),
 	}}
 	return []Step{

@@ -69,6 +69,8 @@ type Prepare struct {
 type Rejection struct {
 	RequestID   []byte
 	Fingerprint uint64
+	// FirstKey is that of the command's first write. It tells whether a restore or a revert has removed an earlier execution.
+	FirstKey []byte
 	// Result has the index of the failure in the client's whole command; see Part.TranslateRejection.
 	Result command.Result
 	// WasResent is set if a StepPrepare of the attempt was sent twice, so that another log may have a vote for it.
@@ -110,7 +112,7 @@ func (s *Step) appendOutcome(buffer []byte) []byte {
 	case s.Outcome == OutcomeReject:
 		r := s.Rejection
 		buffer = codec.AppendUint64(codec.AppendBytes(buffer, r.RequestID), r.Fingerprint)
-		return AppendRejectionResult(codec.AppendBool(buffer, r.WasResent), &r.Result)
+		return AppendRejectionResult(codec.AppendBool(codec.AppendBytes(buffer, r.FirstKey), r.WasResent), &r.Result)
 	case s.Outcome == OutcomeAbort:
 		return buffer
 	case s.Kind == StepDecide:
@@ -139,7 +141,8 @@ func (s *Step) readOutcome(reader *codec.Reader) {
 	case s.Outcome == OutcomeAbort:
 	case s.Outcome == OutcomeReject && s.Kind == StepDecide:
 		s.Rejection = &Rejection{
-			RequestID: reader.ReadBytes(), Fingerprint: reader.ReadUint64(), WasResent: reader.ReadBool(), Result: ReadRejectionResult(reader),
+			RequestID: reader.ReadBytes(), Fingerprint: reader.ReadUint64(), FirstKey: reader.ReadBytes(),
+			WasResent: reader.ReadBool(), Result: ReadRejectionResult(reader),
 		}
 		if len(s.Rejection.RequestID) > command.MaxRequestIDSize {
 			reader.Fail()

@@ -140,11 +140,13 @@ func (a *attempt) commitAttempt() {
 // rejectAttempt answers no call yet. Until the decide has committed, a new leader may find a vote for a repeated prepare.
 func (a *attempt) rejectAttempt(p *part, result command.Result) {
 	c, r := a.coordinator, a.request
-	if command.DecodeCommand(r.data, &c.decoded) == nil {
+	var firstKey []byte
+	if command.DecodeCommand(r.data, &c.decoded) == nil && len(c.decoded.Writes) > 0 {
 		result = (&transaction.Part{Shard: p.shard}).TranslateRejection(result, &c.decoded, c.host.GetShardCount())
+		firstKey = c.decoded.Writes[0].Key
 	}
 	a.rejection = &transaction.Rejection{
-		RequestID: r.requestID, Fingerprint: r.fingerprint, Result: result, WasResent: p.mayBeAppended || r.mayBeRevived,
+		RequestID: r.requestID, Fingerprint: r.fingerprint, FirstKey: firstKey, Result: result, WasResent: p.mayBeAppended || r.mayBeRevived,
 	}
 	if r.reappliedParts != nil {
 		a.rejection.RequestID, a.rejection.Result.Version = nil, base.Version(p.shard)

@@ -86,7 +86,7 @@ func (m *Machine) storeRejection(rejection *transaction.Rejection, result *trans
 		return nil
 	}
 	if result.Removed == nil { // Otherwise the prepare has found the ID free.
-		stored, found, err := m.findResult(requestID, rejection.Fingerprint, nil)
+		stored, found, err := m.findResult(requestID, rejection.Fingerprint, []command.Write{{Key: rejection.FirstKey}})
 		if found || err != nil {
 			result.Status, result.Result = transaction.StatusAnswered, stored
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -345,4 +346,22 @@ func (f *historyFixture) checkSnapshotsBeforeUndo(t *testing.T, promoted *promot
 		expected, _ := f.computeSnapshot(epoch)
 		require.Equal(t, expected, values, "epoch=%d", epoch)
 	}
+}
+
+// Another shard can reject a retry before the home's prepare has found its result.
+func TestRejectionFindsResultThatRestoreHasImported(t *testing.T) {
+	const requestID, shardCount = "payment", 4
+	f, key := newStepFixture(t), []byte("a")
+	for topology.ComputeShard(key, shardCount) == topology.ComputeShard(nil, shardCount) {
+		key = append(key, 'a')
+	}
+	writer := f.beginJob(1)
+	f.stageParts(writer, command.RewindPart{ComparedEpoch: f.epoch, Requests: []command.RequestRecord{{
+		RequestID: []byte(requestID), Fingerprint: testFingerprint, Result: command.Result{Status: command.StatusApplied, Version: 5},
+		Origins: []command.Origin{{Shard: topology.ComputeShard(key, shardCount), ShardCount: shardCount}},
+	}}})
+	require.Equal(t, command.StatusApplied, f.sendJobCommand(writer.MakeCommit()).Status)
+	reject := makeReject(transaction.AttemptID{Term: 1, Sequence: 1}, requestID, false)
+	reject.Rejection.FirstKey = key
+	require.Equal(t, command.Result{Status: command.StatusApplied, Replayed: true}, f.applyStep(reject).Result)
 }
