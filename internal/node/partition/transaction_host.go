@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -116,11 +117,19 @@ func (h *transactionHost) FindLocalLeader(shard base.ShardID) base.NodeID {
 }
 
 func (h *transactionHost) SendMessage(to base.NodeID, message *txmessage.Message) {
+	h.RelayMessage(to, 0, 0, message)
+}
+
+// RelayMessage encodes a zero origin, and no target, for a message that is not relayed.
+func (h *transactionHost) RelayMessage(via, origin, target base.NodeID, message *txmessage.Message) {
 	u := urgencyLazy
 	if message.IsUrgent() {
 		u = urgencyNowWithoutSync
 	}
-	remote := h.partition.beginItem(to, itemTransaction, message.Shard, u)
+	remote := h.partition.beginItem(via, itemTransaction, message.Shard, u)
+	if remote.outbox = codec.AppendUvarint(remote.outbox, origin); origin != 0 {
+		remote.outbox = codec.AppendUvarint(remote.outbox, target)
+	}
 	remote.outbox = message.AppendTo(remote.outbox)
 }
 
@@ -129,11 +138,22 @@ func (h *transactionHost) DeliverMessage(message *txmessage.Message) {
 }
 
 func (h *transactionHost) receiveItem(from base.NodeID, shard base.ShardID, reader *codec.Reader) {
+	origin, target := base.NodeID(reader.ReadBounded(math.MaxUint16)), base.NodeID(0)
+	if origin != 0 {
+		target = base.NodeID(reader.ReadBounded(math.MaxUint16))
+	}
 	if h.inbound.ReadFrom(reader, shard); int(max(shard, h.inbound.Step.Attempt.Home)) >= h.GetShardCount() {
 		reader.Fail()
 	}
-	if reader.GetError() == nil {
+	switch {
+	case reader.GetError() != nil:
+	case origin == 0:
 		h.receiveMessage(from, &h.inbound)
+	case target == h.partition.options.Self.ID:
+		h.exchange.ObserveRelayedMessage(origin, from)
+		h.receiveMessage(origin, &h.inbound)
+	case h.IsReachable(target):
+		h.RelayMessage(target, origin, target, &h.inbound)
 	}
 }
 

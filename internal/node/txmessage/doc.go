@@ -7,5 +7,6 @@
 //     before it acts. It never waits for the floor, which itself waits for the end of transactions.
 //   - Such a message may be lost, repeated, delayed and reordered. One between the coordinator and the participant of the same
 //     leadership is not.
+//   - A third node relays between two that lack a path. It persists the sender's state ID, so its own frame has at least that.
 //   - No send calls a receiver, so neither package is reentered.
 package txmessage

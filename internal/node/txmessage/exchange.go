@@ -16,6 +16,8 @@ type Network interface {
 	MustHold(epoch base.Epoch) bool
 	// SendMessage adds message to the next frame for another node.
 	SendMessage(to base.NodeID, message *Message)
+	// RelayMessage is SendMessage to via, which passes message on to target as one of origin.
+	RelayMessage(via, origin, target base.NodeID, message *Message)
 	// DeliverMessage passes a message of the node itself to its coordinator or participant.
 	DeliverMessage(message *Message)
 }
@@ -39,7 +41,7 @@ type heldMessage struct {
 
 // NewExchange returns the Exchange of the node self.
 func NewExchange(self base.NodeID, network Network) *Exchange {
-	return &Exchange{Router: Router{cluster: network}, self: self, network: network}
+	return &Exchange{Router: Router{cluster: network, hints: map[base.ShardID]base.NodeID{}, relays: relayTable{}}, self: self, network: network}
 }
 
 // SendMessage copies message, which exposes entries up to epoch, for the node to. It drops the message if to is zero.
@@ -54,10 +56,13 @@ func (e *Exchange) SendMessage(to base.NodeID, epoch base.Epoch, message *Messag
 }
 
 func (e *Exchange) transmitMessage(to base.NodeID, message *Message) {
-	if to == e.self {
+	switch nextHop := e.FindNextHop(to); {
+	case to == e.self:
 		e.local = append(e.local, *message)
-	} else {
+	case nextHop == to:
 		e.network.SendMessage(to, message)
+	case nextHop != 0:
+		e.network.RelayMessage(nextHop, e.self, to, message)
 	}
 }
 

@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // Cluster is what a Router knows about the other nodes.
 type Cluster interface {
+	GetInstant() env.Instant
 	GetLayout(shard base.ShardID) *topology.Layout
 	// IsReachable is true for the node itself.
 	IsReachable(node base.NodeID) bool
@@ -20,7 +22,8 @@ type Cluster interface {
 type Router struct {
 	cluster Cluster
 	// hints has only the shards whose leader may differ from the first node of their layout.
-	hints map[base.ShardID]base.NodeID
+	hints  map[base.ShardID]base.NodeID
+	relays relayTable
 	// targets are sorted. See ListTargets.
 	targets       []base.NodeID
 	hasNewTargets bool
@@ -42,12 +45,12 @@ func (r *Router) ObserveRefusal(shard base.ShardID, sender, leader base.NodeID) 
 	if r.FindLeader(shard) != sender { // An earlier refusal has changed the route already.
 		return
 	}
+	if leader != 0 && !r.cluster.IsReachable(leader) && r.cluster.IsReachable(sender) {
+		r.relays.observeLeader(leader, sender, r.cluster.GetInstant())
+	}
 	layout := r.cluster.GetLayout(shard)
 	if !r.checkCandidate(leader) {
 		leader = r.findCandidate(layout, slices.Index(layout[:], sender)+1)
-	}
-	if r.hints == nil {
-		r.hints = map[base.ShardID]base.NodeID{}
 	}
 	if r.hints[shard] = leader; leader == layout[topology.SlotLeader] {
 		delete(r.hints, shard)
@@ -69,7 +72,7 @@ func (r *Router) checkCandidate(node base.NodeID) bool {
 	if node == 0 {
 		return false
 	}
-	if r.cluster.IsReachable(node) {
+	if r.IsReachable(node) {
 		return true
 	}
 	if index, isKnown := slices.BinarySearch(r.targets, node); !isKnown {
@@ -79,7 +82,7 @@ func (r *Router) checkCandidate(node base.NodeID) bool {
 }
 
 // IsReachable reports whether a message to node can arrive.
-func (r *Router) IsReachable(node base.NodeID) bool { return r.cluster.IsReachable(node) }
+func (r *Router) IsReachable(node base.NodeID) bool { return r.FindNextHop(node) != 0 }
 
 // HasNewTargets reports whether the result of ListTargets has changed since its last call.
 func (r *Router) HasNewTargets() bool { return r.hasNewTargets }

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/node/txmessage"
+	"github.com/puvela/twinkv/test/sim"
 )
 
 // acknowledgeWithoutDecide runs a transfer from home to other whose decide never leaves the home's leader.
@@ -237,5 +238,25 @@ func TestCallsWaitCheaplyForShardWithoutLeader(t *testing.T) {
 			f.requireApplied(transfer)
 		}
 		f.requireBalances(0, 200)
+	})
+}
+
+// The path between the two leaders fails after an acknowledgment. Both keep a majority, and so their leadership.
+func TestThirdNodeRelaysBetweenLeaders(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		homeNode, otherNode := f.FindLeader(f.home), f.FindLeader(f.other)
+		f.requireApplied(f.startTransfer(f.home, f.other, 30))
+		heal := f.Network.Block([]*sim.Process{homeNode}, []*sim.Process{otherNode})
+		require.EqualValues(t, 130, f.parseBalance(f.waitForResponse(f.startGet(f.other))))
+		for _, pause := range []time.Duration{0, 0, 10 * time.Second} {
+			f.RunFor(pause)
+			f.requireApplied(f.startTransfer(f.home, f.other, 3))
+			reverse := f.startTransfer(f.other, f.home, 1)
+			f.requireApplied(reverse)
+			require.Less(t, reverse.endedAt-reverse.startedAt, 100*time.Millisecond)
+		}
+		require.Equal(t, []*sim.Process{homeNode, otherNode}, []*sim.Process{f.FindLeader(f.home), f.FindLeader(f.other)})
+		f.requireBalances(64, 136)
+		heal()
 	})
 }

@@ -78,6 +78,9 @@ func (f *fixture) filterFrame(frame *sim.Frame) bool {
 		reader := codec.MakeReader(remaining)
 		next := &item{frame: frame, kind: reader.ReadUint8(), shard: base.ShardID(reader.ReadUvarint())}
 		if next.kind == itemTransaction {
+			if isRelayed := reader.ReadUvarint() != 0; isRelayed {
+				reader.ReadUvarint()
+			}
 			next.message = &txmessage.Message{}
 			next.message.ReadFrom(&reader, next.shard)
 		} else {

@@ -31,7 +31,10 @@ func (n *Node) FindLocalLeader(base.ShardID) base.NodeID { return 0 }
 func (n *Node) MustHold(base.Epoch) bool                 { return false }
 
 func (n *Node) SendMessage(_ base.NodeID, message *txmessage.Message) { n.DeliverMessage(message) }
-func (n *Node) DeliverMessage(message *txmessage.Message)             { n.sent = append(n.sent, *message) }
+func (n *Node) RelayMessage(_, _, _ base.NodeID, message *txmessage.Message) {
+	n.DeliverMessage(message)
+}
+func (n *Node) DeliverMessage(message *txmessage.Message) { n.sent = append(n.sent, *message) }
 
 // TakeMessages returns the messages since its last call.
 func (n *Node) TakeMessages() (messages []txmessage.Message) {
