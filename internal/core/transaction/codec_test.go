@@ -29,7 +29,6 @@ func listTestSteps() []Step {
 	}}
 	return []Step{
 		{Kind: StepPrepare, Attempt: testAttempt, Prepare: makeTestPrepare(command.Expiry{})},
-		{Kind: StepLookUp, Attempt: testAttempt, Prepare: makeTestPrepare(command.Expiry{})},
 		{Kind: StepDecide, Attempt: testAttempt, Outcome: OutcomeCommit, CommitEpoch: 8, Votes: command.MakeParts(command.Part{Shard: 4, Version: 9})},
 		{Kind: StepDecide, Attempt: testAttempt, Outcome: OutcomeReject, Rejection: rejection},
 		{Kind: StepResolve, Attempt: testAttempt, Outcome: OutcomeCommit, CommitEpoch: 8, Version: 9},

@@ -19,11 +19,11 @@ const (
 	StatusRejected
 	// StatusKeyLocked means that a StepPrepare must wait for the intents of a key, or for a prepared job.
 	StatusKeyLocked
-	// StatusRequestLocked means that the Intent of another attempt has the request ID of a StepPrepare or a StepLookUp.
+	// StatusRequestLocked means that the Intent of another attempt has the request ID of a StepPrepare.
 	StatusRequestLocked
 	// StatusWritesHeld refuses a StepPrepare as command.StatusWritesHeld refuses a command.
 	StatusWritesHeld
-	// StatusAnswered means that a StepPrepare, a StepLookUp or a StepDecide has the result for the client.
+	// StatusAnswered means that a StepPrepare or a StepDecide has the result for the client.
 	StatusAnswered
 )
 

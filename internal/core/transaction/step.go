@@ -21,8 +21,6 @@ const (
 	// StepFence returns the vote of its attempt. Without one, the shard refuses every later StepPrepare of that home up to the
 	// attempt's term.
 	StepFence
-	// StepLookUp is a StepPrepare at the home that only looks up the request ID. It has no effect.
-	StepLookUp
 )
 
 // Outcome is the end of an attempt.
@@ -97,7 +95,7 @@ func DecodeSteps(data []byte, steps []Step) ([]Step, error) {
 func (s *Step) AppendTo(buffer []byte) []byte {
 	buffer = s.Attempt.AppendTo(append(buffer, byte(s.Kind)))
 	switch s.Kind {
-	case StepPrepare, StepLookUp:
+	case StepPrepare:
 		return s.Prepare.appendTo(buffer)
 	case StepDecide, StepResolve:
 		return s.appendOutcome(buffer)
@@ -126,7 +124,7 @@ func (s *Step) appendOutcome(buffer []byte) []byte {
 func (s *Step) ReadFrom(reader *codec.Reader) {
 	*s = Step{Kind: StepKind(reader.ReadUint8()), Attempt: ReadAttemptID(reader)}
 	switch s.Kind {
-	case StepPrepare, StepLookUp:
+	case StepPrepare:
 		s.Prepare = readPrepare(reader)
 	case StepDecide, StepResolve:
 		s.readOutcome(reader)

@@ -70,7 +70,7 @@ func (m *Machine) decodeSteps(data []byte) (err error) {
 	m.steps, err = transaction.DecodeSteps(data, m.steps[:0])
 	for index := 0; err == nil && index < len(m.steps); index++ {
 		var candidate *transaction.Intent
-		if step := &m.steps[index]; step.Kind == transaction.StepPrepare || step.Kind == transaction.StepLookUp {
+		if step := &m.steps[index]; step.Kind == transaction.StepPrepare {
 			candidate, err = transaction.NewIntent(step.Attempt, &step.Prepare)
 		}
 		m.candidates = append(m.candidates, candidate)
@@ -110,8 +110,6 @@ func (m *Machine) applyStep(index int, result *transaction.StepResult) error {
 	switch step := &m.steps[index]; step.Kind {
 	case transaction.StepPrepare:
 		return m.applyPrepare(index, result)
-	case transaction.StepLookUp:
-		return m.checkRequest(m.candidates[index], result)
 	case transaction.StepDecide:
 		return m.applyDecide(index, result)
 	case transaction.StepResolve:
