@@ -192,6 +192,9 @@ func (r *reverter) compareShards(ctx context.Context) error {
 		return err
 	}
 	skipped := r.report.SkippedShards
+	if _, err := r.runListedShards(ctx, "", skipped, r.readInstalledRewinds); err != nil {
+		return err
+	}
 	if len(skipped) > 0 && !r.SkipLaggingShards && !r.isPartlyRewound.Load() && !r.rewinds.hasInterruptedRevert(r.Prefix, r.past.Epoch) {
 		return fmt.Errorf("%w: %d of them, such as shard=%d; nothing is changed", ErrLaggingShards, len(skipped), skipped[0])
 	}
@@ -205,6 +208,15 @@ func (r *reverter) compareShards(ctx context.Context) error {
 		r.rewinds.addShard(shard, &adminpb.InstalledRewinds{ForgottenEpoch: uint64(base.MaxEpoch)})
 	}
 	return checkPartialRewinds(r.rewinds.listPartialRewinds(r.past.Epoch, r.past.Epoch), r.past.Epoch, r.Prefix)
+}
+
+// readInstalledRewinds takes a skipped shard. Without its part, each earlier revert would count as interrupted.
+func (r *reverter) readInstalledRewinds(ctx context.Context, shard int) (Totals, error) {
+	return Totals{}, r.nodes.callReplica(ctx, shard, r.createdAt, func(attempt *nodeAttempt) error {
+		installed, err := attempt.client.ListInstalledRewinds(attempt.ctx, &adminpb.CopyShardRequest{Target: attempt.target, Snapshot: r.current.String()})
+		r.rewinds.addShard(shard, installed)
+		return err
+	})
 }
 
 func (r *reverter) compareShard(ctx context.Context, shard int) (Totals, error) {

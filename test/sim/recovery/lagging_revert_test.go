@@ -82,3 +82,29 @@ func (s *scenario) interruptAtRewind(shard base.ShardID) {
 		s.Schedule(100*time.Microsecond, func() { s.interruptAtRewind(shard) })
 	}
 }
+
+func TestFinishedRevertDoesNotExcuseLaggingShard(t *testing.T) {
+	assert.Equal(t, 1, runChild(t, 1, "-script=finished-revert-with-lagging-shard").Counts["revert"])
+}
+
+// repeatFinishedRevert makes a shard lag by a forced recovery, which follows a revert of all shards and precedes a promotion.
+func (s *scenario) repeatFinishedRevert() {
+	s.runTraffic()
+	startedAt, asOf := s.GetTime(), s.pastTimes[0]
+	revert := []string{"revert", "--confirm", sim.ClusterName, "--all-keys", "--as-of=" + formatTime(asOf)}
+	s.checkRevert(s.runCommand(revert...), s.accounts, startedAt, asOf)
+	s.RunFor(2 * time.Second)
+	layout := s.GetLayout(0)
+	layout[topology.SlotLeader].ConfirmLoss()
+	layout[topology.SlotPrimaryVoter].ConfirmLoss()
+	s.RunFor(3 * time.Second)
+	s.AllowsRebuilds = true
+	deadNodes := "--dead-nodes=" + layout[topology.SlotLeader].Spec.Name + "," + layout[topology.SlotPrimaryVoter].Spec.Name
+	s.requireSuccess(s.runCommand("dr", "recover", "--operator=simulation", deadNodes, "--confirm-nodes-dead", sim.ClusterName), nil)
+	s.RunFor(10 * time.Second)
+	s.DestroySite(s.getPrimarySite())
+	s.RunFor(4 * time.Second)
+	s.requireSuccess(s.runCommand("dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, "--no-evidence"), nil)
+	s.requireSuccess(s.runCommand("dr", "promote", "--operator=simulation"), nil)
+	s.checkRefusal("revert with a lagging shard", s.runCommand(revert...), skipLaggingShardsFlag)
+}

@@ -14,20 +14,21 @@ import (
 
 // scripts replace the random steps, and have a history_retention of an hour. The key is the value of -script.
 var scripts = map[string]func(*scenario){
-	"base-on-restarted-node":         func(s *scenario) { s.continueBackupAfterCrash(true) },
-	"base-on-stopped-node":           func(s *scenario) { s.continueBackupAfterCrash(false) },
-	"apply-after-restore":            func(s *scenario) { s.applyAfterRewind(true) },
-	"apply-after-revert":             func(s *scenario) { s.applyAfterRewind(false) },
-	"retry-after-promotion":          (*scenario).retryAfterRevertAndPromotion,
-	"revert-after-removal":           (*scenario).revertAfterRemoval,
-	"revert-to-late-time":            (*scenario).revertToUnreplicatedTime,
-	"revert-with-lagging-shard":      (*scenario).revertWithLaggingShard,
-	"salvage-before-apply":           func(s *scenario) { s.applyAfterSalvage(false) },
-	"salvage-between-applies":        func(s *scenario) { s.applyAfterSalvage(true) },
-	"export-without-current-replica": (*scenario).exportWithoutCurrentReplica,
-	"signal-at-each-step":            (*scenario).interruptRestoreAtEachStep,
-	"salvage-of-shared-range":        (*scenario).salvageSharedRange,
-	"short-history-restore":          (*scenario).restoreWithShortHistory,
+	"base-on-restarted-node":             func(s *scenario) { s.continueBackupAfterCrash(true) },
+	"base-on-stopped-node":               func(s *scenario) { s.continueBackupAfterCrash(false) },
+	"apply-after-restore":                func(s *scenario) { s.applyAfterRewind(true) },
+	"apply-after-revert":                 func(s *scenario) { s.applyAfterRewind(false) },
+	"retry-after-promotion":              (*scenario).retryAfterRevertAndPromotion,
+	"finished-revert-with-lagging-shard": (*scenario).repeatFinishedRevert,
+	"revert-after-removal":               (*scenario).revertAfterRemoval,
+	"revert-to-late-time":                (*scenario).revertToUnreplicatedTime,
+	"revert-with-lagging-shard":          (*scenario).revertWithLaggingShard,
+	"salvage-before-apply":               func(s *scenario) { s.applyAfterSalvage(false) },
+	"salvage-between-applies":            func(s *scenario) { s.applyAfterSalvage(true) },
+	"export-without-current-replica":     (*scenario).exportWithoutCurrentReplica,
+	"signal-at-each-step":                (*scenario).interruptRestoreAtEachStep,
+	"salvage-of-shared-range":            (*scenario).salvageSharedRange,
+	"short-history-restore":              (*scenario).restoreWithShortHistory,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
 		for range 3 {
