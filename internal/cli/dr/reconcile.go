@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/failover/reapplier"
@@ -73,6 +75,7 @@ func newReconcileCommand(globals *cmdutil.Globals) *cobra.Command {
 			recorded.Description.Checksum = checksum.GetSum()
 			recordExport(globals, command, recorded.Description)
 			current, _, _ := globals.FetchStatus(command.Context()) // A missing status must not fail the finished export.
+			includeRemovalExport(current, plan.Report)
 			printNextSteps(command, listStepsWithExport(command, current, findOutputPath(command))...)
 		}
 		return exportError
@@ -160,4 +163,15 @@ func reportExport(writer io.Writer, summary *reconcile.Summary, generation uint3
 		failures = append(failures, fmt.Errorf("found no stopped store of generation %d that the promotion left behind", generation))
 	}
 	return errors.Join(failures...)
+}
+
+// includeRemovalExport makes the advice of current name the export of the promotion of report, if this machine has it. A transaction
+// across shards can have a part in both exports, and new controllers learn of that file only from the first reports of the nodes.
+func includeRemovalExport(current *twinkvv1.Status, report *twinkvv1.PromotionReport) {
+	if _, err := os.Stat(report.Removal.GetExportPath()); err != nil {
+		return
+	}
+	if missing := losses.FindPromotion(current, report.Generation); missing != nil && missing.HasUnappliedExport {
+		missing.UnappliedRemovalPath = report.Removal.ExportPath
+	}
 }

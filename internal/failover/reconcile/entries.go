@@ -262,11 +262,15 @@ func listClientWrites(decoded *command.Command, template Write) (writes []Write)
 	template.Rules.IsCommand = !command.IsRewindRequestID(decoded.RequestID)
 	exported := decoded.ListExportedWrites(template.Transaction)
 	command.SetSums(exported, template.Counters)
-	for _, template.ExportedWrite = range exported {
-		if template.IsCondition {
-			template.RequestID = nil
+	for index, write := range exported {
+		next := template
+		if next.ExportedWrite = write; write.IsCondition {
+			next.RequestID = nil
 		}
-		writes = append(writes, template)
+		if index != len(decoded.Writes)-1 { // The last line with the request ID decides. On each line, 10,000 sums would take 200 MB.
+			next.Counters = ""
+		}
+		writes = append(writes, next)
 	}
 	return writes
 }

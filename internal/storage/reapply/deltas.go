@@ -1,9 +1,7 @@
 package reapply
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/command"
 )
@@ -93,12 +91,19 @@ func (t *Transaction) readCounter(write *command.ExportedWrite) (c counter, _ er
 func (t *Transaction) computeSums(
 	part *command.Reapplication, isSelected func(*command.ExportedWrite) bool,
 ) (sums []command.RebasedSum, _ conflict, err error) {
+	if !part.HasDelta() {
+		return nil, conflict{}, nil
+	}
+	written := map[string]counter{}
 	for index := range part.Writes {
 		write := &part.Writes[index]
+		c, isWritten := written[string(write.Key)]
+		if !write.IsCondition {
+			written[string(write.Key)] = parseWrittenCounter(write)
+		}
 		if !isSelected(write) {
 			continue
 		}
-		c, isWritten := findWrittenCounter(part.Writes[:index], sums, write.Key)
 		if !isWritten {
 			c, err = t.readCounter(write)
 		}
@@ -113,25 +118,17 @@ func (t *Transaction) computeSums(
 			return nil, conflict{status, index}, nil
 		default:
 			sums = append(sums, command.RebasedSum{WriteIndex: index, Sum: sum})
+			written[string(write.Key)] = counter{value: sum, isInteger: true, isRebased: true}
 		}
 	}
 	return sums, conflict{}, nil
 }
 
-// findWrittenCounter returns the value that the last of earlier writes of key leaves. sums are their rebased ones.
-func findWrittenCounter(earlier []command.ExportedWrite, sums []command.RebasedSum, key []byte) (c counter, isWritten bool) {
-	for index := range slices.Backward(earlier) {
-		if earlier[index].IsCondition || !bytes.Equal(earlier[index].Key, key) {
-			continue
-		}
-		if found := slices.IndexFunc(sums, func(rebased command.RebasedSum) bool { return rebased.WriteIndex == index }); found >= 0 {
-			return counter{value: sums[found].Sum, isInteger: true, isRebased: true}, true
-		}
-		c.value, c.isInteger = command.ParseCounter(earlier[index].Value)
-		c.isInteger = c.isInteger || earlier[index].Delete
-		return c, true
-	}
-	return counter{}, false
+// parseWrittenCounter returns the value that write leaves, unless it is rebased.
+func parseWrittenCounter(write *command.ExportedWrite) (c counter) {
+	c.value, c.isInteger = command.ParseCounter(write.Value)
+	c.isInteger = c.isInteger || write.Delete
+	return c
 }
 
 // checkDeltas finds a rebased sum outside its bounds, and otherwise sets t.sums. The sender of a dry run does that with

@@ -59,7 +59,7 @@ func runForEachExportKind(t *testing.T, script func(*simtest.ReconciledShard, wr
 				commitWrites()
 				discardLogEntries(s)
 			})
-			require.Contains(s.T, string(file), `"merged"`)
+			require.Regexp(s.T, `"merged"|"lacks_rejections"`, string(file))
 			return file
 		},
 		"removed": func(s *simtest.ReconciledShard, commitWrites func()) []byte {

@@ -93,3 +93,16 @@ func TestAdditionsReturnOnceAfterTwoPromotions(t *testing.T) {
 		}
 	}
 }
+
+func TestLargestCommandReturnsAsDeltas(t *testing.T) {
+	runForEachExportKind(t, func(s *simtest.ReconciledShard, loseWrites writeLoss) {
+		var writes []command.Write
+		for index := range command.MaxAdditionCount {
+			writes = append(writes, s.MakeAddition(fmt.Sprintf("balance%d/0", index), 1))
+		}
+		file := loseWrites(s, func() { s.CommitTransaction(writes...) })
+		s.CommitTransaction(writes...)
+		require.Empty(t, s.ApplyExport(file))
+		require.Equal(t, "2", readValue(s, fmt.Sprintf("balance%d/0", command.MaxAdditionCount-1)))
+	})
+}
