@@ -38,21 +38,27 @@ type payment struct {
 	id                     string
 	currency, payer, payee int
 	cents                  int64
+	tags                   tagScheme
 	// isAcknowledged and isAsync describe any attempt, and isRejected the last one.
 	isAcknowledged, isAsync, isRejected bool
 }
 
-func makePositionKey(currency, bank int) string {
-	return fmt.Sprintf("{%d}/position/%d", currency, bank)
+// tagScheme returns the tag of the keys of a bank in a currency.
+type tagScheme func(currency, bank int) int
+
+func (s tagScheme) makePositionKey(currency, bank int) string {
+	return fmt.Sprintf("{%d}/position/%d/%d", s(currency, bank), currency, bank)
 }
 
-func (p *payment) makeReceiptKey() string { return fmt.Sprintf("{%d}/receipt/%s", p.currency, p.id) }
+func (p *payment) makeReceiptKey() string {
+	return fmt.Sprintf("{%d}/receipt/%s", p.tags(p.currency, p.payee), p.id)
+}
 
 // makeTransaction counts each execution in the receipt, so only the request ID keeps a retry from being booked twice.
 func (p *payment) makeTransaction() *client.Transaction {
 	return &client.Transaction{RequestID: []byte(p.id), Writes: []client.Write{
-		{Key: []byte(makePositionKey(p.currency, p.payer)), Add: &client.Addition{Amount: -p.cents, Min: new(int64(0))}},
-		{Key: []byte(makePositionKey(p.currency, p.payee)), Add: &client.Addition{Amount: p.cents}},
+		{Key: []byte(p.tags.makePositionKey(p.currency, p.payer)), Add: &client.Addition{Amount: -p.cents, Min: new(int64(0))}},
+		{Key: []byte(p.tags.makePositionKey(p.currency, p.payee)), Add: &client.Addition{Amount: p.cents}},
 		{Key: []byte(p.makeReceiptKey()), Add: &client.Addition{Amount: 1}},
 	}}
 }
@@ -61,6 +67,7 @@ func (p *payment) makeTransaction() *client.Transaction {
 type clearingService struct {
 	*e2e.Fixture
 	store    *client.Client
+	tags     tagScheme
 	mutex    sync.Mutex
 	payments map[string]*payment
 }
@@ -90,6 +97,7 @@ func (s *clearingService) startTraffic() (stop func()) {
 			for serial := 0; ctx.Err() == nil; serial++ {
 				s.submitPayment(&payment{
 					id: fmt.Sprint(sender, "-", serial), currency: random.IntN(currencyCount), payer: int(banks.Uint64()), payee: int(banks.Uint64()), cents: 1 + random.Int64N(300),
+					tags: s.tags,
 				})
 				time.Sleep(10 * time.Millisecond)
 			}
@@ -112,10 +120,10 @@ func (s *clearingService) waitForPayments(count int) {
 }
 
 func (s *clearingService) fundBanks(cents int64) {
-	const additionCount = 100 // The limit of one transaction.
+	const additionCount = 100
 	transaction := &client.Transaction{}
 	for index := range currencyCount * bankCount {
-		key := makePositionKey(index/bankCount, index%bankCount)
+		key := s.tags.makePositionKey(index/bankCount, index%bankCount)
 		if transaction.Writes = append(transaction.Writes, client.Write{Key: []byte(key), Add: &client.Addition{Amount: cents}}); len(transaction.Writes) == additionCount {
 			_, err := s.store.Commit(s.Context, transaction)
 			require.NoError(s.T, err)
@@ -134,13 +142,13 @@ func (s *clearingService) auditBooks(fundedCents int64) (missingIDs []string) {
 		require.GreaterOrEqual(s.T, actual[string(item.Key)], int64(0), "key=%s", item.Key)
 	}
 	for index := range currencyCount * bankCount {
-		expected[makePositionKey(index/bankCount, index%bankCount)] = fundedCents
+		expected[s.tags.makePositionKey(index/bankCount, index%bankCount)] = fundedCents
 	}
 	for _, p := range s.payments {
 		if actual[p.makeReceiptKey()] != 0 && p.isAcknowledged {
 			expected[p.makeReceiptKey()] = 1
-			expected[makePositionKey(p.currency, p.payer)] -= p.cents
-			expected[makePositionKey(p.currency, p.payee)] += p.cents
+			expected[p.tags.makePositionKey(p.currency, p.payer)] -= p.cents
+			expected[p.tags.makePositionKey(p.currency, p.payee)] += p.cents
 		} else if p.isAcknowledged {
 			missingIDs = append(missingIDs, p.id)
 		}
@@ -162,8 +170,18 @@ func (s *clearingService) listConflicts(arguments ...string) []listedConflict {
 // Writes resume at once after the promotion, and continue while the dropped payments return.
 func TestDroppedPaymentsReturnBesideLiveTraffic(t *testing.T) {
 	t.Parallel()
+	runPaymentDrill(t, func(currency, _ int) int { return currency })
+}
+
+// Each bank has its own tag, so a payment spans two shards.
+func TestDroppedTransfersReturnBesideLiveTraffic(t *testing.T) {
+	t.Parallel()
+	runPaymentDrill(t, func(_, bank int) int { return bank })
+}
+
+func runPaymentDrill(t *testing.T, tags tagScheme) {
 	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 32, ControllersPerSite: 1, Settings: topology.Settings{RecoverAfter: time.Second}})
-	s := &clearingService{Fixture: f, store: f.ConnectClient(), payments: map[string]*payment{}}
+	s := &clearingService{Fixture: f, store: f.ConnectClient(), tags: tags, payments: map[string]*payment{}}
 	s.fundBanks(openingCents)
 	stopTraffic := s.startTraffic()
 	s.waitForPayments(500)
@@ -172,7 +190,9 @@ func TestDroppedPaymentsReturnBesideLiveTraffic(t *testing.T) {
 	s.waitForPayments(5000)
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
-	f.RunCommand("dr", "promote")
+	report := &twinkvv1.PromotionReport{}
+	require.NoError(t, protojson.Unmarshal([]byte(f.RunCommand("dr", "promote", "-o", "json",
+		"--export-directory", t.TempDir())), report))
 	dropped := s.listPayments(func(p *payment) bool { return p.isAsync })
 	for _, p := range dropped[:100] { // As if their responses had been lost.
 		s.submitPayment(p)
@@ -181,7 +201,11 @@ func TestDroppedPaymentsReturnBesideLiveTraffic(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "dropped.jsonl")
 	require.NoError(t, os.WriteFile(path, []byte(f.RunCommand("dr", "reconcile", filepath.Join(f.Cluster.GetDirectory(), "data"))), 0o600))
-	applied := f.TryCommand("dr", "reconcile", "apply", path, "-o", "json")
+	apply := []string{"dr", "reconcile", "apply", path}
+	if removed := report.Removal.GetExportPath(); removed != "" {
+		apply = append(apply, removed)
+	}
+	applied := f.TryCommand(append(apply, "-o", "json")...)
 	require.Equal(t, 5, applied.ExitCode, applied.Stderr)
 	stopTraffic()
 	missingIDs, conflicts := s.auditBooks(openingCents), s.listConflicts()
@@ -202,7 +226,7 @@ func TestDroppedPaymentsReturnBesideLiveTraffic(t *testing.T) {
 	require.Len(t, summary.Conflicts, len(conflicts))
 	require.EqualValues(t, len(conflicts), f.WaitForMissingWrites("in-conflict").OpenConflictCount)
 	s.resolveConflicts(idsByKind["out_of_bounds"][1:], append(idsByKind["retried"], idsByKind["out_of_bounds"][0]))
-	require.Regexp(t, `Conflicts: +0`, f.RunCommand("dr", "reconcile", "apply", path))
+	require.Regexp(t, `Conflicts: +0`, f.RunCommand(apply...))
 }
 
 // resolveConflicts funds the banks, and verifies the books, the status and the report after the resolution.
