@@ -147,7 +147,8 @@ func TestControllerRefutesFalseStopTimeBeforePrimarySiteChanges(t *testing.T) {
 		c.Network.Filter = func(frame *sim.Frame) bool { // Without west's reports, the switchover stays in step 1.
 			return frame.Header.Kind != wire.KindControl || !slices.Contains(westNodes, frame.From)
 		}
-		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
+		_, err := c.GetSiteNodes(simtest.East)[0].CallAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
+		require.NoError(t, err) // The filter would drop a request through west.
 		c.WaitUntil("east's node set in west", time.Minute, westNodes[0].GetNode().GetAgent().IsOtherSitePromotable)
 		evidence := promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 		c.Network.Filter = func(frame *sim.Frame) bool {
@@ -160,7 +161,7 @@ func TestControllerRefutesFalseStopTimeBeforePrimarySiteChanges(t *testing.T) {
 		c.RunFor(5 * time.Second)
 		c.Network.Filter = nil
 		c.RunFor(2 * time.Second)
-		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+		_, err = promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.ErrorIs(t, err, proof.ErrEvidenceRefused)
 		require.ErrorContains(t, err, "a controller has told")
 		c.Promote(simtest.NoEvidence)

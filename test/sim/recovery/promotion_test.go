@@ -119,7 +119,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	if s.Options.NodeCount > 2 && o.diverged != nil && s.DrawChance(0.8) {
 		p.missingNode = s.GetLayout(s.computeShard(o.diverged.account))[topology.SlotSecondaryVoter]
 		p.missingNode.Kill()
-	} else if s.Options.NodeCount > 2 && s.DrawChance(0.2) {
+	} else if s.Options.NodeCount > 2 && o.lostDisk == nil && s.DrawChance(0.2) { // Its disk could replace o.lostDisk.
 		p.missingNode = sim.DrawItem(s.Cluster, s.GetSiteNodes(o.primarySite.GetOther()))
 		p.missingNode.Kill()
 	} else if !o.hasWipedDisk && s.DrawChance(0.3) {
