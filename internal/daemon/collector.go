@@ -16,6 +16,9 @@ const (
 	// A collection occupies a small machine for 100 ms, so the p99 of writes needs them to be many seconds apart. The
 	// unused part of the cache therefore replaces that fraction, up to a total of maxSpareHeadroomFactor times the live size.
 	maxSpareHeadroomFactor = 2
+	// spareHeadroom is the part of the process's budget beyond the cache that the heap may use too. During an outage, a
+	// collection every 5 s delays 1% of the writes on one core (journal/design/isolation.md).
+	spareHeadroom = 320 << 20
 	// minLiveHeapSize is the runtime's own floor for the heap size that the percentage applies to.
 	minLiveHeapSize = 4 << 20
 )
@@ -50,10 +53,10 @@ func tuneCollector(cacheSize int64) {
 	runtime.AddCleanup(new(*int), tuneCollector, cacheSize)
 }
 
-// computeHeapHeadroom never lets a heap below cacheSize grow further than one of that size.
+// computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom.
 func computeHeapHeadroom(liveSize, cacheSize int64) int64 {
 	spareSize := cacheSize + cacheSize/heapHeadroomDivisor - liveSize
-	return max(minHeapHeadroom+liveSize/heapHeadroomDivisor, min(minHeapHeadroom+spareSize, maxSpareHeadroomFactor*liveSize))
+	return max(minHeapHeadroom+liveSize/heapHeadroomDivisor, min(spareHeadroom+spareSize, maxSpareHeadroomFactor*liveSize))
 }
 
 // heapCounters are totals since the start of the process.

@@ -77,6 +77,29 @@ It stays, because the factor of 2 comes first. Next steps, in order:
 
 An old backlog and separate machines were not measured.
 
+## Third series: why async cost more than sync
+
+The same cluster on 8 cores of a busy machine, partly on tmpfs, with a temporary build that logged each node's latencies, syncs and collections every second. Each figure is one run.
+
+**Most third voters copied all data.** The writes between the cut and the join, about 116 KB for each shard, exceeded its 96 KB of the join backlog. Such a voter's log does not connect to the secondary's, so it
+pulled an image and then applied every write, if a third of its disk was free. Installing images was a quarter of a primary's allocation 10 to 22 s after the cut. Shards now share a reserve of 256 MiB.
+
+**The garbage collector makes the tail.** Of the 14 worst node-seconds in async, 12 had a collection, with a p99 of 15 to 119 ms against a median of 7. Marking took 20 ms in sync and 60 to 98 ms in async, because
+memory then holds each entry until its checkpoint. One collection made about 500 writes later than 20 ms, and one ran every 5.5 s: that is 1% of the writes.
+
+| Change | Result | Kept |
+|---|---|---|
+| Start each collection early, so that no write assists it | Median of the longest write in a collection: 36 ms | No |
+| The same with `GOMAXPROCS` at 2, or at 1, during marking, and sleeping workers | 36 and 39 ms. With 1, log writes waited up to 60 ms for the thread | No |
+| 192 MiB more headroom, within the documented budget | It should nearly halve the frequency. Measured only together with the reserve | Yes |
+| Rounds 5 ms apart outside sync while workers wait for the processor | 0.75 cores instead of 0.84, but a median of 6.1 ms instead of 2.0. The source then took its writes for late, and the catch-up needed over 35 s instead of 15 | No |
+
+**Async cannot be cheaper than sync on these nodes.** A primary node logs three entries for each write instead of two, archives them, and is a prompt voter. Of 22 more points of a core in one profile, 7 were system calls
+for 1,010 log syncs a second instead of 357, 4 a merge, and 2 the flush of the archive. The syncs cost only time that is spare, since rounds lengthen under load.
+Without entries, a third voter would cost nothing, but an outage's writes would then have no third copy.
+
+Next: keep no pointer to the data of an entry that only a follower's archive needs. That would remove two thirds of the extra marking.
+
 ## Not built
 
 - **Reuse of received frames and requests.** Nearly all their bytes are entries, which the Raft log, the apply queue, the write buffer and catch-up jobs refer to for an unbounded time. One missed reference would

@@ -41,7 +41,11 @@ The drop did not improve at that load. With 8 nodes at 2,000 writes/s on a busy 
 reference run's figure grows with the load: 180,000 writes cross the link twice, and two secondary replicas store them, on cores that all 60 nodes and the link emulator share. That has not been profiled.
 Sending each write across the link once is the next step.
 
-The silent node had the timeout of 600 ms, probably because the drops had left a record of late heartbeats. The script now measures it first.
+With [one copy on the link](relay.md), 8 nodes on 8 cores at 16,000 writes/s on tmpfs stalled for 3,232 to 3,316 ms at three drops, against 3,242 to 3,426 ms before. That is one run each.
+
+The silent node had the timeout of 600 ms. The backlog of a drop counts as an overload, which suspends the fast timeout for 5 s, and the node fell silent 4 s after the link's return. In those runs of 8 nodes, a silent
+secondary node stalled writes for 654 and 574 ms at that time, and a primary one for 391 and 305 ms ten seconds later. A hold of 1 s after a failure was written but not kept: the same announcement keeps the nodes that are
+still applying that backlog from being suspected, and no run of 60 nodes has checked it. The script now measures the silent node first.
 
 `DROP_COUNT=100 LOSS_PERCENT=1`, once, with 8 nodes, TLS, 1,000 shards and 500 writes/s, on a machine with a load average near 90: no drop changed the mode, and no write failed. The stalls were
 3,070 to 3,963 ms, with a median of 3,266. The silent node, measured first, stalled writes for 312 ms, and the cut for 3,289 ms.

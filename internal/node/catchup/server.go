@@ -33,6 +33,7 @@ type server struct {
 	entryPacer, imagePacer admissionQueue
 	// entriesSentAt is the last call of updateEntryDebt. The peers should have all entries at backlogDueAt.
 	entriesSentAt, backlogDueAt env.Instant
+	joinReserve                 joinReserve
 }
 
 // peer is a node that pulls from this one. Its requests are served one at a time, in order, which lets

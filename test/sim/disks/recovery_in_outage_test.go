@@ -175,6 +175,22 @@ func TestThirdVoterWithoutLogGapCopiesNoData(t *testing.T) {
 	})
 }
 
+// The writes between the cut and the join exceed the shard's own part of the join backlog, which is 384 KiB.
+func TestThirdVoterOfBusyShardCopiesNoData(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 512, CheckpointSize: 16 << 20}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		memberCount := len(simtest.GetLeaderConfig(c).Members)
+		defer c.Network.CutLink()()
+		c.RunOperations(10*time.Second, simtest.NewLargePut(c, 300_000), simtest.NewLargePut(c, 300_000))
+		require.Len(t, simtest.GetLeaderConfig(c).Members, memberCount, "these writes must precede the third voter")
+		third := simtest.WaitForThirdVoter(c)
+		c.RunFor(10 * time.Second)
+		require.True(t, third.GetGroup(0).IsLogOnly())
+		require.False(t, third.GetGroup(0).LacksOutageEntries())
+	})
+}
+
 func TestThirdVoterFreesOutageEntriesAtArchiveLimit(t *testing.T) {
 	const maxArchiveSize = 32 << 10
 	simtest.RunThirdVoterTest(t, sim.Options{MaxArchiveSize: maxArchiveSize}, func(c *sim.Cluster, _ simtest.ShardLayout) {
