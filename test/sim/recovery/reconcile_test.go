@@ -238,7 +238,10 @@ func (s *scenario) applyExports() {
 	}
 	watch := s.startWatch(s.accounts)
 	reasons, expected, wholeStates := s.runApply(paths), map[*account]state{}, []map[*account]map[string]string{watch.initialValues}
-	if preview != nil && slices.ContainsFunc(listUnitIDs(units), func(id unitID) bool { return (preview[id] == "") != (reasons[id] == "") && !units[id].isOfLedger() }) {
+	differsFromPreview := func(id unitID) bool { // A dry run prints no ID of an attempt, which can share its version with a unit.
+		return (preview[id] != "") != (reasons[id] != "" || slices.Contains(s.attemptConflicts, id)) && !units[id].isOfLedger()
+	}
+	if preview != nil && slices.ContainsFunc(listUnitIDs(units), differsFromPreview) {
 		s.Failf("the dry run listed the conflicts %v, and the run %v", preview, reasons)
 	}
 	for _, id := range listUnitIDs(units) {
