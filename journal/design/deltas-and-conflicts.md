@@ -67,9 +67,7 @@ because a shard that refused only once would execute the repetition of a request
 
 - `apply` reaches 19,000 to 21,300 transactions/s, and the target is 50,000. Before the parallel parsing, none of three runs ended within 100 s, against 81 to 91 s with the setup. The command needs
   about 70 µs of CPU for each transaction, and a window is filled, sent and handled in sequence. Sending one window while the next is filled has not been tried.
-- Removed and merged transactions have no deltas, because the history lacks the bounds. A consistent promotion therefore still needs held writes. For transactions across shards, the history needs a record
-  of each addition with its bounds; `ExportedWrite.Delta` and the work list can then stay as they are, with the home's ID for the whole transaction.
-  Until then a resolution refuses to put an integer over a newer value with a `SumOrigin`, or over a newer integer with a `ttl`, which stores none. Refusing every newer integer would stop
-  the second of two resolutions of one key. Not examined: an addition that an earlier promotion's export puts back with its old version, which is not newer.
+- A history of cluster version 4 or below has sums and no [deltas](history-deltas.md). A resolution refuses to put such an integer over a newer value with a `SumOrigin`, or over a newer integer
+  with a `ttl`, which stores none. Refusing every newer integer would stop the second of two resolutions of one key.
 - A dropped restore returns only through a resolution. To return by itself, its export needs the imported request IDs with their scopes, and the raise of the versions.
 - The records of retries, and resolved items, are never deleted, except that the second promotion after them deletes the former.

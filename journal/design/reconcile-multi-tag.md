@@ -17,6 +17,8 @@ removes one and drops the other. Two shards can also write two transfers in oppo
 | Whether the promoted site has finished it | Each shard marks the parts that it writes from a retained intent, and the prepare finds the mark | Computing that from the plan: a forced recovery or an undo changes the answer |
 | Versions | New ones. A record says that only such writes have changed a key | The old ones: two additions in the other order would give one version two values |
 | Order | Ranks from key and position. A debit follows earlier credits, and a credit follows nothing | Every write before a prepare: a run would take at least as long as the outage. No order: a later debit takes the funds of an earlier one |
+| A busy account | One read. If its value covers all debits of a batch, they need no order | Ranks alone: they then grow with the number of its transfers |
+| Memory | Batches of commit epochs, because no transaction depends on a later epoch | Ranking the whole export |
 | A transaction without all its parts | One conflict that no resolution executes | Executing the rest: the export cannot tell a retained part from a lost one |
 
 Rejections arrive in no particular order, so a failed attempt is followed by a check of every part. A dry run sends only that check, and so lists the same conflicts.
@@ -31,6 +33,8 @@ An exported addition of one shard used to wait until its counter had no intent, 
 
 ## Limits
 
+- A transaction that a plain promotion has broken is `parts_missing`. `apply` does not complete it.
+- `dr conflicts resolve` watches only the home shards for a recovery during its run.
 - A condition on an absent key does not remove a value whose `ttl` had expired only in the old site.
 - A transaction above one entry conflicts with a key that has a new version.
 - A revert in a shard with parts has no exact range, so a retry from before it can fail with `partly_reverted`.
