@@ -90,6 +90,9 @@ func (n *Node) updateServing() {
 	n.published.isServing.Store(isServing)
 	n.logger.Info("changed the serving state", "serving", isServing, "store", n.identity.Store.String())
 	n.partition.SetServing(isServing)
+	if isServing {
+		n.checkDiskSpace() // A catch-up can start before the first tick.
+	}
 	n.sendHeartbeats()
 }
 

@@ -9,7 +9,7 @@ import (
 
 const alarmDiskLow alarm.Kind = "disk-low"
 
-// checkDiskSpace runs at every tick.
+// checkDiskSpace runs at every tick, and when the node starts to serve.
 func (n *Node) checkDiskSpace() {
 	var usage space.Usage
 	if n.options.GetDiskUsage != nil {
