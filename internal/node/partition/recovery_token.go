@@ -29,20 +29,29 @@ func (r *replica) checkTokenCondition(request *command.Request) ([]byte, command
 	if !request.Claim.IsCondition {
 		return request.Command, command.CodeOK
 	}
-	l, gate := r.leadership, &r.partition.tokenGate
-	if !l.hasTokenEvidence {
-		l.tokenEvidence, l.hasTokenEvidence = r.readTokenEvidence()
-	}
-	switch verdict := gate.CheckCondition(request.Claim.Token, r.shard, l.tokenEvidence); {
-	case verdict == recoverytoken.VerdictUnsupported:
+	switch r.computeTokenVerdict(request.Claim.Token) {
+	case recoverytoken.VerdictUnsupported:
 		return nil, command.CodeInvalid
-	case verdict == recoverytoken.VerdictOutdated:
-		return command.ReplayOnly{Token: gate.GetToken(), Command: request.Command}.Encode(), command.CodeOK
-	case verdict == recoverytoken.VerdictCurrent && l.hasTokenEvidence:
+	case recoverytoken.VerdictOutdated:
+		return command.ReplayOnly{Token: r.partition.tokenGate.GetToken(), Command: request.Command}.Encode(), command.CodeOK
+	case recoverytoken.VerdictCurrent:
 		return request.Command, command.CodeOK
 	default:
 		return nil, command.CodeNotServing
 	}
+}
+
+// computeTokenVerdict requires a leader.
+func (r *replica) computeTokenVerdict(token recoverytoken.Token) recoverytoken.Verdict {
+	l := r.leadership
+	if !l.hasTokenEvidence {
+		l.tokenEvidence, l.hasTokenEvidence = r.readTokenEvidence()
+	}
+	verdict := r.partition.tokenGate.CheckCondition(token, r.shard, l.tokenEvidence)
+	if verdict == recoverytoken.VerdictCurrent && !l.hasTokenEvidence {
+		return recoverytoken.VerdictUnknown
+	}
+	return verdict
 }
 
 // readTokenEvidence reads the stored state and all later entries. The result holds for the whole leadership, whose own

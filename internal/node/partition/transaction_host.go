@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/node/txcoordinator"
@@ -172,9 +173,22 @@ func (h *transactionHost) receiveMessage(from base.NodeID, message *txmessage.Me
 		h.exchange.SendMessage(from, 0, new(message.MakeRefusal(command.CodeNotServing, p.options.Self.ID)))
 	case message.Kind == txmessage.KindQuery, message.Kind == txmessage.KindAbortRequest:
 		h.coordinator.ReceiveQuery(r.leadership.transactions, from, message)
-	default:
+	case message.RequiredToken == 0 || h.checkRequiredToken(r, from, message):
 		r.leadership.transactions.ReceiveMessage(from, message)
 	}
+}
+
+// checkRequiredToken answers prepare unless its token is current. The home may have checked it before a forced recovery of r.
+func (h *transactionHost) checkRequiredToken(r *replica, from base.NodeID, prepare *txmessage.Message) (isCurrent bool) {
+	reply := prepare.MakeRefusal(command.CodeNotServing, h.partition.options.Self.ID)
+	switch r.computeTokenVerdict(prepare.RequiredToken) {
+	case recoverytoken.VerdictCurrent:
+		return true
+	case recoverytoken.VerdictOutdated:
+		reply = txmessage.Message{Kind: txmessage.KindResult, Shard: reply.Shard, Step: reply.Step, Status: transaction.StatusRefused}
+	}
+	h.exchange.SendMessage(from, 0, &reply)
+	return false
 }
 
 // collectTargets visits the nodes that lead the other shards of transactions, which need not share a shard with this node.

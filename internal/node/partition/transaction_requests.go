@@ -27,12 +27,14 @@ func (r *replica) acceptTransaction(w waiter, request *command.Request) command.
 	if code != command.CodeOK {
 		return code
 	}
-	// An outdated token allows only a replay, which one entry of the home answers, unless an attempt has yet to decide it.
-	if !command.IsClientCommand(data) && !p.transactions.coordinator.IsRunning(home, request.Command) {
+	if !command.IsClientCommand(data) { // An outdated token allows only a replay, which one entry of the home answers.
+		if p.transactions.coordinator.IsRunning(home, request.Command) { // As a call, it would begin another attempt after an abort.
+			return command.CodeNotServing
+		}
 		return r.acceptWrite(w, request)
 	}
 	call := r.acceptCall(pendingWrite{waiter: w, size: len(data), requireBothSites: request.RequireBothSites})
-	p.transactions.coordinator.StartCall(home, request.Command, request.RequireBothSites, call)
+	p.transactions.coordinator.StartCall(home, request, call)
 	return command.CodeOK
 }
 

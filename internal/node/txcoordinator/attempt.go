@@ -114,7 +114,7 @@ func (a *attempt) handleVote(p *part, vote *txmessage.Message) {
 		a.request.acknowledgeCalls(vote.Result, a.home.GetEpoch())
 		a.decideAttempt(transaction.OutcomeAbort)
 	default:
-		if a.stepKind == transaction.StepPrepare { // A later leader has sent a fence.
+		if a.stepKind == transaction.StepPrepare { // A later leader has sent a fence, or the recovery token is outdated.
 			a.failure = command.CodeLeadershipLost
 		}
 		a.abortAttempt(AbortRefusal)

@@ -121,7 +121,7 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 	switch step.Kind, step.Attempt = a.stepKind, a.id; {
 	case a.stepKind == transaction.StepPrepare:
 		r := a.request
-		message.IsWide, message.RequireBothSites = r.isWide(), r.requireBothSites
+		message.IsWide, message.RequireBothSites, message.RequiredToken = r.isWide(), r.requireBothSites, r.requiredToken
 		if r.reappliedParts != nil {
 			step.Prepare.Reapplication = r.reappliedParts[index].Header
 		}

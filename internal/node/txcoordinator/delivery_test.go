@@ -13,12 +13,15 @@ import (
 	"github.com/puvela/twinkv/internal/node/txmessage/txtest"
 )
 
-type testCall struct{ codes []command.Code }
+type testCall struct {
+	codes     []command.Code
+	isExpired bool
+}
 
 func (c *testCall) Acknowledge(command.Result, base.Epoch) { c.Fail(command.CodeOK) }
 func (c *testCall) Fail(code command.Code)                 { c.codes = append(c.codes, code) }
 func (c *testCall) MarkBlocked()                           {}
-func (c *testCall) CheckExpiry() bool                      { return false }
+func (c *testCall) CheckExpiry() bool                      { return c.isExpired }
 
 func findKey(shard base.ShardID) []byte {
 	key := []byte{0}
@@ -35,7 +38,7 @@ func TestRefusalIsDefiniteOnlyWithoutEarlierAppend(t *testing.T) {
 	} {
 		c, home := newTestCoordinator()
 		call, update := &testCall{}, command.Command{Writes: []command.Write{{Key: findKey(0)}, {Key: findKey(otherShard)}}}
-		c.StartCall(home, command.AppendCommand(nil, &update), false, call)
+		c.StartCall(home, &command.Request{Command: command.AppendCommand(nil, &update)}, call)
 		prepare := home.TakeMessages()[1]
 		c.ReceiveReply(txtest.Peer, new(prepare.MakeRefusal(earlierCode, 0)))
 		home.Now = c.Advance()

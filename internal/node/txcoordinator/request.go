@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/transaction"
 )
 
@@ -32,6 +33,8 @@ type request struct {
 	data             []byte
 	parts            []transaction.Part
 	requireBothSites bool
+	// requiredToken is the condition of the call that has supplied data, or zero. Every shard checks it.
+	requiredToken recoverytoken.Token
 	// reappliedParts replace data if the request executes an exported transaction again.
 	reappliedParts []command.ReappliedPart
 	// calls have no result yet. isAnswered is set once one has had it.
@@ -51,7 +54,8 @@ func (c *Coordinator) IsRunning(home Home, data []byte) bool {
 }
 
 // StartCall executes a valid transaction of home, or joins its running attempt.
-func (c *Coordinator) StartCall(home Home, data []byte, requireBothSites bool, call Call) {
+func (c *Coordinator) StartCall(home Home, submitted *command.Request, call Call) {
+	data := submitted.Command
 	if command.DecodeCommand(data, &c.decoded) != nil {
 		call.Fail(command.CodeInvalid)
 		return
@@ -66,8 +70,11 @@ func (c *Coordinator) StartCall(home Home, data []byte, requireBothSites bool, c
 	}
 	if r.data == nil {
 		r.data, r.parts = data, transaction.Split(&c.decoded, c.host.GetShardCount())
+		if submitted.Claim.IsCondition {
+			r.requiredToken = submitted.Claim.Token
+		}
 	}
-	r.calls, r.requireBothSites = append(r.calls, call), r.requireBothSites || requireBothSites
+	r.calls, r.requireBothSites = append(r.calls, call), r.requireBothSites || submitted.RequireBothSites
 	r.expiresAt = c.host.GetInstant().Add(c.host.GetMaxWriteStall())
 	if isNew {
 		r.scheduleAttempt(nil)
@@ -164,11 +171,19 @@ func (r *request) endRequest(code command.Code) {
 	}
 }
 
-// expireCalls reports whether a client still waits.
+// expireCalls reports whether a client still waits. It ends the expired calls but the first, which accounts for the memory of r.
 func (r *request) expireCalls() (isAwaited bool) {
-	for _, call := range r.calls {
-		isAwaited = !call.CheckExpiry() || isAwaited
+	keptCount := 0
+	for index, call := range r.calls {
+		isExpired := call.CheckExpiry()
+		if isAwaited = isAwaited || !isExpired; isExpired && index > 0 {
+			call.Fail(command.CodeTimeout)
+		} else {
+			r.calls[keptCount] = call
+			keptCount++
+		}
 	}
+	r.calls = slices.Delete(r.calls, keptCount, len(r.calls))
 	return isAwaited
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/transaction"
 )
 
@@ -39,6 +40,8 @@ type Message struct {
 	IsWide bool
 	// RequireBothSites delays the vote of a prepare until the primary site holds it. The floor covers only the other site.
 	RequireBothSites bool
+	// RequiredToken, unless it is zero, makes a shard that knows a later recovery answer a prepare with transaction.StatusRefused.
+	RequiredToken recoverytoken.Token
 	// IsOlder is set in a KindAbortRequest if the blocked request is older than the Intent.
 	IsOlder bool
 
@@ -77,7 +80,8 @@ func (m *Message) IsUrgent() bool {
 func (m *Message) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(m.Kind))
 	if m.Kind == KindStep {
-		return m.Step.AppendTo(codec.AppendBool(codec.AppendBool(buffer, m.IsWide), m.RequireBothSites))
+		buffer = codec.AppendBool(codec.AppendBool(buffer, m.IsWide), m.RequireBothSites)
+		return m.Step.AppendTo(codec.AppendUvarint(buffer, m.RequiredToken))
 	}
 	buffer = m.Step.Attempt.AppendTo(append(buffer, byte(m.Step.Kind)))
 	switch m.Kind {
@@ -102,7 +106,7 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 func (m *Message) ReadFrom(reader *codec.Reader, shard base.ShardID) {
 	*m = Message{Kind: Kind(reader.ReadUint8()), Shard: shard}
 	if m.Kind == KindStep {
-		m.IsWide, m.RequireBothSites = reader.ReadBool(), reader.ReadBool()
+		m.IsWide, m.RequireBothSites, m.RequiredToken = reader.ReadBool(), reader.ReadBool(), recoverytoken.Token(reader.ReadUvarint())
 		if m.Step.ReadFrom(reader); m.Step.Attempt.Home == shard {
 			reader.Fail() // Only the coordinator of the same leadership may send it.
 		}

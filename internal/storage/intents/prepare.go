@@ -88,7 +88,11 @@ func (m *Machine) findOutcome(candidate *transaction.Intent, result *transaction
 }
 
 // checkPart leaves result unchanged if candidate can commit. One certain failure rejects it, even if another key is locked.
+// But an addition fails only if all conditions hold, because a failed condition may tell the client that it has booked already.
 func (m *Machine) checkPart(candidate *transaction.Intent, result *transaction.StepResult) error {
+	if err := m.checkConditions(candidate, result); err != nil || result.Status != transaction.StatusDone {
+		return err
+	}
 	for index := range candidate.Locks {
 		lock := &candidate.Locks[index]
 		held := m.table.FindConflicts(lock)
@@ -101,8 +105,8 @@ func (m *Machine) checkPart(candidate *transaction.Intent, result *transaction.S
 			}
 		}
 	}
-	if err := m.checkConditions(candidate, result); err != nil || result.Status == transaction.StatusRejected || !candidate.HasExclusiveAddition {
-		return err
+	if !candidate.HasExclusiveAddition {
+		return nil
 	}
 	return m.checkExclusiveAdditions(candidate, result)
 }
@@ -144,7 +148,8 @@ func (m *Machine) checkConditions(candidate *transaction.Intent, result *transac
 		return nil
 	}
 	for index, condition := range candidate.Conditions {
-		if result.Status == transaction.StatusKeyLocked && m.isBlocked(condition.Key) {
+		if m.isBlocked(condition.Key) {
+			result.Status = transaction.StatusKeyLocked
 			continue
 		}
 		version, err := m.shard.ReadVersion(condition.Key)

@@ -2,11 +2,13 @@ package transactions
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -56,5 +58,35 @@ func TestTransactionNeedsClusterVersion5(t *testing.T) {
 		c.WaitUntilSettled()
 		f := &fixture{Cluster: c, t: t}
 		require.Equal(t, command.CodeInvalid, f.waitForResponse(f.startTransfer(0, 1, 0)).Code)
+	})
+}
+
+// makeBooking debits the whole balance of home, unless its record exists. Each result has another request ID.
+func (f *fixture) makeBooking() command.Request {
+	record := append(f.GetKeyPrefix(f.home), "record"...)
+	return f.makeRequest(command.Command{
+		Conditions: []command.Condition{{Key: record}},
+		Writes:     []command.Write{{Key: record}, f.makeAddition(f.home, -initialBalance), f.makeAddition(f.other, initialBalance)},
+	})
+}
+
+// A payment that is repeated after its request ID has expired must not seem to lack funds.
+func TestConditionPrecedesBoundOfSameTag(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		f.requireApplied(f.startCall(f.makeBooking()))
+		f.waitUntilForgotten()
+		require.Equal(t, command.StatusConditionFailed, f.retryRequest(f.makeBooking()).Result.Status)
+	})
+}
+
+func TestBoundWaitsForLockedConditionOfSameTag(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		f.requireApplied(f.startWrite(f.makePut(f.home, 0)))
+		resolves := f.dropSteps(f.home, transaction.StepResolve)
+		f.requireApplied(f.startWrite(f.makeAddition(f.other, 0), command.Write{Key: append(f.GetKeyPrefix(f.home), "record"...)}))
+		booking := f.startCall(f.makeBooking())
+		f.RunFor(50 * time.Millisecond)
+		resolves.release()
+		require.Equal(t, command.StatusConditionFailed, f.waitForResponse(booking).Result.Status)
 	})
 }
