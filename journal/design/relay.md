@@ -17,6 +17,13 @@ Only the last was built.
 In the steady state the request costs no byte: it is the unused `Context` of the voter's append. If the two need different entries, the leader names them by their last index and term, and the voter takes them from its log.
 A forwarded commit index is valid only for a log that is known to match, so that message names the learner.
 
+Six nodes with 2,000 shards took 100,000 `unique-records` writes at 20,000 a second, once for each size. The bytes are those of the frames of shard messages, for each write.
+
+| Value | Version 4: to the secondary site, back | With the relay |
+|---|---|---|
+| 256 bytes | 724, 44 | 369, 42 |
+| 700 bytes | 1,610, 43 | 813, 42 |
+
 ## Keeping the swap as fast
 
 The learner lacks what the dead voter had not forwarded, and everything until the detection. The leader repeats those entries without a probe, in the visit that plans the swap. They precede the joint configuration on one connection.

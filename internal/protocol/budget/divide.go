@@ -15,10 +15,10 @@ const (
 	// minSpareShare of the link budget goes to catch-up however much foreground traffic there is.
 	minSpareShare = 0.05
 	// Catch-up gets at least laggingFactor times the rate of the writes that it must also copy, or it would never end.
-	// A current shard sends each write to two replicas across the link, so that is no more traffic than sync will cause.
+	// The backlog then shrinks as fast as it grew.
 	laggingFactor = 2
 	// That minimum and the foreground traffic together stay within maxLinkShare of the link's capacity. A full link
-	// would queue heartbeats and the writes of current shards, and could not carry such a load in sync anyway.
+	// would queue heartbeats and the writes of current shards.
 	maxLinkShare = 0.9
 
 	// While no node pulls, each holds an equal part of idleShare, so that it can start before it is heard.
