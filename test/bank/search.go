@@ -36,6 +36,8 @@ type search struct {
 	order        []*operation
 	// spareCount is the number of optional operations that order may still take.
 	spareCount int
+	// windowSize is the number of other writes that are tried in each state.
+	windowSize int
 	// longestOrder and longestState describe the best failure.
 	longestOrder []*operation
 	longestState state
@@ -53,13 +55,9 @@ func (s *Segment) findSerialOrder(calls []Call) error {
 	for _, observer := range current.operations {
 		current.addDependencies(observer)
 	}
-	for spareCount := 0; spareCount <= current.countOptional(); spareCount++ { // Most valid orders have few optional operations.
-		current.visited, current.spareCount = map[string]bool{}, spareCount
-		if current.extendOrder(state{values: s.Values, applied: s.ledger.FindApplied(s.Values)}) {
+	for _, windowSize := range []int{3, 6, 10, len(calls)} {
+		if current.searchWindow(windowSize) {
 			return nil
-		}
-		if len(current.visited) == maxVisitedCount {
-			break
 		}
 	}
 	for _, o := range current.longestOrder {
@@ -71,6 +69,18 @@ func (s *Segment) findSerialOrder(calls []Call) error {
 	}
 	return fmt.Errorf("%w: after %d of %d calls, with %d of at most %d states visited, values=%v allow none of:%s",
 		ErrNotSerializable, len(current.longestOrder), len(calls), len(current.visited), maxVisitedCount, current.longestState.values, &text)
+}
+
+// searchWindow tries few optional operations first. Most valid orders have few, and are close to the expected one.
+func (s *search) searchWindow(windowSize int) (isComplete bool) {
+	initial := state{values: s.segment.Values, applied: s.segment.ledger.FindApplied(s.segment.Values)}
+	for spareCount := range s.countOptional() + 1 {
+		s.visited, s.spareCount, s.windowSize = map[string]bool{}, spareCount, windowSize
+		if isComplete = s.extendOrder(initial); isComplete || len(s.visited) == maxVisitedCount {
+			break
+		}
+	}
+	return isComplete
 }
 
 func (l *Ledger) findExpectedTime(call *Call) time.Duration {
@@ -205,9 +215,13 @@ func (s *search) extendOrder(current state) (isComplete bool) {
 	if !s.visitState(current) {
 		return false
 	}
+	triedCount := 0
 	for _, o := range s.listEnabled() {
-		if !o.changesKeys() || o.isOptional && s.spareCount == 0 || s.isPremature(o, current) {
+		if !o.changesKeys() || !o.isOptional && triedCount == s.windowSize || o.isOptional && s.spareCount == 0 || s.isPremature(o, current) {
 			continue
+		}
+		if !o.isOptional {
+			triedCount++
 		}
 		next, isApplied := s.segment.applyTransaction(current, &o.Call)
 		if !isApplied {

@@ -57,10 +57,10 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		isCorrupt := isPartial && errors.Is(failure, engine.ErrCorrupt)
 		hasCorruptRecords := func(p *Process) bool { return isCorrupt && !p.IsDamaged && p.hasDamagedReplica(partial.Shard) }
 		switch nodes := c.GetSiteNodes(site); {
-		case slices.ContainsFunc(nodes, namesDamagedDisk) && !slices.ContainsFunc(nodes, hasCorruptRecords):
 		case isPartial && c.mayLackParts(partial):
 			c.Counts["export without the history of transactions"]++
 			partialShards[partial.Shard] = &collectedExport{}
+		case slices.ContainsFunc(nodes, namesDamagedDisk) && !slices.ContainsFunc(nodes, hasCorruptRecords):
 		case isCorrupt:
 			partialShards[partial.Shard] = c.CollectExport(plan, c.dropDamagedSources(sources, partial.Shard))
 		default:

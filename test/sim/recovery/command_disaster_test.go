@@ -141,7 +141,16 @@ func (s *scenario) interruptApply() {
 	for id, u := range s.readExports(s.promotion.listExports()) {
 		mergedShards[id.Shard] = mergedShards[id.Shard] || u.isMerged
 	}
-	startedAt, reasons, expected := s.GetTime(), s.runApply(paths), map[*account]state{}
+	arguments := slices.Clone(paths)
+	if slices.ContainsFunc(listUnitIDs(units), func(id unitID) bool { return units[id].needsHeldWrites }) { // The refusal without it says so.
+		arguments = append(arguments, "--ignore-missing-conditions")
+	}
+	startedAt, reasons, expected := s.GetTime(), s.runApply(arguments), map[*account]state{}
+	isOnWorkList := func(e *lostExecution) bool {
+		return slices.ContainsFunc(s.promotion.lost, func(dropped *lostExecution) bool {
+			return dropped.execution == e.execution && s.promotion.reasons[dropped.unit] == "request_repeated"
+		})
+	}
 	ids = slices.DeleteFunc(undecidedIDs, func(id unitID) bool { // A dropped conflict is decided again, after later additions.
 		return conflicts[id] != "" && (reasons[id] != "" || conflicts[id] != "out_of_bounds" && conflicts[id] != "earlier_conflict")
 	})
@@ -154,6 +163,7 @@ func (s *scenario) interruptApply() {
 		for _, e := range units[id].executions {
 			switch {
 			case e.account.getState().deadlines[e.execution] != 0:
+			case reasons[id] == "" && isOnWorkList(e):
 			case reasons[id] == "":
 				first.reapplyExecution(units[id], e, getExpectedState(expected, e.account))
 			case reasons[id] == "possibly_rejected" && first.salvagedShards[id.Shard]: // As in predictConflicts.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	promoter "github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
@@ -48,7 +49,7 @@ func (s *scenario) promoteWithoutShard() {
 
 // promoteUncoveredSite requires a refusal, and then confirms the promotion.
 func (s *scenario) promoteUncoveredSite() *promotion {
-	p := &promotion{fencedSite: s.getPrimarySite(), reconciliation: makeReconciliation()}
+	p := &promotion{fencedSite: s.getPrimarySite(), reconciliation: makeReconciliation(), partialShards: map[base.ShardID]bool{}}
 	s.DestroySite(p.fencedSite)
 	s.recordOutdatedStores()
 	knownStores := s.listKnownStores(p.fencedSite.GetOther())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/bank"
 	"github.com/puvela/twinkv/test/sim"
@@ -140,6 +141,14 @@ func (s *scenario) revertPartOfLedger() {
 
 func isLedgerKey(key string) bool { return strings.HasPrefix(key, sim.BankPrefix) }
 
+// mayLackParts reports whether result may name shard for the lack of the history of its transactions across tags. That needs a lost disk,
+// or a promoted log from before history_retention.
+func (s *scenario) mayLackParts(shard base.ShardID, result commandResult) bool {
+	p := s.promotion
+	return s.usesLedgers && strings.Contains(result.stderr, reconcile.ErrPartsMerged.Error()) &&
+		(p.lostDisk != nil || p.hasWipedDisk || len(p.report.findShard(shard).MissingMembers) > 0)
+}
+
 // checkExportedTransfers verifies that lines have each lost transaction with all of its parts.
 func (s *scenario) checkExportedTransfers(lines []exportLine) {
 	for _, t := range s.promotion.lostTransfers {
@@ -157,14 +166,13 @@ func (u *unit) isOfLedger() bool {
 
 // checkReappliedTransfers follows an apply of lines. With all exports, it must put back each lost transaction, or list its conflict.
 func (s *scenario) checkReappliedTransfers(p *promotion, lines []exportLine) {
-	if s.isRewinding {
+	if p.hasAttemptConflict = len(s.attemptConflicts) > 0; s.isRewinding {
 		return
 	}
 	applied := map[*bank.Ledger]bank.Set{}
 	for _, ledger := range s.Bank.ListCheckedLedgers() {
 		applied[ledger] = ledger.FindApplied(s.Bank.CheckLedger("dr reconcile apply", ledger))
 	}
-	p.hasAttemptConflict = len(s.attemptConflicts) > 0
 	p.lostTransfers = slices.DeleteFunc(p.lostTransfers, func(t lostTransfer) bool {
 		present, isChecked := applied[t.ledger]
 		isListed := slices.ContainsFunc(lines, func(line exportLine) bool {

@@ -27,7 +27,7 @@ var (
 	firstSeed   = flag.Uint64("first-seed", 1, "seed of the first random simulation")
 	printsLog   = flag.Bool("log", false, "print commands, requests, faults and the logs of all processes")
 	scriptName  = flag.String("script", "", "the element of scripts that replaces the random steps")
-	ledgerShare = flag.Float64("ledger-share", 0, "share of the seeds with transactions across tags")
+	ledgerShare = flag.Float64("ledger-share", 0.5, "share of the seeds with transactions across tags")
 	isChild     = flag.Bool("child", false, "run only -first-seed, in this process and its working directory, and print a seedResult")
 )
 

@@ -86,6 +86,9 @@ func (s *scenario) checkPartialShards(result commandResult) map[base.ShardID]boo
 	shards := map[base.ShardID]bool{}
 	for _, match := range partialShardPattern.FindAllStringSubmatch(result.stderr, -1) {
 		number, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
+		if s.mayLackParts(base.ShardID(number), result) {
+			s.promotion.partialShards[base.ShardID(number)] = true
+		}
 		if shards[base.ShardID(number)] = true; !s.promotion.partialShards[base.ShardID(number)] || result.exitCode != 1 {
 			s.Failf("unpredicted partial export of shard=%d, expected exit code=1 for %v at most: %s", number, s.promotion.partialShards, result)
 		}

@@ -63,6 +63,8 @@ type promotion struct {
 	// missingNode is a node of the promoted site that is down, and lostDisk a node of fencedSite whose disk is gone. Both
 	// may be nil.
 	missingNode, lostDisk *sim.Process
+	// hasWipedDisk is that of the outage.
+	hasWipedDisk bool
 	// lateNodes are the nodes without which the promotion left a shard unavailable.
 	lateNodes []*sim.Process
 	// lost has the applied transactions that the promotion took back, in order within each account.
@@ -115,7 +117,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 	s.abandonCalls()
 	s.recordOutdatedStores()
 	knownStores := s.listKnownStores(o.primarySite.GetOther())
-	p := &promotion{fencedSite: o.primarySite, reconciliation: makeReconciliation(), undecidedShards: undecidedShards}
+	p := &promotion{fencedSite: o.primarySite, reconciliation: makeReconciliation(), undecidedShards: undecidedShards, hasWipedDisk: o.hasWipedDisk}
 	if s.Options.NodeCount > 2 && o.diverged != nil && s.DrawChance(0.8) {
 		p.missingNode = s.GetLayout(s.computeShard(o.diverged.account))[topology.SlotSecondaryVoter]
 		p.missingNode.Kill()

@@ -56,8 +56,11 @@ func (s *scenario) interruptSwitchover() {
 // checkFinishedSwitchover follows a refused fence. The surviving site must have finished the switchover, so the lost one was
 // the secondary, and no acknowledged write may be missing.
 func (s *scenario) checkFinishedSwitchover(o *outage, fence commandResult, stoppedAt time.Duration) {
-	if s.RunFor(2 * time.Second); s.GetSummary().GetSwitchoverRunning() || s.getPrimarySite() == o.primarySite {
+	if s.RunFor(2 * time.Second); s.getPrimarySite() == o.primarySite {
 		s.requireSuccess(fence, nil)
+	}
+	if s.GetSummary().GetSwitchoverRunning() { // Only a rebuild may remain, so each shard must commit without the lost site.
+		s.sendRejectedWrites()
 	}
 	s.RestoreSite(o.primarySite)
 	s.RestoreSite(o.primarySite.GetOther())
