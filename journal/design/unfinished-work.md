@@ -5,7 +5,6 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Part | State |
 |---|---|
 | Jobs | Rewinds, superseded ranges and tombstones are still stored among the request IDs. A large shard refuses requests while it installs a change |
-| Random recoveries | No sweep of 3,000 seeds has passed; the longest had about 690, with 3 failures. The check that every command was killed needs 1,000 seeds. The model runs no resolutions |
 | Catch-up | It misses the factor of 2 in some runs, and near the peak in all. [The CPU of async](isolation.md) leaves no room for it, and the secondary's apply cost comes next |
 | `apply` | It reaches about 20,000 transactions/s at 20,000 shards, against a target of 50,000. Overlapping its send windows is untried |
 | Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |

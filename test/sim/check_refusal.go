@@ -165,7 +165,9 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, survivors []*Process) (
 	facts.hasUnknownDisk = facts.hasUnknownDisk || slices.ContainsFunc(survivors, func(p *Process) bool {
 		return p.Store != nil && p.GetNode().GetIdentity().Store.GetStoreSerial() > 1 && p.Store.firstStateID+2 >= facts.asyncID
 	})
-	facts.hasUnknownMajority = 2*unknownCount > len(members) || 2*countSetMembers(members, survivors) <= len(members)
+	// A node that has found its disk to be an old copy answers, but takes no part.
+	voters := slices.DeleteFunc(slices.Clone(survivors), func(p *Process) bool { return p.IsDamaged && !p.GetNode().IsDiskVerified() })
+	facts.hasUnknownMajority = 2*unknownCount > len(members) || 2*countSetMembers(members, voters) <= len(members)
 	facts.lateShards = map[base.ShardID]bool{}
 	for _, arrival := range arrivals {
 		if arrival.epoch < facts.asyncID.GetFirstEpoch() && (arrival.coveredID == 0 || arrival.coveredID > facts.asyncID) {
