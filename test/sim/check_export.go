@@ -326,14 +326,15 @@ func (c *Cluster) checkPartialShard(partial *reconcile.PartialShardError) {
 }
 
 // mayLackParts reports whether a fault explains that the old site lacks the history of its dropped transactions across tags: it has
-// destroyed that history, or the promoted site has continued from a log that is older than history_retention.
+// destroyed that history, or the promoted site has continued from no log, or one that is older than history_retention.
 func (c *Cluster) mayLackParts(partial *reconcile.PartialShardError) bool {
 	if !errors.Is(partial, reconcile.ErrPartsMerged) {
 		return false
 	}
 	shard := partial.Shard
+	affected := FindAffectedShard(c.ReadPlan().Report.Shards, shard)
 	hasLostLog := slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.IsDamaged && p.hasHeldShard[shard] }) ||
-		len(FindAffectedShard(c.ReadPlan().Report.Shards, shard).GetMissingMembers()) > 0
+		len(affected.GetMissingMembers()) > 0 || affected.GetUnavailable()
 	return hasLostLog || c.mayLackHistory(0, shard) || c.mayLackHistory(1, shard)
 }
 
