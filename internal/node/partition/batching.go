@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/membership"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	// back would saturate the disk, and make every sync slower by more than the wait that it saves.
 	roundSyncFactor  = 3
 	maxRoundInterval = 5 * time.Millisecond
+	// See measureContention.
+	contendedRoundTripFactor = 2
 )
 
 // urgency says how long an output may wait for others to share its frame, sync or apply task.
@@ -80,7 +83,24 @@ func (p *Partition) finishRound() {
 // getRoundInterval returns the least time from the last round to the next. Each frame costs two packets, a sync and three
 // wake-ups. Round trips include the wait for a processor at both ends, so nodes that are short of CPU use fewer frames.
 func (p *Partition) getRoundInterval() time.Duration {
-	return min(max(roundSyncFactor*p.log.GetSyncLatency(), p.round.networkInterval), maxRoundInterval)
+	return min(max(roundSyncFactor*p.log.GetSyncLatency(), p.round.networkInterval), max(p.contendedRoundInterval, maxRoundInterval))
+}
+
+// measureContention runs at every tick. If even the fastest peer of the site has a round trip of several milliseconds, that
+// is a wait for processors. Rounds may then be as long, because each further frame would prolong that wait.
+func (p *Partition) measureContention() {
+	var lowest time.Duration
+	for _, remote := range p.peers {
+		if remote.site == p.options.Self.Site && remote.Health.Has(membership.Reachable) && (lowest == 0 || remote.RoundTrip < lowest) {
+			lowest = remote.RoundTrip
+		}
+	}
+	p.contendedRoundInterval = min(contendedRoundTripFactor*lowest, lazyDelay)
+}
+
+// isContended reports whether the fastest peer of the site has a round trip of more than maxRoundInterval.
+func (p *Partition) isContended() bool {
+	return p.contendedRoundInterval > contendedRoundTripFactor*maxRoundInterval
 }
 
 // getDeadline returns when output is due.

@@ -51,6 +51,9 @@ type leadership struct {
 	settledPullers raft.MemberSet
 	// deferredVersion is the planVersion at which the last plan had a step that was not urgent and had to wait, or zero.
 	deferredVersion uint32
+	// plannedVersion is the planVersion of the last plan, which was made at plannedAt.
+	plannedVersion uint32
+	plannedAt      env.Instant
 	// waitingIndex is a majority index that was not committed at waitingSince.
 	waitingIndex base.LogIndex
 	waitingSince env.Instant

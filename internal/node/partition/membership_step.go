@@ -18,6 +18,8 @@ const (
 	// leadersPerStep leaders, and at least minStepsPerTick.
 	minStepsPerTick = 64
 	leadersPerStep  = 16
+	// contendedPlanInterval is the least time between two plans of a leader at one planVersion, while processors are contended.
+	contendedPlanInterval = 4 * timing.TickInterval
 )
 
 // renewStepBudget starts a tick. The node's part of the link budget is that of the shards that it leads.
@@ -82,7 +84,10 @@ func (r *replica) reconcileMembership() bool {
 	if l.deferredVersion == p.planVersion && p.stepBudget <= 0 && len(l.writes) == 0 {
 		return true // Planning for every waiting shard in every tick would delay the writes of the others.
 	}
-	l.deferredVersion = 0
+	if p.isContended() && l.plannedVersion == p.planVersion && p.now.Sub(l.plannedAt) < contendedPlanInterval {
+		return true
+	}
+	l.deferredVersion, l.plannedVersion, l.plannedAt = 0, p.planVersion, p.now
 	r.group.SetRetiredStores(p.disk.RetiredStores)
 	view := r.buildView()
 	r.offerHost(view)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -47,6 +48,8 @@ type Partition struct {
 	proposalClock proposalClock
 	round         proposalRound
 	hedges        hedgeQueue
+	// contendedRoundInterval is the result of measureContention.
+	contendedRoundInterval time.Duration
 
 	replicaTable
 	stripeTable
@@ -100,6 +103,7 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 // failed peer, and isStarved that the node is short of CPU.
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.applyQueues.observeProgress(p.now)
+	p.measureContention()
 	p.repair.AdvanceRepairs()
 	p.saveDamagedReplicas()
 	p.advanceCopies()

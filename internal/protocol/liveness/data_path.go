@@ -91,7 +91,9 @@ func (d *Detector) PrepareProbe(now env.Instant, p *Peer, sentSize uint64) (prob
 		return Probe{}, false
 	}
 	isLinkCheck := d.isLinkCheckDue(now, p)
-	if !isPadded && !isLinkCheck && now.Sub(path.probedAt) < timing.DataProbeInterval {
+	// On a node that is short of CPU all probes are late, and frequent padded ones would only add to its load.
+	isFrequent := isPadded && d.extension < timing.HeartbeatInterval
+	if !isFrequent && !isLinkCheck && now.Sub(path.probedAt) < timing.DataProbeInterval {
 		return Probe{}, false
 	}
 	probe.sentAt, path.probedAt = now, now
