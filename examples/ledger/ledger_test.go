@@ -21,7 +21,7 @@ import (
 	"github.com/puvela/twinkv/internal/dev/link"
 )
 
-var seedCount = flag.Uint64("seeds", 1, "number of fault schedules of TestTotalSurvivesRandomFaults")
+var seedCount = flag.Uint64("seeds", 1, "number of fault schedules of each test that calls runRandomFaults")
 
 const testOpeningCents = 1_000_000
 
@@ -68,11 +68,11 @@ func (f *fixture) listSecondaryNodes(account string) []string {
 }
 
 // promoteSecondary destroys primarySite, and promotes the other site.
-func (f *fixture) promoteSecondary(primarySite string) {
+func (f *fixture) promoteSecondary(primarySite string, flags ...string) {
 	require.NoError(f.t, f.cluster.WipeProcesses(f.t.Context(), primarySite))
 	require.NoError(f.t, f.cluster.HealLink(f.t.Context()))
 	f.runCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
-	f.runCommand("dr", "promote", "--export-directory", f.t.TempDir())
+	f.runCommand(append([]string{"dr", "promote", "--export-directory", f.t.TempDir()}, flags...)...)
 }
 
 // checkTotal verifies that each balance follows from the records of the payments, and returns their number.
@@ -179,29 +179,35 @@ func (f *fixture) injectFaults(random *rand.Rand, secondarySite string) {
 	time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
 }
 
+// runRandomFaults runs 16 senders during faults, a promotion, the rejoin and further faults. It then promotes the first site.
+func (f *fixture) runRandomFaults(seed uint64, runSender func(context.Context, *rand.Rand, uint64), promoteFlags ...string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	ctx, stopPayments := context.WithTimeout(f.t.Context(), 4*time.Minute)
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer stopPayments()
+	for index := range uint64(16) {
+		senders.Go(func() { runSender(ctx, rand.New(rand.NewPCG(seed, 1+index)), index) })
+	}
+	f.injectFaults(random, devcluster.SiteWest)
+	f.promoteSecondary(devcluster.SiteEast, promoteFlags...)
+	require.NoError(f.t, f.cluster.StartProcesses(ctx, devcluster.SiteEast))
+	f.runCommand("dr", "rejoin", "--no-wait")
+	_, err := f.cluster.WaitForMode(ctx, "sync")
+	require.NoError(f.t, err)
+
+	f.injectFaults(random, devcluster.SiteEast)
+	require.NoError(f.t, f.cluster.KillProcesses(ctx, devcluster.SiteWest))
+	stopPayments()
+	senders.Wait()
+	f.promoteSecondary(devcluster.SiteWest, promoteFlags...)
+}
+
 func TestTotalSurvivesRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			f, random := startFixture(t), rand.New(rand.NewPCG(seed, 0))
-			ctx, stopPayments := context.WithTimeout(t.Context(), 4*time.Minute)
-			var senders sync.WaitGroup
-			defer senders.Wait()
-			defer stopPayments()
-			for index := range uint64(16) {
-				senders.Go(func() { f.runPayments(ctx, rand.New(rand.NewPCG(seed, 1+index))) })
-			}
-			f.injectFaults(random, devcluster.SiteWest)
-			f.promoteSecondary(devcluster.SiteEast)
-			require.NoError(t, f.cluster.StartProcesses(ctx, devcluster.SiteEast))
-			f.runCommand("dr", "rejoin", "--no-wait")
-			_, err := f.cluster.WaitForMode(ctx, "sync")
-			require.NoError(t, err)
-
-			f.injectFaults(random, devcluster.SiteEast)
-			require.NoError(t, f.cluster.KillProcesses(ctx, devcluster.SiteWest))
-			stopPayments()
-			senders.Wait()
-			f.promoteSecondary(devcluster.SiteWest)
+			f := startFixture(t)
+			f.runRandomFaults(seed, func(ctx context.Context, random *rand.Rand, _ uint64) { f.runPayments(ctx, random) })
 			paymentCount := f.checkTotal()
 			require.Positive(t, paymentCount)
 			t.Logf("paymentCount=%d", paymentCount)
