@@ -136,7 +136,7 @@ func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
 	for i := range entries {
 		committed.size += len(entries[i].Data)
 		committed.hasJobEntry = committed.hasJobEntry || isJobEntry(entries[i])
-		r.hasQueuedSteps = r.hasQueuedSteps || isStepsEntry(entries[i])
+		r.hasQueuedSteps = r.hasQueuedSteps || hasTransactionSteps(entries[i])
 	}
 	return committed
 }

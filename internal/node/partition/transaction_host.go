@@ -16,7 +16,6 @@ import (
 	"github.com/puvela/twinkv/internal/node/txcoordinator"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 	"github.com/puvela/twinkv/internal/node/txparticipant"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // transactionHost connects the packages of transactions across shards to the partition. It implements txmessage.Network,
@@ -224,7 +223,7 @@ func (r *replica) resumeTransactions() {
 	state, _ := p.store.GetShardState(r.shard) // The summary is read later, so it is at least as new.
 	summary, _ := p.store.GetTransactionSummary(r.shard)
 	isUnknown := state.Applied.Index+1 < r.group.GetFirstIndex() && r.hasQueuedSteps
-	hasSteps := isUnknown || slices.ContainsFunc(r.listUnappliedEntries(&state), isStepsEntry)
+	hasSteps := isUnknown || slices.ContainsFunc(r.listUnappliedEntries(&state), hasTransactionSteps)
 	if !summary.IsUsed && !hasSteps {
 		return
 	}
@@ -232,10 +231,6 @@ func (r *replica) resumeTransactions() {
 	mayHaveIntents := hasSteps || summary.IntentCount > 0 || l.removal.IsLocked()
 	t.Shard = p.transactions.participant.ResumeShard(r.shard, t, mayHaveIntents, func() { p.transactions.coordinator.ResumeAttempts(t) })
 	l.transactions = t
-}
-
-func isStepsEntry(entry raft.Entry) bool {
-	return entry.Kind == raft.EntryNormal && command.HasSteps(entry.Data)
 }
 
 // endTransactions follows the end of l.

@@ -173,6 +173,7 @@ func TestRecoveredControllersGrantNoLeaseBeforeUnseenAsyncState(t *testing.T) {
 			}
 			c.RunFor(250 * time.Millisecond)
 		}
+		require.Greater(t, fetchStatus(c).StateId, uint64(base.InitialStateID))
 		require.Greater(t, c.GetSiteNodes(simtest.West)[0].GetNode().GetIdentity().StateID, base.InitialStateID)
 		for _, p := range layout[:topology.SlotSecondaryVoter] {
 			simtest.Release(p)

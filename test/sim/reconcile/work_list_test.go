@@ -237,13 +237,22 @@ func TestResolvedRemovalKeepsNewAdditions(t *testing.T) {
 
 // The counter is in the last part of a job, and a second transaction depends on the first.
 func TestResolvedMergeKeepsNewAdditions(t *testing.T) {
+	t.Run("unconditional", func(t *testing.T) { resolveMergeAfterAddition(t, false) })
+	t.Run("conditional", func(t *testing.T) { resolveMergeAfterAddition(t, true) })
+}
+
+func resolveMergeAfterAddition(t *testing.T, isConditional bool) {
 	simtest.RunReconcileTest(t, sim.Options{CheckpointSize: 64 << 20}, func(s *simtest.ReconciledShard) {
 		last := commitPayment(s, "opening0", 100).Response.Result.Version
 		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
 		writes := append(makeLargeWrites(s), command.Write{Key: s.MakeKey("balance0"), Value: []byte("110")})
 		dependentWrites := []command.Write{{Key: writes[0].Key, Delete: true}, {Key: s.MakeKey("balance0"), Value: []byte("115")}}
-		condition := command.Condition{Key: s.MakeKey("balance0"), Version: last}
-		s.RunOperations(time.Minute, s.NewWrite(0, command.Command{Conditions: []command.Condition{condition}, Writes: []command.Write{s.MakeAddition("balance0", 1000)}}))
+		if isConditional {
+			condition := command.Condition{Key: s.MakeKey("balance0"), Version: last}
+			s.RunOperations(time.Minute, s.NewWrite(0, command.Command{Conditions: []command.Condition{condition}, Writes: []command.Write{s.MakeAddition("balance0", 1000)}}))
+		} else {
+			commitPayment(s, "new0", 1000)
+		}
 		require.Len(t, s.ApplyExport(encodeExport(s, last, command.ReapplicationRules{IsMerged: true}, writes, dependentWrites)), 2)
 		contents := s.ReadContents()
 		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeCounterChanged, reconcile.OutcomeEarlierOpen}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))

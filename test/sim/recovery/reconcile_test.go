@@ -241,7 +241,8 @@ func (s *scenario) applyExports() {
 	differsFromPreview := func(id unitID) bool { // A dry run prints no ID of an attempt, which can share its version with a unit.
 		return (preview[id] != "") != (reasons[id] != "" || slices.Contains(s.attemptConflicts, id)) && !units[id].isOfLedger()
 	}
-	if preview != nil && slices.ContainsFunc(listUnitIDs(units), differsFromPreview) {
+	hasOtherConflicts := !s.usesLedgers && !maps.EqualFunc(preview, reasons, func(string, string) bool { return true }) // Also outside units.
+	if preview != nil && (hasOtherConflicts || slices.ContainsFunc(listUnitIDs(units), differsFromPreview)) {
 		s.Failf("the dry run listed the conflicts %v, and the run %v", preview, reasons)
 	}
 	for _, id := range listUnitIDs(units) {
