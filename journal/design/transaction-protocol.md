@@ -44,7 +44,7 @@ The last commit also had these figures:
 ## The event loop
 
 At the peak, the loops of the leaders were the limit: about 75 µs for each transfer, summed over its nodes, mostly in cache misses. Commit 0847973c finds an attempt by its sequence number, checks only
-old attempts, indexes prepares only when an abort needs that, and reuses requests.
+old attempts, indexes prepares only when an abort needs that, and reuses requests. Its gain was not measured by itself.
 
 It also fixed a wrong guess. A granted waiter stayed in the queue until its result arrived, so that nothing could overtake it. One wait then put every later addition of the hot account through the
 queue for good, which took 17% of that node's loop.
