@@ -70,6 +70,9 @@ type Replica interface {
 	CanProposeExpiration() bool
 	// ProposeCommand appends data, and schedules its replication.
 	ProposeCommand(data []byte) (base.LogIndex, error)
+	// QueueForLockedKey does nothing unless a transaction across shards has key. It then delays newer ones, and calls propose
+	// if the key becomes free soon.
+	QueueForLockedKey(key []byte, propose func())
 	// AddApplyBarrier runs work on the replica's apply queue, and then finish on the partition's thread.
 	AddApplyBarrier(work func() error, finish func())
 }
@@ -188,9 +191,24 @@ func (d *Driver) maybeStartStep(r Replica, isStampTurn bool) (isStarted bool) {
 		d.unpaidStepCount += min(len(keys), 1)
 		if (len(keys) > 0 || (hasDeadline || needsClock) && needsStamp && isStampTurn) && r.GetLeadership() == l && r.CanProposeExpiration() {
 			d.proposeExpirations(r, keys)
+			d.queueLockedKeys(r, keys)
 		}
 	})
 	return true
+}
+
+// queueLockedKeys repeats the removal of each key that its command will skip. A hot counter always has an intent.
+func (d *Driver) queueLockedKeys(r Replica, keys []command.DueKey) {
+	if summary, _ := d.store.GetTransactionSummary(r.GetShard()); summary.IntentCount == 0 {
+		return
+	}
+	for index := range keys {
+		r.QueueForLockedKey(keys[index].Key, func() {
+			if !d.isPaused() && r.CanProposeExpiration() {
+				d.proposeExpirations(r, keys[index:index+1])
+			}
+		})
+	}
 }
 
 // StartClock must precede each proposal with a stamp. Before the first one of the term, it proposes a stamp with the

@@ -178,12 +178,17 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 			return command.CodeNotServing // Another replica is about to lead.
 		}
 		return command.CodeDiskFull
-	// A shard that has been blocked for the whole window must not use up the node's memory limit.
-	case len(r.leadership.writes) > 0 && p.now.Sub(r.leadership.writes[0].acceptedAt) > p.settings.MaxWriteStall:
+	case r.hasOverdueEntry():
 		return command.CodeSecondaryUnavailable
 	default:
 		return command.CodeOK
 	}
+}
+
+// hasOverdueEntry reports whether the shard has been blocked for the whole window. It must then not use up the node's memory.
+func (r *replica) hasOverdueEntry() bool {
+	p, writes := r.partition, r.leadership.writes
+	return len(writes) > 0 && p.now.Sub(writes[0].acceptedAt) > p.settings.MaxWriteStall
 }
 
 // proposeCommand must follow readProposalClocks.

@@ -266,6 +266,8 @@ func (t *transactionLeadership) CheckSteps() command.Code {
 		return code
 	case r.group.GetTransferTarget() != 0:
 		return command.CodeNotLeader
+	case r.hasOverdueEntry():
+		return command.CodeSecondaryUnavailable
 	default:
 		return r.checkAppend()
 	}

@@ -1,8 +1,11 @@
 package partition
 
 import (
+	"time"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/node/txparticipant"
 )
@@ -127,6 +130,31 @@ func (w *lockedWrite) Propose() {
 	r.leadership.writes = append(r.leadership.writes, w.write)
 	r.markDirty()
 }
+
+// expirationWaitTimeout bounds the delay of newer transactions if an intent of an expired key does not end. Each pass tries again.
+const expirationWaitTimeout = 100 * time.Millisecond
+
+// lockedExpiration implements txparticipant.Write.
+type lockedExpiration struct {
+	partition *Partition
+	key       []byte
+	deadline  env.Instant
+	propose   func()
+}
+
+func (r expiryReplica) QueueForLockedKey(key []byte, propose func()) {
+	if t := r.leadership.transactions; t != nil && t.GetTable() != nil && t.GetTable().FindLocks(key) != nil {
+		t.QueueWrite(&lockedExpiration{r.partition, key, r.partition.now.Add(expirationWaitTimeout), propose})
+	}
+}
+
+func (e *lockedExpiration) GetCommand() []byte {
+	return command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: e.key, Delete: true}}})
+}
+
+func (e *lockedExpiration) CheckExpiry() bool { return e.deadline <= e.partition.now }
+func (e *lockedExpiration) Propose()          { e.propose() }
+func (e *lockedExpiration) Fail()             {}
 
 // delayedRead implements txparticipant.Read.
 type delayedRead struct{ *pendingRead }

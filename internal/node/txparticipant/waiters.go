@@ -10,9 +10,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/transaction"
 )
 
-// Write is a single-tag write whose entry has had command.StatusKeyLocked.
+// Write is a single-tag write whose entry has had command.StatusKeyLocked, or the removal of an expired key.
 type Write interface {
-	// GetCommand returns the client's encoded command.
+	// GetCommand returns an encoded command with the keys of the write.
 	GetCommand() []byte
 	// CheckExpiry fails the write if its deadline has passed, and reports whether it did.
 	CheckExpiry() bool

@@ -155,3 +155,15 @@ func TestLockedWriteTimesOutWithUnknownOutcome(t *testing.T) {
 		f.requireBalances(70, 130)
 	})
 }
+
+func TestExpiryOvertakesStreamOfAdditions(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		put := f.makePut(f.other, streamBalance)
+		put.Expiry.TTL = 200
+		f.requireApplied(f.startWrite(put))
+		s := f.startStream()
+		f.RunFor(1500 * time.Millisecond)
+		require.Less(t, f.parseBalance(f.waitForResponse(f.startGet(f.other))), int64(streamBalance))
+		f.stopStream(s)
+	})
+}

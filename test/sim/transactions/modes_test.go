@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
@@ -99,5 +100,28 @@ func TestRejectionAfterAbortedAttemptIsMarked(t *testing.T) {
 		require.True(t, response.Result.HasAbortedAttempt)
 		require.False(t, f.waitForResponse(f.startTransfer(f.home, f.other, 30)).Result.HasAbortedAttempt)
 		heal()
+	})
+}
+
+// The homes admit the transfers, so no limit of the blocked shard's node counts their steps.
+func TestBlockedParticipantStopsAppendingSteps(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		f.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: simtest.ManualSettings})
+		f.RunFor(time.Second)
+		entries := f.dropItems(func(i *item) bool {
+			return i.kind == itemRaftWithEntries && i.shard == f.other && i.frame.To.Spec.Site != i.frame.From.Spec.Site
+		})
+		sendTransfers := func() base.LogIndex {
+			for deadline := f.GetTime() + f.Options.Settings.MaxWriteStall + time.Second; f.GetTime() < deadline; f.RunFor(100 * time.Millisecond) {
+				f.startTransfer(f.home, f.other, 0)
+			}
+			return f.FindLeader(f.other).GetGroup(f.other).GetLastID().Index
+		}
+		lastIndex := sendTransfers()
+		require.Equal(t, lastIndex, sendTransfers())
+		entries.release()
+		transfer := f.makeRequest(command.Command{Writes: []command.Write{f.makeAddition(f.home, -30), f.makeAddition(f.other, 30)}})
+		f.retryRequest(transfer)
+		f.requireBalances(70, 130)
 	})
 }
