@@ -267,6 +267,7 @@ func TestPointWithSyncWriteOnOneReplica(t *testing.T) {
 		pointStep{"learner lags", func(s *simtest.PointCluster) {
 			learner := s.GetLayout(s.ShardA)[topology.SlotLearner]
 			s.Heal = s.Network.Block([]*sim.Process{s.LeaderA}, []*sim.Process{learner})
+			simtest.EndRelay(s.LeaderA)
 		}, succeedsWithoutAnyNode},
 		makeWriteStep(succeedsWithWholeSite), catchUpStep)
 }

@@ -211,3 +211,17 @@ func TestNoSnapshotRoundBeginsWhileJobIsPrepared(t *testing.T) {
 		j.requireKeyCount(decidedKeyCount)
 	})
 }
+
+// Another shard may have installed its part already, so the earlier keys are no valid answer.
+func TestPreparedJobRefusesReadsOfItsPrefix(t *testing.T) {
+	runDecisionTest(t, func(j *multiShardJob) {
+		j.prepareShards(decidedShardCount)
+		for shard := range base.ShardID(decidedShardCount) {
+			var code *command.Code
+			query := command.Query{Kind: command.QueryScan, Key: j.makeJobPrefix(shard)}
+			j.FindLeader(shard).SubmitQuery(shard, query, func(response *command.Response) { code = new(response.Code) })
+			j.WaitUntil("the response", time.Second, func() bool { return code != nil })
+			require.Equal(t, command.CodeNotServing, *code, "shard=%d", shard)
+		}
+	})
+}
