@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	seedCount   = flag.Uint64("seeds", 8, "number of random simulations")
+	seedCount   = flag.Uint64("seeds", 16, "number of random simulations")
 	firstSeed   = flag.Uint64("first-seed", 1, "seed of the first random simulation")
 	printsLog   = flag.Bool("log", false, "print commands, requests, faults and the logs of all processes")
 	scriptName  = flag.String("script", "", "the element of scripts that replaces the random steps")
