@@ -266,8 +266,14 @@ func TestPointWithSyncWriteOnOneReplica(t *testing.T) {
 	runPointSchedule(t,
 		pointStep{"learner lags", func(s *simtest.PointCluster) {
 			learner := s.GetLayout(s.ShardA)[topology.SlotLearner]
-			s.Heal = s.Network.Block([]*sim.Process{s.LeaderA}, []*sim.Process{learner})
-			simtest.EndRelay(s.LeaderA)
+			heal, voter := s.Network.Block([]*sim.Process{s.LeaderA}, []*sim.Process{learner}), s.GetLayout(s.ShardA)[topology.SlotSecondaryVoter]
+			s.Network.Filter = func(frame *sim.Frame) bool { // The voter would relay the entries.
+				return frame.From != voter || frame.To != learner || frame.IsLivenessCheck()
+			}
+			s.Heal = func() {
+				heal()
+				s.Network.Filter = nil
+			}
 		}, succeedsWithoutAnyNode},
 		makeWriteStep(succeedsWithWholeSite), catchUpStep)
 }
