@@ -152,6 +152,8 @@ const (
 	StatusPartRecovered
 	// StatusPartsMissing is the conflict of a multi-tag transaction of which the exports have only some parts.
 	StatusPartsMissing
+	// StatusCounterExpired means that only one of the sites has expired the value to which an exported part adds, and nothing was written.
+	StatusCounterExpired
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

@@ -96,10 +96,44 @@ func MakeCommand(writes []ExportedWrite) (c Command) {
 	return c
 }
 
+// ListStoredCounterWrites returns the index of each of writes that is the first of its key, and an addition or has HadTTL.
+func ListStoredCounterWrites(writes []ExportedWrite) (indexes []int) {
+	isWritten := make(map[string]bool, len(writes))
+	for index := range writes {
+		write := &writes[index]
+		if (write.Delta != nil || write.HadTTL) && !isWritten[string(write.Key)] {
+			indexes = append(indexes, index)
+		}
+		isWritten[string(write.Key)] = true
+	}
+	return indexes
+}
+
+// ListTTLMarks returns, for each of writes with HadTTL, an element that has only its key and that field.
+func ListTTLMarks(writes []ExportedWrite) (marks []ExportedWrite) {
+	for index := range writes {
+		if write := &writes[index]; write.HadTTL {
+			marks = append(marks, ExportedWrite{Write: Write{Key: write.Key}, Version: write.Version, IsCondition: true, HadTTL: true})
+		}
+	}
+	return marks
+}
+
+// SetTTLMarks gives HadTTL to exactly those of writes whose keys marks have.
+func SetTTLMarks(writes, marks []ExportedWrite) {
+	isMarked := make(map[string]bool, len(marks))
+	for index := range marks {
+		isMarked[string(marks[index].Key)] = true
+	}
+	for index := range writes {
+		writes[index].HadTTL = isMarked[string(writes[index].Key)]
+	}
+}
+
 // ReappliedPart is what one shard prepares when an exported multi-tag transaction is executed again.
 type ReappliedPart struct {
 	Shard base.ShardID
-	// Data is an encoded Command, and Header an encoded Reapplication without Writes.
+	// Data is an encoded Command, and Header an encoded Reapplication whose Writes are a result of ListTTLMarks.
 	Data, Header []byte
 }
 

@@ -46,6 +46,9 @@ type ExportedWrite struct {
 	// IsCommutative is set if the transaction only adds to Key, has no condition on it, and leaves it without a ttl. Delta can
 	// then follow other additions, in any order.
 	IsCommutative bool
+	// HadTTL is set, in a part of a multi-tag transaction, if the stored value to which it first added had a ttl. With Delete, that
+	// value has expired since, and the write stands for the additions.
+	HadTTL bool
 	// SumOrigin is that of a removed value, which has no Delta. The additions of an earlier export can then still follow it.
 	SumOrigin SumOrigin
 	// IsRewritten is set in a dry run if an earlier transaction with the same LastDiverged would have written Key.
@@ -94,6 +97,8 @@ const (
 	ReapplyListParts
 	// ReapplyBlockPart makes the transactions that depend on a part conflicts.
 	ReapplyBlockPart
+	// ReapplyExpireCounter removes the first value with a ttl that had expired before a part added to its key in the old site.
+	ReapplyExpireCounter
 )
 
 // TransactionID identifies an exported transaction within its shard, also in the exports of later promotions.
@@ -272,7 +277,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	if format != reapplicationFormat {
 		return readLegacyReapplication(reader, format)
 	}
-	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyBlockPart)))}
+	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyExpireCounter)))}
 	flags := reader.ReadBounded(1<<len(r.listFlags()) - 1)
 	for bit, flag := range r.listFlags() {
 		*flag = flags&(1<<bit) != 0
@@ -320,13 +325,17 @@ const (
 	deltaBit
 	commutativeBit
 	sumOriginBit
+	hadTTLBit
 )
 
-// appendDependencies appends IsUpdate, Delta, IsCommutative and SumOrigin.
+// appendDependencies appends IsUpdate, Delta, IsCommutative, HadTTL and SumOrigin.
 func (w *ExportedWrite) appendDependencies(buffer []byte) []byte {
 	var flags byte
 	if w.IsUpdate {
 		flags = updateBit
+	}
+	if w.HadTTL {
+		flags |= hadTTLBit
 	}
 	if w.Delta == nil && w.SumOrigin.Version != 0 {
 		return codec.AppendBool(codec.AppendUvarint(append(buffer, flags|sumOriginBit), w.SumOrigin.Version), w.SumOrigin.WasAbsent)
@@ -342,8 +351,8 @@ func (w *ExportedWrite) appendDependencies(buffer []byte) []byte {
 }
 
 func (w *ExportedWrite) readDependencies(reader *codec.Reader) {
-	flags := reader.ReadBounded(updateBit | deltaBit | commutativeBit | sumOriginBit)
-	w.IsUpdate, w.IsCommutative = flags&updateBit != 0, flags&commutativeBit != 0
+	flags := reader.ReadBounded(updateBit | deltaBit | commutativeBit | sumOriginBit | hadTTLBit)
+	w.IsUpdate, w.IsCommutative, w.HadTTL = flags&updateBit != 0, flags&commutativeBit != 0, flags&hadTTLBit != 0
 	if flags&deltaBit != 0 {
 		w.Delta = &Addition{Amount: int64(reader.ReadUint64()), Min: int64(reader.ReadUint64()), Max: int64(reader.ReadUint64())}
 	}

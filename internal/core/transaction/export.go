@@ -1,6 +1,8 @@
 package transaction
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
@@ -10,6 +12,7 @@ func (i *Intent) ListExportedWrites(version base.Version) []command.ExportedWrit
 	writes := (&command.Command{Conditions: i.Conditions, Writes: i.Writes}).ListExportedWrites(version)
 	for index := range writes {
 		writes[index].Expiry = i.Stamp.ResolveExpiry(writes[index].Expiry)
+		_, writes[index].HadTTL = slices.BinarySearch(i.ExpiringCounterIndexes, index)
 	}
 	return writes
 }

@@ -70,6 +70,8 @@ type Intent struct {
 	// Stamp and ExpiryTime, a reading of the shard's expiry clock, are set if a write has a ttl. That counts from the prepare.
 	Stamp      command.Stamp
 	ExpiryTime int64
+	// ExpiringCounterIndexes has the ascending indexes of the additions in Writes whose keys had a value with a ttl at the prepare.
+	ExpiringCounterIndexes []int
 
 	// The remaining fields are derived from Part. Locks has one element for each distinct key.
 	RequestID  []byte
@@ -113,6 +115,10 @@ func (i *Intent) AppendHeader(buffer []byte) []byte {
 	if buffer = codec.AppendUvarint(buffer, i.Stamp.Monotonic); i.Stamp.Monotonic != 0 {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, i.Stamp.WallTime), i.ExpiryTime)
 	}
+	buffer = codec.AppendUvarint(buffer, len(i.ExpiringCounterIndexes))
+	for _, index := range i.ExpiringCounterIndexes {
+		buffer = codec.AppendUvarint(buffer, index)
+	}
 	return i.appendHeader(buffer)
 }
 
@@ -130,6 +136,10 @@ func DecodeIntent(attempt AttemptID, value []byte) (*Intent, error) {
 	if stamp.Monotonic != 0 {
 		stamp.WallTime, expiryTime = command.ReadMilliseconds(&reader), command.ReadMilliseconds(&reader)
 	}
+	var expiringCounterIndexes []int
+	for range reader.ReadBounded(command.MaxOperationCount) {
+		expiringCounterIndexes = append(expiringCounterIndexes, int(reader.ReadBounded(command.MaxOperationCount)))
+	}
 	prepare := readPrepare(&reader)
 	if err := reader.Finish(); err != nil {
 		return nil, err
@@ -138,6 +148,7 @@ func DecodeIntent(attempt AttemptID, value []byte) (*Intent, error) {
 	if err != nil {
 		return nil, err
 	}
+	intent.ExpiringCounterIndexes = expiringCounterIndexes
 	intent.Vote, intent.Position, intent.Stamp, intent.ExpiryTime = vote, position, stamp, expiryTime
 	return intent, nil
 }

@@ -172,7 +172,7 @@ type multiTagConflict struct {
 func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank int) (repeated []*multiTagTransaction, _ error) {
 	var absent []*multiTagTransaction
 	var conflicts []multiTagConflict
-	var listings []*reapplier.Queue
+	var listings, expirations []*reapplier.Queue
 	for _, m := range transactions {
 		if m.getCheck(0).Status == command.StatusApplied || m.countPresentParts() == len(m.parts) {
 			r.window.summary.SkippedCount++
@@ -184,17 +184,20 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 			return nil, err
 		case conflict.status == command.StatusPartRecovered: // The retained intent has aborted since.
 			repeated = append(repeated, m)
+		case conflict.status == command.StatusCounterExpired:
+			repeated, expirations = append(repeated, m), append(expirations, r.handleExpiredCounters(m)...)
 		case conflict == multiTagConflict{}:
 			r.window.summary.AppliedCount++
 		case r.window.isDryRun || conflict.status == 0:
 			absent, conflicts, listings = append(absent, m), append(conflicts, conflict), append(listings, &reapplier.Queue{})
 		default:
+			m.restoreExportedWrites()
 			listing := m.makeListing(conflict.status, conflict.partIndex, conflict.writeIndex)
 			listing.Rank, listing.IsTentative = rank, conflict.withheldReason != ""
 			absent, conflicts, listings = append(absent, m), append(conflicts, conflict), append(listings, newCommandQueue(m.getID().Shard, &listing))
 		}
 	}
-	if err := r.window.reapplier.RunQueues(listings); err != nil {
+	if err := r.window.reapplier.RunQueues(slices.Concat(listings, expirations)); err != nil {
 		return nil, err
 	}
 	var blocks []*reapplier.Queue
@@ -216,6 +219,23 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 	return repeated, r.window.reapplier.RunQueues(blocks)
 }
 
+// handleExpiredCounters follows the checks of m with command.StatusCounterExpired. It returns the commands that must precede
+// the next execution.
+func (r *applyRun) handleExpiredCounters(m *multiTagTransaction) (queues []*reapplier.Queue) {
+	for index, part := range m.parts {
+		switch check := m.getCheck(index); {
+		case check.Status != command.StatusCounterExpired:
+		case part.Writes[check.FailedCondition].HadTTL:
+			m.replaceExpiredSum(index, check.FailedCondition)
+		case !r.window.isDryRun:
+			expiration := m.makePartCommand(index, command.ReapplyExpireCounter)
+			expiration.Writes = omitValues(expiration.Writes)
+			queues = append(queues, newCommandQueue(part.Shard, &expiration))
+		}
+	}
+	return queues
+}
+
 // findConflict returns the zero value in a dry run that would apply m. A postponed transaction has no status.
 func (r *applyRun) findConflict(m *multiTagTransaction) (multiTagConflict, error) {
 	reason := r.findWithheldReason(m)
@@ -228,14 +248,23 @@ func (r *applyRun) findConflict(m *multiTagTransaction) (multiTagConflict, error
 	if reason != "" {
 		return multiTagConflict{status: withheldStatuses[reason], withheldReason: reason}, nil
 	}
+	hasExpiredCounter := m.result.Status == command.StatusCounterExpired
 	for index, part := range m.parts {
 		check := m.getCheck(index)
-		if isConflict(check.Status) {
+		if check.Status == command.StatusCounterExpired && outlivesCounter(part.Writes, check.FailedCondition) {
+			check.Status = command.StatusConditionFailed
+		}
+		if check.Status == command.StatusCounterExpired {
+			hasExpiredCounter = true
+		} else if isConflict(check.Status) {
 			return multiTagConflict{status: check.Status, partIndex: index, writeIndex: check.FailedCondition}, nil
 		}
 		if isBlocked, err := r.outlines[part.Shard].getGroup().conflicts.blocksTransaction(part); isBlocked && r.window.isDryRun || err != nil {
 			return multiTagConflict{status: command.StatusDependent, partIndex: index}, err
 		}
+	}
+	if hasExpiredCounter {
+		return multiTagConflict{status: command.StatusCounterExpired}, nil
 	}
 	if r.window.isDryRun {
 		return r.previewAdditions(m), nil

@@ -35,18 +35,24 @@ func (k previewedKeys) markWrites(next *command.Reapplication) {
 }
 
 // previewedCounters has, by the hash of its key, each integer that the earlier transactions of a dry run would have written.
+// That of a value with a ttl is under the inverted hash. An addition without HadTTL follows its expiry, and reads zero.
 type previewedCounters map[uint64]int64
 
 // computeWrites takes the result of a dry run without a conflict. It returns the integers that t would write and that result, or
 // else the failure of an addition.
 func (c previewedCounters) computeWrites(t *Transaction, result command.Result) (previewedCounters, command.Result) {
 	storedValues, written := result.Counters.ListValues(), previewedCounters{}
+	var expiringHashes []uint64
 	for index := range t.Writes {
 		write, hash := &t.Writes[index], xxhash.Sum64(t.Writes[index].Key)
 		value, isInteger := command.ParseCounter(write.Value)
 		if t.IsPreviewed(write) && len(storedValues) > 0 {
 			current, isWritten := written[hash]
-			if earlier, isPreviewed := c[hash]; !isWritten && isPreviewed {
+			baseHash := hash
+			if write.HadTTL {
+				baseHash = ^hash
+			}
+			if earlier, isPreviewed := c[baseHash]; !isWritten && isPreviewed {
 				current = earlier
 			} else if !isWritten {
 				current = storedValues[0]
@@ -60,6 +66,13 @@ func (c previewedCounters) computeWrites(t *Transaction, result command.Result) 
 		if isInteger || write.Delete {
 			written[hash] = value
 		}
+		if write.Expiry.IsSet() || write.HadTTL {
+			expiringHashes = append(expiringHashes, hash)
+		}
+	}
+	slices.Sort(expiringHashes)
+	for _, hash := range slices.Compact(expiringHashes) {
+		written[^hash], written[hash] = written[hash], 0
 	}
 	return written, result
 }

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -17,6 +18,8 @@ type multiTagTransaction struct {
 	result command.Result
 	// checks is parallel to parts. The element of a shard that was not asked has no results.
 	checks []*reapplier.Queue
+	// exportedWrites has, by the index of its part, the writes that replaceExpiredSum has changed.
+	exportedWrites map[int][]command.ExportedWrite
 }
 
 // addPart takes the better one of two exports of a part.
@@ -66,6 +69,37 @@ func (m *multiTagTransaction) makePartCommand(index int, action command.ReapplyA
 	return part
 }
 
+// outlivesCounter reports whether the key of the write at index has HadTTL, and also a put or a delete.
+func outlivesCounter(writes []command.ExportedWrite, index int) bool {
+	return writes[index].HadTTL && slices.ContainsFunc(writes, func(write command.ExportedWrite) bool {
+		return bytes.Equal(write.Key, writes[index].Key) && write.Delta == nil
+	})
+}
+
+// replaceExpiredSum replaces the additions to the key of the write at writeIndex, in the part at partIndex, by deletes.
+func (m *multiTagTransaction) replaceExpiredSum(partIndex, writeIndex int) {
+	writes := m.parts[partIndex].Writes
+	if m.exportedWrites == nil {
+		m.exportedWrites = map[int][]command.ExportedWrite{}
+	}
+	if m.exportedWrites[partIndex] == nil {
+		m.exportedWrites[partIndex] = slices.Clone(writes)
+	}
+	key := writes[writeIndex].Key
+	for index := range writes {
+		if bytes.Equal(writes[index].Key, key) {
+			writes[index] = command.ExportedWrite{Write: command.Write{Key: key, Delete: true}, Version: writes[index].Version, HadTTL: true}
+		}
+	}
+}
+
+// restoreExportedWrites undoes replaceExpiredSum, because a resolution must not delete a counter that a client has recreated.
+func (m *multiTagTransaction) restoreExportedWrites() {
+	for index, writes := range m.exportedWrites {
+		m.parts[index].Writes = writes
+	}
+}
+
 // makeExecution returns the queue that executes m through its home.
 func (m *multiTagTransaction) makeExecution() *reapplier.Queue {
 	parts := make([]command.ReappliedPart, len(m.parts))
@@ -78,7 +112,7 @@ func (m *multiTagTransaction) makeExecution() *reapplier.Queue {
 // encodePart gives the home's part a request ID that every attempt of the transaction locks.
 func encodePart(shard base.ShardID, header command.Reapplication) command.ReappliedPart {
 	data := command.MakeCommand(header.Writes)
-	if header.Writes = nil; header.IsResolution() {
+	if header.Writes = command.ListTTLMarks(header.Writes); header.IsResolution() {
 		data.Conditions = nil
 	}
 	if len(header.Requests) > 0 {

@@ -206,7 +206,7 @@ func visitAccesses(t *Transaction, visit func(hash uint64, key []byte, addition 
 			return err
 		}
 		for index := range piece.Writes {
-			if write := &piece.Writes[index]; t.isCommutative(write) {
+			if write := &piece.Writes[index]; t.isCommutative(write) && !write.HadTTL { // An expiry may follow it.
 				visit(xxhash.Sum64(write.Key), write.Key, write.Delta)
 			} else {
 				visit(xxhash.Sum64(write.Key), write.Key, nil)

@@ -195,7 +195,7 @@ func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err
 	write.SumOrigin = command.SumOrigin{Version: l.SumAfter, WasAbsent: l.SumOfAbsentKey}
 	if l.Add != nil {
 		write.Delta = &command.Addition{Amount: *l.Add, Min: *cmp.Or(l.Min, new(int64(math.MinInt64))), Max: *cmp.Or(l.Max, new(int64(math.MaxInt64)))}
-		write.IsCommutative = l.Commutative
+		write.IsCommutative, write.HadTTL = l.Commutative, l.HadTTL
 	}
 	hasUnknownSum := (l.Unproven || l.Part.Term != 0) && l.Add != nil
 	if err == nil && (hasValue || !l.Delete && !hasUnknownSum) {

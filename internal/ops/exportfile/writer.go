@@ -54,6 +54,7 @@ type line struct {
 	Min         *int64 `json:"min,omitempty"`
 	Max         *int64 `json:"max,omitempty"`
 	Commutative bool   `json:"commutative,omitzero"`
+	HadTTL      bool   `json:"had_ttl,omitzero"`
 	// SumAfter and SumOfAbsentKey are the fields of the write's command.SumOrigin.
 	SumAfter       base.Version `json:"sum_after,omitzero"`
 	SumOfAbsentKey bool         `json:"sum_of_absent_key,omitzero"`
@@ -152,7 +153,7 @@ func makeLine(write *command.ExportedWrite) line {
 	}
 	result.Key.Text, result.Key.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Key))
 	if delta := write.Delta; delta != nil {
-		result.Add, result.Commutative = new(delta.Amount), write.IsCommutative
+		result.Add, result.Commutative, result.HadTTL = new(delta.Amount), write.IsCommutative, write.HadTTL
 		result.Min, result.Max = delta.GetBounds()
 	}
 	result.SumAfter, result.SumOfAbsentKey = write.SumOrigin.Version, write.SumOrigin.WasAbsent

@@ -47,6 +47,9 @@ func (m *Machine) applyPrepare(index int, result *transaction.StepResult) error 
 	if err := m.checkPart(candidate, result); err != nil || result.Status != transaction.StatusDone {
 		return err
 	}
+	if err := m.findExpiringCounters(candidate); err != nil {
+		return err
+	}
 	candidate.Vote = transaction.Vote{Version: m.entry.Version, Epoch: m.entry.Epoch}
 	candidate.Position = transaction.Position{Index: m.entry.Index, StepIndex: index}
 	candidate.PartOffset, _ = codec.FindOffset(m.entry.Data, step.Prepare.Part)
@@ -56,6 +59,23 @@ func (m *Machine) applyPrepare(index int, result *transaction.StepResult) error 
 	m.header = candidate.AppendHeader(m.header[:0])
 	m.shard.StoreRecord(m.makeKey(transaction.RecordIntent, step.Attempt), m.header, step.Prepare.Part)
 	result.Status, result.Vote, result.Added = transaction.StatusPrepared, candidate.Vote, candidate
+	return nil
+}
+
+// findExpiringCounters sets candidate.ExpiringCounterIndexes. An export has no sums of a part, and omits every expiry.
+func (m *Machine) findExpiringCounters(candidate *transaction.Intent) error {
+	candidate.ExpiringCounterIndexes = nil
+	for index := range candidate.Writes {
+		if write := &candidate.Writes[index]; write.Add != nil {
+			hasTTL, err := m.shard.HasTTL(write.Key)
+			if err != nil {
+				return err
+			}
+			if hasTTL {
+				candidate.ExpiringCounterIndexes = append(candidate.ExpiringCounterIndexes, index)
+			}
+		}
+	}
 	return nil
 }
 

@@ -12,6 +12,8 @@ type Shard interface {
 	ReadVersion(key []byte) (base.Version, error)
 	// ReadCounter returns zero for an absent key.
 	ReadCounter(key []byte) (counter int64, isInteger bool, err error)
+	// HasTTL reports whether key has a value with a ttl.
+	HasTTL(key []byte) (bool, error)
 	// IsReserved reports whether a prepared job may replace key.
 	IsReserved(key []byte) bool
 	// FindResult returns the answer to a repetition of request, unless that must be executed.

@@ -16,7 +16,9 @@ import (
 func decodeReappliedPart(intent *transaction.Intent) (*command.Reapplication, error) {
 	part, err := command.DecodeReapplication(intent.Reapplication)
 	if err == nil {
+		marks := part.Writes
 		part.Writes = intent.ListExportedWrites(part.Version)
+		command.SetTTLMarks(part.Writes, marks)
 	}
 	return part, err
 }
@@ -178,6 +180,12 @@ func (s *reapplyShard) IsLocked(part *command.Reapplication) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+func (s *reapplyShard) ExpireKey(key []byte) error {
+	s.batch.command.IsExpiration = true // For the history.
+	defer func() { s.batch.command.IsExpiration = false }()
+	return s.batch.writeKey(s.handle, &command.Write{Key: key, Delete: true}, base.ComputeVersion(s.term, s.batch.entry.Index))
 }
 
 // describeContext takes the index of the entry with s.term.

@@ -119,6 +119,11 @@ func (s *transactionShard) ReadCounter(key []byte) (counter int64, isInteger boo
 	return loaded.counter, loaded.isInteger, nil
 }
 
+func (s *transactionShard) HasTTL(key []byte) (bool, error) {
+	loaded, err := s.loadKey(key)
+	return err == nil && loaded.stored.Expiry.Deadline != 0, err
+}
+
 // releaseKey must precede any other access to key in the Batch.
 func (s *transactionShard) releaseKey(key []byte) error {
 	if loaded := s.keys.findKey(key); loaded != nil {

@@ -141,6 +141,11 @@ func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
 		switch state, err := t.records.loadKeyState(write.Key, current); {
 		case err != nil:
 			return 0, err
+		case state.isRenumbered && state.unconfirmedCount == 0 && write.HadTTL && (write.Delete || t.isCommutative(write)):
+			if current != 0 { // Concurrent additions have no order, and a value with a ttl stores no SumOrigin.
+				return 0, nil
+			}
+			return t.checkAbsentKey(write, retainedAttempt != 0)
 		case state.isRenumbered && !state.precedesWrite(write) && !t.isCommutative(write):
 			return command.StatusConditionFailed, nil
 		case state.precedesWrite(write) && current != 0 && t.canRenumber:

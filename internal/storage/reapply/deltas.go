@@ -76,6 +76,9 @@ func (t *Transaction) readCounter(write *command.ExportedWrite) (c counter, _ er
 	c.value, c.isInteger = command.ParseCounter(current.Body)
 	c.isAbsent = current.Version == 0
 	if c.isInteger = c.isInteger || c.isAbsent; t.header.IsResolution() || t.header.IsMultiTag() || current.Version > write.Version {
+		if current.Expiry.Deadline != 0 && !write.HadTTL && !t.header.IsResolution() { // The old site had expired that value.
+			c = counter{isInteger: true, isAbsent: true}
+		}
 		c.isRebased = true
 		return c, nil
 	}

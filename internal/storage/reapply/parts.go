@@ -98,10 +98,13 @@ func (t *Transaction) findPartConflict(part *command.Reapplication) (conflict, e
 	if !found.isSet() && len(part.Requests) > 0 && t.hasClientCommand() && !t.retries.IsComplete { // No sum shows a retry.
 		found.status = command.StatusRejectionsUnknown
 	}
-	return found, err
+	if found.isSet() || err != nil {
+		return found, err
+	}
+	return t.checkExpiredCounters(part)
 }
 
-// executeMultiTagCommand is ExecuteCommand for the commands that change no key.
+// executeMultiTagCommand is ExecuteCommand for the commands that write no part.
 func (t *Transaction) executeMultiTagCommand() (command.Result, error) {
 	if t.shard.HasIntent(t.header.Part.Attempt) || t.header.Action == command.ReapplyListParts && t.shard.IsReexecuting(t.header.GetID()) {
 		return command.Result{Status: command.StatusShardLocked}, nil
@@ -114,6 +117,8 @@ func (t *Transaction) executeMultiTagCommand() (command.Result, error) {
 	case command.ReapplyBlockPart:
 		t.Verdict.conflict.status = t.header.WithheldStatus
 		return command.Result{Status: command.StatusApplied}, t.blockKeys(t.header)
+	case command.ReapplyExpireCounter:
+		return t.expireCounter()
 	default: // Only a prepare may execute a part.
 		return command.Result{Status: command.StatusJobMalformed}, nil
 	}

@@ -75,6 +75,8 @@ type Shard interface {
 	// InstallContents performs the writes of part, and stores its request IDs. firstEpoch is Progress.FirstEpoch. With
 	// command.ReapplyForce, a delete causes KeyDeleted. After an error it has changed nothing.
 	InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error
+	// ExpireKey removes key as its expiry would, but causes no KeyDeleted.
+	ExpireKey(key []byte) error
 	// IsLocked reports whether an intent prevents InstallContents, or can still change the outcome of an addition of part.
 	IsLocked(part *command.Reapplication) (bool, error)
 	// HasIntent reports whether attempt is prepared in the shard.

@@ -1,0 +1,82 @@
+package transactions
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+const limitShard base.ShardID = 3
+
+func (d *disaster) makeExpiringLimit(name string, ttl time.Duration) command.Write {
+	write := d.makeNote(limitShard, name, "500")
+	write.Expiry = command.MakeExpiry(ttl, time.Time{})
+	return write
+}
+
+func (d *disaster) makeLimitAddition(name string, amount, maximum int64) command.Write {
+	return command.Write{Key: d.makeKey(limitShard, name), Add: &command.Addition{Amount: amount, Max: maximum}}
+}
+
+func (d *disaster) waitForExpiry(name string, ttl time.Duration) {
+	d.RunFor(ttl + 10*time.Second)
+	require.Empty(d.t, d.readNote(limitShard, name))
+}
+
+func TestReturnedAdditionsIgnoreValueThatOldSiteExpired(t *testing.T) {
+	const ttl = 40 * time.Second
+	runForEachLoss(t, func(d *disaster, loseTransactions transactionLoss) {
+		var expected map[string]string
+		d.commitWrites(d.makeExpiringLimit("retained", ttl))
+		loseTransactions(d, simtest.HeldPromotion, func() {
+			d.commitWrites(d.makeExpiringLimit("single", ttl))
+			d.commitTransfer(0, 1, 1, d.makeExpiringLimit("multi", ttl), d.makeExpiringLimit("multi-then-single", ttl))
+			d.commitTransfer(0, 1, 1, d.makeLimitAddition("retained", 7, 1000), d.makeLimitAddition("multi", 7, 1000))
+			d.waitForExpiry("multi", ttl)
+			for range 2 {
+				d.commitTransfer(1, 2, 1, d.makeLimitAddition("retained", 1, 2), d.makeLimitAddition("single", 1, 2), d.makeLimitAddition("multi", 1, 2))
+				d.commitWrites(d.makeLimitAddition("multi-then-single", 1, 2))
+			}
+			expected = d.readAllValues()
+		})
+		require.Empty(t, d.applyExports())
+		require.Equal(t, expected, d.readAllValues())
+		d.ResumeWrites()
+		d.RunFor(2 * ttl)
+		require.Empty(t, d.applyExports())
+		require.Equal(t, expected, d.readAllValues())
+	})
+}
+
+func TestReturnedAdditionKeepsExpiryOfCounter(t *testing.T) {
+	const ttl = 2 * time.Minute
+	runForEachLoss(t, func(d *disaster, loseTransactions transactionLoss) {
+		d.commitWrites(d.makeExpiringLimit("expired", ttl), d.makeExpiringLimit("recreated", ttl), d.makeExpiringLimit("unfunded", ttl),
+			d.makeExpiringLimit("present", 2*ttl))
+		loseTransactions(d, promotion.PromoteOptions{}, func() {
+			for range 2 {
+				d.commitTransfer(0, 1, 1, d.makeLimitAddition("expired", -1, 500), d.makeLimitAddition("present", -1, 500))
+			}
+			d.commitTransfer(0, 2, 10, d.makeLimitAddition("recreated", -1, 500))
+			d.commitTransfer(2, 1, 100, d.makeLimitAddition("unfunded", -1, 500))
+		})
+		d.waitForExpiry("expired", ttl)
+		d.commitWrites(d.makeLimitAddition("recreated", 5, 500))
+		d.commitTransfer(2, 0, 50)
+		require.ElementsMatch(t, []reconcile.Reason{reconcile.ReasonKeyChanged, reconcile.ReasonOutOfBounds}, d.applyExports())
+		d.requireBalances(148, 102, 50)
+		require.Equal(t, []string{"", "498"}, []string{d.readNote(limitShard, "expired"), d.readNote(limitShard, "present")})
+		d.waitForExpiry("present", ttl)
+
+		d.commitTransfer(0, 2, 50, d.makeLimitAddition("unfunded", 5, 500))
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+		require.Equal(t, []string{"4", "4"}, []string{d.readNote(limitShard, "recreated"), d.readNote(limitShard, "unfunded")})
+	})
+}
