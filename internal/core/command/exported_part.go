@@ -137,6 +137,9 @@ type ReappliedPart struct {
 	Data, Header []byte
 }
 
+// ExpiredCounter is the value that a dry run previews for an addition with HadTTL whose key is absent. It has no bounds to violate.
+const ExpiredCounter = math.MinInt64
+
 // IsPreviewed reports whether the result of a dry run of r has the value to which write would be added.
 func (r *Reapplication) IsPreviewed(write *ExportedWrite) bool {
 	return write.IsCommutative || write.Delta != nil && r.IsMultiTag()

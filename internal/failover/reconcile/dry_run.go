@@ -58,10 +58,15 @@ func (c previewedCounters) computeWrites(t *Transaction, result command.Result) 
 				current = storedValues[0]
 			}
 			sum, status := write.Delta.ComputeSum(current)
-			if status != command.StatusApplied {
+			if write.HadTTL && current == command.ExpiredCounter {
+				sum = current
+			} else if status != command.StatusApplied {
 				return nil, command.Result{Status: status, FailedCondition: index}
 			}
 			value, isInteger, storedValues = sum, true, storedValues[1:]
+		}
+		if write.Delete && write.HadTTL {
+			value = command.ExpiredCounter
 		}
 		if isInteger || write.Delete {
 			written[hash] = value

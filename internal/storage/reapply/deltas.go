@@ -165,6 +165,9 @@ func (t *Transaction) previewCounters(part *command.Reapplication) (command.Coun
 		if exported, _ := command.ParseCounter(write.Value); !c.isRebased && (!c.isAbsent || write.PreviewedVersion == 0) {
 			c.value = exported - write.Delta.Amount
 		}
+		if write.HadTTL && c.isAbsent {
+			c.value = command.ExpiredCounter
+		}
 		values = append(values, c.value)
 	}
 	return command.MakeCounters(values...), nil
