@@ -18,6 +18,7 @@ removes one and drops the other. Two shards can also write two transfers in oppo
 | Versions | New ones. A record says that only such writes have changed a key | The old ones: two additions in the other order would give one version two values |
 | Order | Ranks from key and position. A debit follows earlier credits, and a credit follows nothing | Every write before a prepare: a run would take at least as long as the outage. No order: a later debit takes the funds of an earlier one |
 | A busy account | One read. If its value covers all debits of a batch, they need no order | Ranks alone: they then grow with the number of its transfers |
+| A counter with a `ttl` | The intent records that bit. If the shard differs, one site has expired the value: it is removed, or the addition becomes a delete | Exporting sums: shared additions have none. Exporting expiries: the sites execute them at different positions |
 | Memory | Batches of commit epochs, because no transaction depends on a later epoch | Ranking the whole export |
 | A transaction without all its parts | One conflict that no resolution executes | Executing the rest: the export cannot tell a retained part from a lost one |
 
@@ -29,12 +30,19 @@ An exported addition of one shard used to wait until its counter had no intent, 
 
 - The mark of a retained intent was keyed by term and sequence. Two homes share those, so 4 of 200 random drills took one part for present, and listed a conflict.
 - The steps of an entry share a version. A client's addition after a returned one left the key's record valid, so the entry deletes it.
+- A part was added to a value that the old site had expired, and recreated a counter that the promoted site had expired. A manual test found both, because no random payment has a `ttl`.
 - The last removed transaction of a shard had the last version of its log, which put it after prepares that had followed it. An empty one has that version now.
+
+## Speed
+
+`apply` was not measured on an idle machine after these changes. On 16 shared cores with a load above 140, `BenchmarkApply` with 2,000 shards reached 8,708 and 8,263 transactions/s.
+Four concurrent requests for each node gave 10,429 and 8,572, which is within the noise, so that was not kept. A first run of each gave no result.
 
 ## Limits
 
 - A transaction that a plain promotion has broken is `parts_missing`. `apply` does not complete it.
 - `dr conflicts resolve` watches only the home shards for a recovery during its run.
 - A condition on an absent key does not remove a value whose `ttl` had expired only in the old site.
+- Additions to a counter with a `ttl` keep their order, so a busy one needs many ranks.
 - A transaction above one entry conflicts with a key that has a new version.
 - A revert in a shard with parts has no exact range, so a retry from before it can fail with `partly_reverted`.
