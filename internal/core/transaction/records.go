@@ -70,7 +70,7 @@ type Intent struct {
 	// Stamp and ExpiryTime, a reading of the shard's expiry clock, are set if a write has a ttl. That counts from the prepare.
 	Stamp      command.Stamp
 	ExpiryTime int64
-	// ExpiringCounterIndexes has the ascending indexes of the additions in Writes whose keys had a value with a ttl at the prepare.
+	// ExpiringCounterIndexes has the ascending indexes of the Writes that add to a stored value with a ttl.
 	ExpiringCounterIndexes []int
 
 	// The remaining fields are derived from Part. Locks has one element for each distinct key.

@@ -2,6 +2,7 @@ package intents
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -71,7 +72,8 @@ func (m *Machine) findExpiringCounters(candidate *transaction.Intent) error {
 			if err != nil {
 				return err
 			}
-			if hasTTL {
+			replacesKey := func(earlier command.Write) bool { return earlier.Add == nil && bytes.Equal(earlier.Key, write.Key) }
+			if hasTTL && !slices.ContainsFunc(candidate.Writes[:index], replacesKey) {
 				candidate.ExpiringCounterIndexes = append(candidate.ExpiringCounterIndexes, index)
 			}
 		}

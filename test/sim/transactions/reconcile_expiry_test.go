@@ -59,11 +59,12 @@ func TestReturnedAdditionKeepsExpiryOfCounter(t *testing.T) {
 	const ttl = 2 * time.Minute
 	runForEachLoss(t, func(d *disaster, loseTransactions transactionLoss) {
 		d.commitWrites(d.makeExpiringLimit("expired", ttl), d.makeExpiringLimit("recreated", ttl), d.makeExpiringLimit("unfunded", ttl),
-			d.makeExpiringLimit("present", 2*ttl))
+			d.makeExpiringLimit("replaced", ttl), d.makeExpiringLimit("present", 2*ttl))
 		loseTransactions(d, promotion.PromoteOptions{}, func() {
 			for range 2 {
 				d.commitTransfer(0, 1, 1, d.makeLimitAddition("expired", -1, 500), d.makeLimitAddition("present", -1, 500))
 			}
+			d.commitWrites(d.makeNote(limitShard, "replaced", "1"), d.makeLimitAddition("replaced", 1, 2), d.makeNote(0, "note", "replaced"))
 			d.commitTransfer(0, 2, 10, d.makeLimitAddition("recreated", -1, 500))
 			d.commitTransfer(2, 1, 100, d.makeLimitAddition("unfunded", -1, 500))
 		})
@@ -72,7 +73,7 @@ func TestReturnedAdditionKeepsExpiryOfCounter(t *testing.T) {
 		d.commitTransfer(2, 0, 50)
 		require.ElementsMatch(t, []reconcile.Reason{reconcile.ReasonKeyChanged, reconcile.ReasonOutOfBounds}, d.applyExports())
 		d.requireBalances(148, 102, 50)
-		require.Equal(t, []string{"", "498"}, []string{d.readNote(limitShard, "expired"), d.readNote(limitShard, "present")})
+		require.Equal(t, []string{"", "2", "498"}, []string{d.readNote(limitShard, "expired"), d.readNote(limitShard, "replaced"), d.readNote(limitShard, "present")})
 		d.waitForExpiry("present", ttl)
 
 		d.commitTransfer(0, 2, 50, d.makeLimitAddition("unfunded", 5, 500))
