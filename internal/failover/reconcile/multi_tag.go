@@ -95,8 +95,10 @@ func (m *multiTagTransaction) replaceExpiredSum(partIndex, writeIndex int) {
 
 // restoreExportedWrites undoes replaceExpiredSum, because a resolution must not delete a counter that a client has recreated.
 func (m *multiTagTransaction) restoreExportedWrites() {
-	for index, writes := range m.exportedWrites {
-		m.parts[index].Writes = writes
+	for index, part := range m.parts {
+		if writes := m.exportedWrites[index]; writes != nil {
+			part.Writes = writes
+		}
 	}
 }
 

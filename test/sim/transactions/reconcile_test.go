@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -303,6 +304,22 @@ func TestMergedPartsAreConflicts(t *testing.T) {
 		require.Contains(t, d.exports.ApplyExport(file), reconcile.ReasonUnproven)
 		require.NotEmpty(t, summary.Unreadable)
 		d.requireBalances(100, 100)
+	})
+}
+
+func TestExportHasAcknowledgedPartThatShardNeverWrote(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		var other base.ShardID
+		var resolves *rule
+		dropTransactions(d, simtest.HeldPromotion, func() {
+			other = d.findShard(func(leader, _ *sim.Process) bool { return leader != d.FindLeader(0) })
+			d.commitWrites(d.makePut(other, 100))
+			resolves = d.dropSteps(other, transaction.StepResolve)
+			d.commitTransfer(0, other, 10)
+		})
+		resolves.release()
+		require.Empty(t, d.applyExports())
+		require.Equal(t, []string{"90", "110"}, []string{d.readNote(0, "balance"), d.readNote(other, "balance")})
 	})
 }
 
