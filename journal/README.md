@@ -71,9 +71,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Deferring recovery markers](design/marker-deferral.md)
 - [A ledger of missing writes](design/missing-writes.md)
 - [Name lookups apart from dials](design/name-lookups.md)
+- [The CPU of a write and of a get](design/node-cpu.md)
 - [Splitting the partition from the node](design/node-partition.md)
 - [Encrypted backups in object storage](design/offsite-backups.md)
 - [Ordered scans without a tag](design/ordered-scans.md)
+- [Work that grows with overload](design/overload-feedback.md)
 - [Overload](design/overload.md)
 - [Several threads in a node](design/parallel-steps.md)
 - [The peak of writes](design/peak-throughput.md)
