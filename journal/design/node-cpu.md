@@ -56,3 +56,23 @@ A get is as flat as a write: the lookup was 20%, the two messages of its confirm
 | Commit indexes only with the next append, or after a second | About 8% with batched applies, by estimate. Exports, snapshots in the secondary site and failovers all wait for them |
 | Values stay in their frames instead of the write buffer | The copies are 1.2%, and one value would retain a whole frame |
 | Independent partitions | The serial part is not the limit |
+
+## Against version 4
+
+The gains of the writes are relative to a build that already had transactions. Against version 4, three simultaneous pairs had 0.95, 1.00 and 0.96 times the CPU for a write, and 0.60, 0.65 and 0.57 for a get. We did not
+isolate what transactions and the relay to the learner add. In two of those runs of gets, one node of version 4 had nearly all the load.
+
+Twice Dragonboat's earlier best is 808,000 writes/s. At 36 to 43 µs in the servers and 10 in the generator, 32 cores allow at most 700,000. Dragonboat was not measured again.
+
+## Workers that stay awake
+
+With 8 processors, up to three workers of a parallel step can poll for 200 µs for the next step, and the loop for the end of the current one. Two primary nodes with 8 cores each, on an idle machine, in this order:
+
+| Polling | Writes/s | Server CPU, µs, with the warm-up |
+|---|---|---|
+| No | Unknown: the run had errors, whose text broke the script that printed it | |
+| Yes | 351,000 | 52 |
+| No | 331,000 | 52 |
+| Yes | 357,000 | 52 |
+
+The four nodes used about 17 cores, so the primary nodes were not saturated. One comparison is too few, so the change is not merged. It is the commit ab53879e on the branch `peak-spinning-workers`.
