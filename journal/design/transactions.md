@@ -49,10 +49,28 @@ Apply had been 55% of the servers' time. Each counter was read nine times on eac
 mostly in cache misses, because each of a node's shards has four small ones. The two changes were measured only together.
 
 With commit records a transfer wrote 7.3 KB, and the disk was busy for 70% of the time. Each replica stored the record of 300 bytes in the log, in a value file and in the commit record. The
-last two now refer to the log entry of the prepare.
+last two now refer to the log entry of the prepare, and a transfer writes 4.5 to 5.3 KB. Before that change (6f796e23), with 4,096 in flight, two runs had 84,000 and 69,000/s, and one with evenly used
+accounts 94,000/s. In the slower run only three nodes led shards. The loops of the leaders were busy for 80 to 96% of the time, and the servers used 17 cores.
 
 Intents and decisions still pass through the write buffer, as 6 of a transfer's 14 changes. Keeping them out until a flush would save an estimated 5% of apply, and was not built: the event loops
 are the limit.
+
+## A measurement on a starved host
+
+The whole table ran three times at 520df63c, with 20,000 shards, alternately with PostgreSQL 15 (one synchronous standby of three, 8 clients). The host withheld a quarter to two fifths of the machine's
+processor time, so these figures show no capacity. Every total was conserved, and no answer was wrong.
+
+| Measurement | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| p50 at 500/s, against a put, ms | 13.6, 8.0 | 6.3, 3.6 | 5.7, 3.2 |
+| Offered 100,000/s: completed, and the rest refused | 12,100 | 24,300 | 39,300 |
+| 8,192 in flight: skewed, even | 22,000, 24,700 | 29,300, 41,100 | 50,600, 49,000 |
+| 2,400 in flight, without link delay | 19,200 | 31,400 | 37,800 |
+| PostgreSQL | 378 | 794 | 1,151 |
+| Longest settlement, ms | 1,296, with overload | 148 | 179 |
+| Stall after the hot leader's death, s | 4.6, with overload | 0.61 | 1.0 |
+
+Beyond its capacity, the open loop completed only 55 to 83% of what the closed one did. The cause was not examined.
 
 ## Limits
 
