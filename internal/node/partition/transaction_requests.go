@@ -60,6 +60,11 @@ type transactionCall struct {
 func (c *transactionCall) Acknowledge(result command.Result, epoch base.Epoch) {
 	r := c.home.replica
 	a := acknowledgment{write: c.write, exposed: r.makeExposedLog()}
+	// A prepare from sync can commit in async, and its vote can precede this call. During a switchover only the old primary site
+	// may then have it. A promotion of the new one keeps the epochs of sync without reaching a snapshot, so the floor must exceed them.
+	if c.write.requireBothSites && !r.partition.isInSync() {
+		epoch = max(epoch, r.partition.identity.StateID.GetFirstEpoch())
+	}
 	a.write.result, a.exposed.epoch = result, epoch
 	a.mayBeRevived = result.Status != command.StatusApplied && (c.home.HasEnded() || r.mayHaveRevivableEntries())
 	r.partition.sendAcknowledgment(&a)

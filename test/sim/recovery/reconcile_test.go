@@ -239,7 +239,7 @@ func (s *scenario) applyExports() {
 	watch := s.startWatch(s.accounts)
 	reasons, expected, wholeStates := s.runApply(paths), map[*account]state{}, []map[*account]map[string]string{watch.initialValues}
 	differsFromPreview := func(id unitID) bool { // A dry run prints no ID of an attempt, which can share its version with a unit.
-		return (preview[id] != "") != (reasons[id] != "" || slices.Contains(s.attemptConflicts, id)) && !units[id].isOfLedger()
+		return (preview[id] != "") != (reasons[id] != "" || slices.Contains(s.attemptConflicts, id)) && (len(units[id].keys) > 0 || !s.usesLedgers)
 	}
 	hasOtherConflicts := !s.usesLedgers && !maps.EqualFunc(preview, reasons, func(string, string) bool { return true }) // Also outside units.
 	if preview != nil && (hasOtherConflicts || slices.ContainsFunc(listUnitIDs(units), differsFromPreview)) {
