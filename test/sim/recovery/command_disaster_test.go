@@ -148,7 +148,7 @@ func (s *scenario) interruptApply() {
 	startedAt, reasons, expected := s.GetTime(), s.runApply(arguments), map[*account]state{}
 	isOnWorkList := func(e *lostExecution) bool {
 		return slices.ContainsFunc(s.promotion.lost, func(dropped *lostExecution) bool {
-			return dropped.execution == e.execution && s.promotion.reasons[dropped.unit] == "request_repeated"
+			return dropped.execution == e.execution && s.promotion.reasons[dropped.unit] != ""
 		})
 	}
 	ids = slices.DeleteFunc(undecidedIDs, func(id unitID) bool { // A dropped conflict is decided again, after later additions.
