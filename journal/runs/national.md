@@ -23,6 +23,26 @@ single machines, and tunnels took another core. A partition needed 0.8 to 1.9 s 
 The rate was 500,000 writes/s throughout. A primary used 0.76 cores in sync and 0.93 in async, and a secondary 0.4 to 0.6.
 
 - The refusals after the drops came from nodes with spare CPU, 0.6 s after their peers had returned. The limiter now ignores the queue's growth for 3 s after a stall.
-- Two copies of the foreground take 6.4 of the budget's 7 Gbit/s, which left too little for the backlog of 50 GB.
+- I first blamed the slow catch-up on the two copies of each write. But a lagging shard crosses once, and 50 GB need 105 s of what 400 MB/s of new writes leave of the budget's 875.
 - The site was lost in sync-recover, so the promotion reported the loss of states 5 and 6. The checker counted 11,036 keys whose write was dropped, as it must. I read two of them.
 - After the promotion, most failures lasted as long as one node had only 1 to 1.5 cores.
+
+## Second run
+
+d72c37b4, with the relay, on other machines: some had an older processor, and the least round trip was 3 ms instead of 2. So the two runs do not compare. Three primary nodes lost 1.3 to 1.8 cores
+to their hosts, and one client machine fell 7 s behind its schedule.
+
+| Phase | Result |
+|---|---|
+| Transfers from one client, before the other load, 12 s each | 50,000/s: p50 41 ms, p99 254 ms, no failure. 100,000/s: 60,265/s completed, and 279,432 failed. Every balance was right |
+| Sync, the first 70 s | p50 31 to 42 ms, p99 270 to 530 ms. About 4,000 writes/s failed |
+| Three drops | The first two started async, and the third fell into it |
+| The cut | p99 88 to 320 ms. Of the 1.4 million failures from 120 to 300 s, 1.26 million were at the late client |
+| Catch-up | p99 74 to 200 ms. After 135 s the secondary snapshot was 13 s old |
+| The primary site is killed in sync-recover | **`dr promote` took 83 s**, and the load had ended by then. No answer was wrong |
+
+The transfers had made the consistent promotion the default. It removed 13 s of writes, 4.3 million keys, and wrote their export of 5.4 GB in 79 s before any shard served. No shard was large, so nothing
+deferred that export. The fix is to defer it by the total size as well, and to bound the survey before it. Neither is built.
+
+Three nodes with a third of their cores withheld fail writes for the whole run, because no leadership moves for good from a node that is slow without being overloaded all the time. That is a guess from the
+counters and the logs.
