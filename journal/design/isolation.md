@@ -98,6 +98,8 @@ memory then holds each entry until its checkpoint. One collection made about 500
 for 1,010 log syncs a second instead of 357, 4 a merge, and 2 the flush of the archive. The syncs cost only time that is spare, since rounds lengthen under load.
 Without entries, a third voter would cost nothing, but an outage's writes would then have no third copy.
 
+With the reserve, the headroom and the [relay](relay.md), three runs on a quiet machine had ratios of 1.42, 1.78 and 1.59; [the manual](../../docs/using/performance.md#catch-up) has the table. The three changes were not measured singly there.
+
 **An old backlog.** One run on tmpfs and a busy machine had 45 s of writes in the cut, 20 idle minutes and 15 more seconds of writes. The p99 was 14, 19 and 28 ms, a ratio of 2.04, and sync returned after 45 s without a failed write.
 
 **The source's limit overreacts.** Its share halves in each tick with many late writes, and doubles in 0.7 s. One collection therefore costs about 3 s of the catch-up, which did not cause it. A smaller step was not tried.

@@ -6,7 +6,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 |---|---|
 | Jobs | Rewinds, superseded ranges and tombstones are still stored among the request IDs. A large shard refuses requests while it installs a change |
 | Random recoveries | No sweep of 3,000 seeds has passed. [Eleven seeds](transaction-checks.md#sweeps) of the last one are open. The model runs no resolutions |
-| Catch-up | It misses the factor of 2 in some runs, and near the peak in all. [Garbage collections](isolation.md) make the tail and slow the source. The puller keeps its own limiter beside `maintenance.Pacer`. The stall at a drop has not been measured on 60 nodes since the [relay](relay.md) |
+| Catch-up | It misses the factor of 2 in its worst 10 s, and missed it near the peak when that was last measured. [Garbage collections](isolation.md) make the tail and slow the source. The puller keeps its own limiter beside `maintenance.Pacer`. The stall at a drop has not been measured on 60 nodes since the [relay](relay.md) |
 | `apply` | It reaches about 20,000 transactions/s at 20,000 shards, against a target of 50,000. That figure precedes transactions across shards, and [later changes](reconcile-multi-tag.md#speed) are unmeasured. Overlapping its send windows is untried |
 | Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |
 | Layout | `partition.Partition` still has about 230 methods, and `leader.Leader` about 130. Salvage, jobs and replay remain in `storage/kv` |
