@@ -70,7 +70,11 @@ processor time, so these figures show no capacity. Every total was conserved, an
 | Longest settlement, ms | 1,296, with overload | 148 | 179 |
 | Stall after the hot leader's death, s | 4.6, with overload | 0.61 | 1.0 |
 
-Beyond its capacity, the open loop completed only 55 to 83% of what the closed one did. The cause was not examined.
+Three more runs at 6ae45289 met such a host too. They completed 7,900, 18,900 and 24,000/s of 100,000 offered, against 44,300, 36,700 and 50,900/s with 8,192 in flight, and 34,200, 26,500 and
+39,300/s with 2,400 and no link delay.
+
+So beyond its capacity, the open loop completed only 18 to 83% of what the closed one did, with stalls of 2 to 7 s. The cause was not examined. That comes next, after the table on an idle machine and a
+comparison of single-shard writes with the commit before the transactions (6eb37e5e).
 
 ## Limits
 
