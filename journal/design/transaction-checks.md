@@ -46,9 +46,11 @@ No random test has passed 3,000 new seeds on the final code. These recovery seed
 | Seeds | Failure | Diagnosis |
 |---|---|---|
 | 96000536, 96001681 | A `restore` refuses, because a client wrote a ledger's key meanwhile | Probably a transaction with an unknown outcome that was resolved late. The test should wait for the intents |
-| 96000027, 96001257, 96002169 | The dry run of `apply` lists other conflicts than the run | Not examined. Two others were a version that an attempt shares with a rejection |
-| 96000845, 96002295, 96002614 | `possibly_deleted` or `possibly_rejected` after a second promotion is not predicted | Not examined. The conflicts are listed, so no write is lost silently |
-| 96001853 | Two forced shards have no majority behind a cut link | Not examined. It has no ledgers |
+| 96001257, 96002169 | The checker reports that the dry run of `apply` differs from the run | A checker error: both list the same conflicts, at a version that an attempt shares |
+| 96000027 | The run of `apply` lists a `possibly_rejected` conflict that the dry run does not | Real, cause unknown |
+| 96000845 | `possibly_deleted` after salvages is not predicted | Documented behavior that the model lacks |
+| 96002295, 96002614 | `possibly_rejected` after a second promotion is not predicted | Cause unknown. The conflicts are listed, so no write is lost silently |
+| 96001853 | Two forced shards have no majority behind a cut link | `dr recover` exits while they have one voter in each site and a learner. It has no ledgers |
 | 96002599 | `dr fence` refuses for the lack of a majority, during a stalled switchover whose old site still leads a shard | Not examined further |
 | 96000391 | The search reaches its limit | Whether an order exists is unknown |
 
@@ -59,3 +61,5 @@ On an earlier commit, seed 95000447 of 600 had a `dr import` that left out a sha
 - The simulated clients bypass the router, and send no recovery token. The independent check uses every interface.
 - Ledgers have no expiring keys, overflows or values that are no integers, and no retry after the deduplication window.
 - With ledgers, the random recoveries restore and revert only all keys, and run no resolution.
+- No directed test covers the floor epoch of a both-sites transaction whose votes are from sync (`transactionCall.Acknowledge`). Maintenance does not reproduce the bug,
+  because its floor never passes the votes' epoch; it needs a switchover. The mutation `both-sites-transaction-keeps-sync-epoch` depends on seed 96002562 (96001882 failed too).
