@@ -31,6 +31,11 @@ An exported addition of one shard used to wait until its counter had no intent, 
 - The mark of a retained intent was keyed by term and sequence. Two homes share those, so 4 of 200 random drills took one part for present, and listed a conflict.
 - The steps of an entry share a version. A client's addition after a returned one left the key's record valid, so the entry deletes it.
 - A part was added to a value that the old site had expired, and recreated a counter that the promoted site had expired. A manual test found both, because no random payment has a `ttl`.
+- The history marked a single-tag addition as commutative before it had inherited its counter's `ttl`. After a part had renumbered that counter, `apply` took it for expired: 50 + 1 returned as 1.
+  The history now clears the mark, as the export of a log entry does. A simulation compares all 1,110 sequences of up to three writes with their acknowledged results.
+- A transaction is answered before its parts are written, so the next one compared its `had_ttl` with the value before a put, and got `key_changed`. A conflict now waits for the returned intents on its key.
+  It does not wait for those of clients, which a busy key always has.
+- The expiry of a returned part's value left a tombstone, because its version was new. It now counts under the exported version. The value of a retained intent that no export has confirmed still leaves one.
 - The last removed transaction of a shard had the last version of its log, which put it after prepares that had followed it. An empty one has that version now.
 
 ## Speed

@@ -96,6 +96,8 @@ func (m *Machine) findOutcome(candidate *transaction.Intent, result *transaction
 		checked, err := m.shard.CheckReapplication(candidate)
 		if checked.Replayed {
 			result.Status, result.Result = transaction.StatusAnswered, checked
+		} else if checked.Status == command.StatusShardLocked {
+			result.Status = transaction.StatusKeyLocked
 		} else if checked.Status != command.StatusApplicable {
 			checked.FailedCondition = min(checked.FailedCondition, command.MaxOperationCount-1)
 			result.Status, result.Result = transaction.StatusRejected, checked

@@ -114,6 +114,9 @@ func (b *Batch) recordExpiryTombstones(handle *shardHandle, deletes []command.Wr
 	deletesBySet := map[tombstoneSet][]command.Write{}
 	for _, write := range deletes {
 		version, err := b.readVersion(handle, write.Key)
+		if err == nil && handle.reapplyState != nil {
+			version, err = handle.reapplyState.FindOriginalVersion(&reapplyShard{b, handle, b.entry.Term}, write.Key, version)
+		}
 		if err != nil {
 			return err
 		}

@@ -88,7 +88,9 @@ func (b *Batch) completeCommand(handle *shardHandle, transaction *command.Reappl
 	}
 	command.SetSums(transaction.Writes, result.Counters)
 	for index, expiry := range b.expiries {
-		transaction.Writes[index].Expiry = handle.clock.expiry.describeExpiry(expiry)
+		write := &transaction.Writes[index]
+		write.Expiry = handle.clock.expiry.describeExpiry(expiry)
+		write.IsCommutative = write.IsCommutative && !write.Expiry.IsSet() // A sum inherits the ttl of its counter.
 	}
 	if len(b.command.RequestID) > 0 {
 		transaction.Requests = []command.RequestRecord{{RequestID: b.command.RequestID, Fingerprint: command.ComputeFingerprint(b.entry.Data), Result: result}}

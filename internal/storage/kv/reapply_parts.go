@@ -146,6 +146,14 @@ func (s *reapplyShard) HasIntent(attempt command.Attempt) bool {
 	return s.handle.transactions != nil && s.handle.transactions.FindIntent(transaction.AttemptID(attempt)) != nil
 }
 
+func (s *reapplyShard) HasPendingExportedWrite(key []byte) bool {
+	if s.handle.transactions == nil {
+		return false
+	}
+	held := s.handle.transactions.FindLocks(key)
+	return held != nil && held.IsWritten && slices.ContainsFunc(held.Holders, func(intent *transaction.Intent) bool { return len(intent.Reapplication) > 0 })
+}
+
 func (s *reapplyShard) IsReexecuting(id command.TransactionID) bool {
 	return id.Sequence != 0 && s.handle.transactions != nil && slices.ContainsFunc(s.handle.transactions.ListIntents(), func(intent *transaction.Intent) bool {
 		if len(intent.Reapplication) == 0 {

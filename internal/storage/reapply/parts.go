@@ -24,6 +24,8 @@ func makeAttemptKey(attempt command.Attempt) []byte {
 
 // CheckPart changes nothing. It returns command.StatusApplicable if the shard may prepare part, whose bounds it ignores.
 // Replayed means that the home has decided the transaction before, and Version is then set if the work list has it open.
+// A transaction is answered before its parts are written, so a conflict on a key that an earlier one still locks is not final.
+// The status is then command.StatusShardLocked.
 func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, error) {
 	if !t.header.IsResolution() {
 		if _, isFound, err := t.findRecovery(); isFound || err != nil {
@@ -38,6 +40,8 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 	found, err := t.findPartConflict(part)
 	if !found.isSet() {
 		found.status = command.StatusApplicable
+	} else if found.writeIndex < len(part.Writes) && t.shard.HasPendingExportedWrite(part.Writes[found.writeIndex].Key) {
+		return command.Result{Status: command.StatusShardLocked}, err
 	}
 	return command.Result{Status: found.status, FailedCondition: found.writeIndex}, err
 }

@@ -54,6 +54,18 @@ func (s recordSet) loadKeyState(key []byte, current base.Version) (keyState, err
 	}
 }
 
+// FindOriginalVersion takes the current version of key. It returns the version that the old site gave that value if an export has
+// renumbered it, and otherwise current.
+func (s *State) FindOriginalVersion(store RecordStore, key []byte, current base.Version) (base.Version, error) {
+	for index := range s.slots {
+		state, err := recordSet{store, s, s.slots[index].Generation}.loadKeyState(key, current)
+		if state.isRenumbered && state.unconfirmedCount == 0 || err != nil {
+			return state.exportedVersion, err
+		}
+	}
+	return current, nil
+}
+
 func (s recordSet) storeKeyState(key []byte, state keyState) {
 	record := Record{Transaction: state.version, Payload: uint64(state.exportedVersion)}
 	if state.unconfirmedCount > 0 {

@@ -81,6 +81,8 @@ type Shard interface {
 	IsLocked(part *command.Reapplication) (bool, error)
 	// HasIntent reports whether attempt is prepared in the shard.
 	HasIntent(attempt command.Attempt) bool
+	// HasPendingExportedWrite reports whether a prepared attempt that executes an exported transaction again writes key.
+	HasPendingExportedWrite(key []byte) bool
 	// IsReexecuting reports whether an attempt that executes the multi-tag transaction with id is prepared at its home.
 	IsReexecuting(id command.TransactionID) bool
 	// RecordRewindEnds notes that the shard has the writes of each restore or revert whose end is among requests.

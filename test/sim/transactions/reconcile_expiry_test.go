@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -79,5 +80,49 @@ func TestReturnedAdditionKeepsExpiryOfCounter(t *testing.T) {
 		d.commitTransfer(0, 2, 50, d.makeLimitAddition("unfunded", 5, 500))
 		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
 		require.Equal(t, []string{"4", "4"}, []string{d.readNote(limitShard, "recreated"), d.readNote(limitShard, "unfunded")})
+	})
+}
+
+func TestReturnedAdditionWaitsForEarlierPutWithTTL(t *testing.T) {
+	runForEachLoss(t, func(d *disaster, loseTransactions transactionLoss) {
+		d.commitWrites(d.makeNote(limitShard, "limit", "7"))
+		loseTransactions(d, simtest.HeldPromotion, func() {
+			for home := range limitShard { // At least one home has another leader than limitShard, so its steps are messages.
+				d.commitWrites(d.makeAddition(home, 1), d.makeExpiringLimit("limit", time.Hour))
+				d.commitWrites(d.makeAddition(home, 1), d.makeLimitAddition("limit", 1, 1000))
+				d.commitWrites(d.makeNote(limitShard, "limit", "7"))
+			}
+		})
+		isDelayed := map[transaction.AttemptID]bool{}
+		firstResolves := d.dropItems(func(i *item) bool {
+			if i.message == nil || i.message.Step.Kind != transaction.StepResolve || i.message.GetAddressedShard() != limitShard || isDelayed[i.message.Step.Attempt] {
+				return false
+			}
+			isDelayed[i.message.Step.Attempt] = true
+			return true
+		})
+		require.Empty(t, d.applyExports())
+		require.NotEmpty(t, firstResolves.dropped)
+		d.requireBalances(102, 102, 102)
+	})
+}
+
+func TestExpiryOfReturnedPartIsNoConflict(t *testing.T) {
+	const ttl = time.Minute
+	runDisaster(t, func(d *disaster) {
+		removeSlowTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitTransfer(0, 1, 1, d.makeExpiringLimit("exported", ttl), d.makeExpiringLimit("deleted", ttl), d.makeExpiringLimit("replaced", ttl))
+			d.RunFor(time.Second)
+			d.Schedule(time.Second, d.Network.CutLink())
+			for _, name := range []string{"exported", "deleted", "replaced"} {
+				d.commitWrites(d.makeNote(limitShard, name, "dropped"))
+			}
+		})
+		require.Empty(t, d.exports.ApplyExport(d.removed))
+		d.commitWrites(command.Write{Key: d.makeKey(limitShard, "deleted"), Delete: true}, d.makeExpiringLimit("replaced", ttl))
+		d.waitForExpiry("exported", ttl)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged, reconcile.ReasonKeyChanged}, d.applyExports())
+		require.Equal(t, []string{"dropped", "", ""},
+			[]string{d.readNote(limitShard, "exported"), d.readNote(limitShard, "deleted"), d.readNote(limitShard, "replaced")})
 	})
 }
