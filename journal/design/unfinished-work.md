@@ -10,6 +10,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | `apply` | It reaches about 20,000 transactions/s at 20,000 shards, against a target of 50,000. That figure precedes transactions across shards, and [later changes](reconcile-multi-tag.md#speed) are unmeasured. Overlapping its send windows is untried |
 | Consistent promotion | It surveys and exports every removed write before any shard serves, unless one shard is large. Defer the export by its total size too: [83 s](../runs/national.md#second-run) against a target of 60 |
 | Transfers | The leaders' event loops limit them, because the coordinator and the participant run serially. Beyond the peak the rate collapses. No random test gives them a `ttl` or a recovery token, where a tester and a review found five wrong answers. The second pass of `dr audit` has all parts of the unbalanced epochs in memory |
+| Both-sites retries | By reading, one that joins an attempt without that flag may skip the participants' wait for a copy in the primary site. This is unconfirmed |
 | Slow machines | In both national runs, a node that had lost half of its cores to its host refused writes |
 | Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |
 | Layout | `partition.Partition` still has about 230 methods, and `leader.Leader` about 130. Salvage, jobs and replay remain in `storage/kv` |
@@ -18,4 +19,4 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile. 800 simulations with slow disks and a late activation did not repeat it, nor did 40 real runs with both nodes forced to be slow |
 | Unexplained failures under load | `TestSimultaneousDialsConverge` once counted a third connection, probably because a node saw the losing connection end before it adopted its own. `TestProxyCallsSucceedWhileNodeHangs` failed once |
 | The manual | The results in chaos.md predate the shorter `async_after`. snapshots.md says that a promotion expires all earlier snapshots, although `revert` can return to a time before one |
-| Weaker tests | `ForgetUnusedState` ignores a surviving controller that alone knows the later state. `ForgetDirectives` exempts one test from the check of announced state IDs. |
+| Weaker tests | `ForgetUnusedState` ignores a surviving controller that alone knows the later state. `ForgetDirectives` exempts one test from the check of announced state IDs. `ErrPartsMerged` exempts a whole shard from the checks of an export. On real processes, only an `apply` checks the export of removed writes. A fifth of the random promotions are plain, instead of two fifths |
