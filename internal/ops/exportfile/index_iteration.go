@@ -20,6 +20,9 @@ const (
 	// A batch of epochs has about epochBatchSize bytes of lines, or shardBatchSize for each shard if that is more.
 	epochBatchSize = 64 << 20
 	shardBatchSize = 8 << 10
+	// shardStride spreads consecutive transactions over all nodes, because adjacent shards tend to have the same voters. It is
+	// prime, so that it shares no period with a layout.
+	shardStride = 67
 )
 
 type yieldFunc = func(*reconcile.Transaction, error) bool
@@ -106,7 +109,7 @@ func (x *Index) IterateTransactions(yield func(*reconcile.Transaction, error) bo
 	prefetchTransactions(func(yield yieldFunc) {
 		var group, shardsWithParts []*shardCursor
 		var groupSize int64
-		for _, runs := range x.runsByShard {
+		for runs := range x.iterateShardsByStride {
 			cursor, size, hasParts := newShardCursor(runs), int64(0), false
 			for _, run := range runs {
 				size, hasParts = size+run.size, hasParts || run.hasParts
@@ -127,6 +130,17 @@ func (x *Index) IterateTransactions(yield func(*reconcile.Transaction, error) bo
 			x.readEpochBatches(shardsWithParts, yield)
 		}
 	}, yield)
+}
+
+// iterateShardsByStride yields each element of runsByShard once.
+func (x *Index) iterateShardsByStride(yield func([]*sortedRun) bool) {
+	for first := range shardStride {
+		for shard := first; shard < len(x.runsByShard); shard += shardStride {
+			if !yield(x.runsByShard[shard]) {
+				return
+			}
+		}
+	}
 }
 
 // readShards calls shardCursor.readThrough for each of shards. It has the transactions of several shards in memory.
