@@ -95,6 +95,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Read latency](design/read-latency.md)
 - [Deletes between a promotion and `reconcile apply`](design/reconcile-deletes.md)
 - [Reapplying transactions across shards](design/reconcile-multi-tag.md)
+- [The speed of `apply`](design/apply-speed.md)
 - [Reconcile restores whole transactions, however late](design/reconcile-whole-transactions.md)
 - [Each write crosses the link once](design/relay.md)
 - [Removing a large shard's writes](design/removal-in-steps.md)

@@ -40,7 +40,7 @@ An exported addition of one shard used to wait until its counter had no intent, 
 
 ## Speed
 
-`apply` was not measured on an idle machine after these changes. On 16 shared cores with a load above 140, `BenchmarkApply` with 2,000 shards reached 8,708 and 8,263 transactions/s.
+[Later runs](apply-speed.md) have the current figures. On 16 shared cores with a load above 140, `BenchmarkApply` with 2,000 shards reached 8,708 and 8,263 transactions/s.
 Four concurrent requests for each node gave 10,429 and 8,572, which is within the noise, so that was not kept. A first run of each gave no result.
 
 ## Limits

@@ -7,7 +7,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Jobs | Rewinds, superseded ranges and tombstones are still stored among the request IDs. A large shard refuses requests while it installs a change |
 | Random recoveries | No sweep of 3,000 seeds has passed. [Eleven seeds](transaction-checks.md#sweeps) of the last one are open. The model runs no resolutions |
 | Catch-up | It misses the factor of 2 in its worst 10 s, and missed it near the peak when that was last measured. [Garbage collections](isolation.md) make the tail and slow the source. The puller keeps its own limiter beside `maintenance.Pacer`. The stall at a drop has not been measured on 60 nodes since the [relay](relay.md) |
-| `apply` | It reaches about 20,000 transactions/s at 20,000 shards, against a target of 50,000. That figure precedes transactions across shards, and [later changes](reconcile-multi-tag.md#speed) are unmeasured. Overlapping its send windows is untried |
+| `apply` | It [misses the target](apply-speed.md) of 50,000 transactions/s at 20,000 shards. Overlapping its send windows is untried, and transactions across shards are not tuned |
 | Consistent promotion | It surveys and exports every removed write before any shard serves, unless one shard is large. Defer the export by its total size too: [83 s](../runs/national.md#second-run) against a target of 60 |
 | Transfers | The leaders' event loops limit them, because the coordinator and the participant run serially. Beyond the peak the rate collapses. No random test gives them a `ttl` or a recovery token, where a tester and a review found five wrong answers. The second pass of `dr audit` has all parts of the unbalanced epochs in memory |
 | Both-sites retries | By reading, one that joins an attempt without that flag may skip the participants' wait for a copy in the primary site. This is unconfirmed |
