@@ -4,7 +4,7 @@ This analysis is model-labelled.
 
 **Problem.** The target is 50,000 transactions/s at 20,000 shards beside live traffic. `apply` reached about half of that, while most cores were idle.
 
-**Roofline.** A payment costs the command 65 µs of CPU, most of it in two passes of JSON decoding, and the four nodes about 110 µs together. So 16 cores allow about 90,000/s.
+**Roofline.** A payment costs the command 65 µs of CPU, most of it in two passes of JSON decoding, and the four nodes about 130 µs together, with the live traffic. So 16 cores allow about 80,000/s.
 The first pass validates the whole file before any write, and takes about 5 s for 1,000,000 payments. The target leaves 15 s for the rest.
 
 | Change | Cause | Gain by itself | Kept |
@@ -38,8 +38,10 @@ and the others 400,000 payments or 200,000 transfers. A profiler ran during part
 | Parallel validation and stride (chosen) | Payments | 20,000 | 18 | 39,164 | 73 | 128 | 65 | 329 |
 | Parallel validation and stride (chosen) | Payments | 20,000 | 13 | 38,983 | 77 | 137 | 65 | 328 |
 | Parallel validation and stride (chosen) | Payments | 20,000 | 12 | 36,966 | 68 | 122 | 65 | 331 |
+| Parallel validation and stride (chosen) | Transfers | 4,000 | 12 | 9,990 | 307 | 536 | 22 | 736 |
 
 ## Open
 
+- The runs did not alternate strictly, and the load average was lowest during the chosen build, so part of its gain may come from that.
 - The target is missed. Next are the overlap of windows, and concurrent requests together with the stride, which was not measured.
 - Transfers were neither profiled nor tuned, and not measured at 20,000 shards.
