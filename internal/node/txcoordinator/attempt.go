@@ -131,7 +131,6 @@ func (a *attempt) commitAttempt() {
 	a.coordinator.CommitCount++
 	a.request.isAnswered = a.stepKind != transaction.StepPrepare // An earlier call has started an inherited attempt.
 	a.decideAttempt(transaction.OutcomeCommit)
-	a.request.acknowledgeCalls(command.MakeCommitResult(a.listVotes()), a.commitEpoch)
 }
 
 // rejectAttempt answers no call yet. Until the decide has committed, a new leader may find a vote for a repeated prepare.
