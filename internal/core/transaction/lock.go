@@ -57,7 +57,7 @@ func (l *lockList) findLock(key []byte) *Lock {
 		isKnown = index >= 0
 	}
 	if !isKnown {
-		index, l.locks = len(l.locks), append(l.locks, Lock{Key: key, IsShared: true, Min: math.MinInt64, Max: math.MaxInt64, keyHash: hashBytes(key)})
+		index, l.locks = len(l.locks), append(l.locks, Lock{Key: key, IsShared: false, Min: math.MinInt64, Max: math.MaxInt64, keyHash: hashBytes(key)})
 		if l.indexByKey != nil {
 			l.indexByKey[string(key)] = index
 		}
