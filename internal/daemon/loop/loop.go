@@ -59,7 +59,8 @@ type Loop struct {
 	inline  inlineState
 	queues  map[env.Queue]*mailbox[env.Task]
 
-	workers sync.WaitGroup
+	workers       sync.WaitGroup
+	stripeWorkers awakeWorkers
 
 	inbox queue[input]
 	// isInboxWatched is set while an iteration will check the inbox before it ends, so a new input needs no wake-up.
@@ -83,6 +84,7 @@ func New(ctx context.Context, network Network) (*Loop, error) {
 		timerDeadline: env.Never,
 		queues:        map[env.Queue]*mailbox[env.Task]{},
 	}
+	l.stripeWorkers.maxSpinningCount = chooseSpinningCount()
 	l.capacity.L = &sync.Mutex{}
 	l.context, l.stop = context.WithCancelCause(ctx)
 	context.AfterFunc(l.context, func() {

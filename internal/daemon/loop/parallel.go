@@ -22,25 +22,41 @@ func (l *Loop) ChooseParallelism(inputCount int) int {
 
 // RunParallel implements env.Environment.
 func (l *Loop) RunParallel(count int, work func(index int)) {
-	RunOnGoroutines(count, work)
+	l.stripeWorkers.runStep(count, work)
 	l.poller.ResumeDetached() // The iteration is long, so reading and decoding should overlap its remainder.
 }
 
 // RunOnGoroutines calls work for each index below count. Each goroutine, including the caller's, takes the next
 // index until none is left. So the caller never waits for a goroutine that has not found a free processor.
 func RunOnGoroutines(count int, work func(index int)) {
-	var startedCount atomic.Int64
-	var unfinished sync.WaitGroup
-	unfinished.Add(count)
-	runRemaining := func() {
-		for index := int(startedCount.Add(1)) - 1; index < count; index = int(startedCount.Add(1)) - 1 {
-			work(index)
-			unfinished.Done()
-		}
-	}
+	step := newParallelStep(count, work)
 	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
-		go runRemaining()
+		go step.runRemaining()
 	}
-	runRemaining()
-	unfinished.Wait()
+	step.runRemaining()
+	step.unfinished.Wait()
 }
+
+// parallelStep hands the indexes below count to any number of goroutines.
+type parallelStep struct {
+	count                       int64
+	work                        func(index int)
+	startedCount, finishedCount atomic.Int64
+	unfinished                  sync.WaitGroup
+}
+
+func newParallelStep(count int, work func(index int)) *parallelStep {
+	step := &parallelStep{count: int64(count), work: work}
+	step.unfinished.Add(count)
+	return step
+}
+
+func (s *parallelStep) runRemaining() {
+	for index := s.startedCount.Add(1) - 1; index < s.count; index = s.startedCount.Add(1) - 1 {
+		s.work(int(index))
+		s.finishedCount.Add(1)
+		s.unfinished.Done()
+	}
+}
+
+func (s *parallelStep) isFinished() bool { return s.finishedCount.Load() == s.count }
