@@ -21,24 +21,27 @@ const (
 
 // lineDecoder decodes the lines of an export ahead, on all cores. No goroutine outlasts a call.
 type lineDecoder struct {
-	scanner *bufio.Scanner
+	scanner    *bufio.Scanner
+	shardCount int
 	// lastSize is that of the last token with its line end.
 	lastSize int
 	// pending is the rest of batch, whose elements refer to text.
-	batch, pending []decodedLine
+	batch, pending []*decodedLine
 	text           []byte
 	nextBatchSize  int
 }
 
 type decodedLine struct {
-	line *line
-	err  error
+	line
+	err error
+	// contents is the result of line.decodeContents.
+	contents lineContents
 	// The line is text[start:end], and takes size bytes of the input.
 	start, end, size int
 }
 
-func newLineDecoder(input *io.SectionReader) *lineDecoder {
-	d := &lineDecoder{scanner: bufio.NewScanner(input), nextBatchSize: firstBatchSize}
+func newLineDecoder(input *io.SectionReader, shardCount int) *lineDecoder {
+	d := &lineDecoder{scanner: bufio.NewScanner(input), shardCount: shardCount, nextBatchSize: firstBatchSize}
 	d.scanner.Buffer(make([]byte, min(input.Size(), batchSize/64)+1), maxLineSize)
 	d.scanner.Split(func(data []byte, isAtEnd bool) (size int, token []byte, err error) {
 		d.lastSize, token, err = bufio.ScanLines(data, isAtEnd)
@@ -48,7 +51,8 @@ func newLineDecoder(input *io.SectionReader) *lineDecoder {
 }
 
 // decodeNext returns a nil line at the end of the input, and with an error. size is the input that it has consumed.
-func (d *lineDecoder) decodeNext() (_ *line, size int, _ error) {
+// The next call may overwrite the line.
+func (d *lineDecoder) decodeNext() (_ *decodedLine, size int, _ error) {
 	if len(d.pending) == 0 {
 		if d.decodeBatch(); len(d.pending) == 0 {
 			return nil, 0, d.scanner.Err()
@@ -58,15 +62,19 @@ func (d *lineDecoder) decodeNext() (_ *line, size int, _ error) {
 	if d.pending = d.pending[1:]; next.err != nil {
 		return nil, next.size, next.err
 	}
-	return next.line, next.size, nil
+	return next, next.size, nil
 }
 
 func (d *lineDecoder) decodeBatch() {
+	reusable := d.batch
 	d.batch, d.text = d.batch[:0], d.text[:0]
 	for len(d.text)+lineOverhead*len(d.batch) < d.nextBatchSize && d.scanner.Scan() {
-		start := len(d.text)
-		d.text = append(d.text, d.scanner.Bytes()...)
-		d.batch = append(d.batch, decodedLine{start: start, end: len(d.text), size: d.lastSize})
+		if len(d.batch) == len(reusable) {
+			reusable = append(reusable, &decodedLine{})
+		}
+		next, start := reusable[len(d.batch)], len(d.text)
+		d.batch, d.text = reusable[:len(d.batch)+1], append(d.text, d.scanner.Bytes()...)
+		next.start, next.end, next.size = start, len(d.text), d.lastSize
 	}
 	var workers sync.WaitGroup
 	chunkSize := max(len(d.batch)/runtime.GOMAXPROCS(0), minWorkerLineCount)
@@ -79,10 +87,12 @@ func (d *lineDecoder) decodeBatch() {
 	d.pending = d.batch
 }
 
-func (d *lineDecoder) decodeLines(lines []decodedLine) {
-	for index := range lines {
-		next := &lines[index]
-		next.line = &line{}
-		next.err = json.Unmarshal(d.text[next.start:next.end], next.line, json.RejectUnknownMembers(true))
+func (d *lineDecoder) decodeLines(lines []*decodedLine) {
+	for _, next := range lines {
+		next.line = line{}
+		next.err = json.Unmarshal(d.text[next.start:next.end], &next.line, json.RejectUnknownMembers(true))
+		if next.err == nil {
+			next.contents = next.decodeContents(d.shardCount)
+		}
 	}
 }

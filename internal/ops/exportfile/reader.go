@@ -17,6 +17,9 @@ import (
 // maxLineSize holds the largest key and value with each byte escaped as six.
 const maxLineSize = 7 * command.MaxValueSize
 
+// maxPreallocatedWriteCount bounds the memory that an invalid line_count reserves.
+const maxPreallocatedWriteCount = 16
+
 // versionLimit exceeds every version that a shard can issue.
 const versionLimit base.Version = 1 << 63
 
@@ -32,7 +35,7 @@ type reader struct {
 
 func newReader(index *Index, file io.ReaderAt, offset, size int64) *reader {
 	input := io.NewSectionReader(file, offset, size)
-	return &reader{index: index, input: input, decoder: newLineDecoder(input)}
+	return &reader{index: index, input: input, decoder: newLineDecoder(input, len(index.runsByShard))}
 }
 
 // readTransaction returns nil at the end of the input. It fails if a line is invalid or missing.
@@ -51,8 +54,11 @@ func (r *reader) parseLines() (*reconcile.Transaction, error) {
 		return nil, err
 	}
 	transaction, size := next.makeTransaction(), 0
+	if next.contents.hasWrite {
+		transaction.Writes = make([]command.ExportedWrite, 0, min(next.LineCount, maxPreallocatedWriteCount))
+	}
 	for missingCount := next.LineCount - 1; ; missingCount = cmp.Or(missingCount, next.LineCount) - 1 {
-		if err := next.addContents(&transaction.Reapplication, len(r.index.runsByShard)); err != nil {
+		if err := next.contents.appendTo(&transaction.Reapplication); err != nil {
 			return nil, err
 		}
 		if next.Key.Text != nil || next.Key.Binary != nil {
@@ -87,7 +93,7 @@ func (r *reader) iteratePieces(offset, size int64) reconcile.PieceSequence {
 			if next == nil {
 				err = fmt.Errorf("read a validated export again: %w", cmp.Or(err, io.ErrUnexpectedEOF))
 			} else {
-				err = next.addContents(&piece, len(r.index.runsByShard))
+				err = next.contents.appendTo(&piece)
 			}
 			if !yield(&piece, err) || err != nil {
 				return
@@ -97,13 +103,13 @@ func (r *reader) iteratePieces(offset, size int64) reconcile.PieceSequence {
 }
 
 // readLine returns nil at the end of the input, and with an error.
-func (r *reader) readLine() (*line, error) {
+func (r *reader) readLine() (*decodedLine, error) {
 	r.lineCount++
 	next, size, err := r.decoder.decodeNext()
 	if r.size += int64(size); next == nil {
 		return nil, err
 	}
-	if err := r.checkLine(next); err != nil {
+	if err := r.checkLine(&next.line); err != nil {
 		return nil, err
 	}
 	return next, nil
@@ -170,21 +176,51 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 	}
 }
 
-func (l *line) addContents(transaction *command.Reapplication, shardCount int) error {
-	return errors.Join(l.addWrite(transaction, shardCount), l.addCondition(transaction, shardCount), l.addRequest(transaction))
+// lineContents is what a line adds to its transaction, unless err is set.
+type lineContents struct {
+	write    command.ExportedWrite
+	hasWrite bool
+	// condition and request may be nil.
+	condition *command.ExportedWrite
+	request   *command.RequestRecord
+	err       error
 }
 
-func (l *line) addCondition(transaction *command.Reapplication, shardCount int) error {
+func (c *lineContents) appendTo(transaction *command.Reapplication) error {
+	if c.hasWrite {
+		transaction.Writes = append(transaction.Writes, c.write)
+	}
+	if c.condition != nil {
+		transaction.Writes = append(transaction.Writes, *c.condition)
+	}
+	if c.request == nil {
+		return c.err
+	}
+	if count := len(transaction.Requests); count > 0 && bytes.Equal(transaction.Requests[count-1].RequestID, c.request.RequestID) {
+		transaction.Requests = transaction.Requests[:count-1] // Each write of a client's transaction repeats its ID.
+	}
+	transaction.Requests = append(transaction.Requests, *c.request)
+	return c.err
+}
+
+// decodeContents depends on no other line, and accepts one that checkLine would refuse.
+func (l *line) decodeContents(shardCount int) (contents lineContents) {
+	writeError, conditionError, requestError := l.decodeWrite(&contents, shardCount), l.decodeCondition(&contents, shardCount), l.decodeRequest(&contents)
+	contents.err = errors.Join(writeError, conditionError, requestError)
+	return contents
+}
+
+func (l *line) decodeCondition(contents *lineContents, shardCount int) error {
 	if l.ConditionKey == nil && l.BinaryConditionKey == nil {
 		return nil
 	}
 	key, err := jsonapi.DecodeBytes("condition_key", l.ConditionKey, l.BinaryConditionKey)
 	condition := command.ExportedWrite{Write: command.Write{Key: key}, Version: l.Version, IsUpdate: l.Update, IsCondition: true, IsAbsent: l.Absent}
-	transaction.Writes = append(transaction.Writes, condition)
+	contents.condition = &condition
 	return cmp.Or(err, command.ValidateExportedWrite(&condition, l.Shard, shardCount))
 }
 
-func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err error) {
+func (l *line) decodeWrite(contents *lineContents, shardCount int) (err error) {
 	hasValue := l.Value.Text != nil || l.Value.Binary != nil
 	if l.Key.Text == nil && l.Key.Binary == nil && !hasValue && !l.Delete {
 		return nil
@@ -201,11 +237,11 @@ func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err
 	if err == nil && (hasValue || !l.Delete && !hasUnknownSum) {
 		write.Value, err = jsonapi.DecodeBytes("value", l.Value.Text, l.Value.Binary)
 	}
-	transaction.Writes = append(transaction.Writes, write)
+	contents.write, contents.hasWrite = write, true
 	return cmp.Or(err, command.ValidateExportedWrite(&write, l.Shard, shardCount))
 }
 
-func (l *line) addRequest(transaction *command.Reapplication) error {
+func (l *line) decodeRequest(contents *lineContents) error {
 	if l.RequestID == nil && l.BinaryRequestID == nil {
 		return nil
 	}
@@ -213,12 +249,9 @@ func (l *line) addRequest(transaction *command.Reapplication) error {
 	if err == nil && (len(requestID) == 0 || len(requestID) > command.MaxRequestIDSize) {
 		err = fmt.Errorf("request ID size=%d, expected 1 to %d", len(requestID), command.MaxRequestIDSize)
 	}
-	if count := len(transaction.Requests); count > 0 && bytes.Equal(transaction.Requests[count-1].RequestID, requestID) {
-		transaction.Requests = transaction.Requests[:count-1] // Each write of a client's transaction repeats its ID.
-	}
-	transaction.Requests = append(transaction.Requests, command.RequestRecord{
+	contents.request = &command.RequestRecord{
 		RequestID: requestID, Fingerprint: l.Fingerprint,
 		Result: command.Result{Status: command.StatusApplied, Version: l.Version, Counters: command.MakeCounters(l.Counters...)},
-	})
+	}
 	return cmp.Or(err, command.CheckLimit("counter count", len(l.Counters), command.MaxAdditionCount))
 }
