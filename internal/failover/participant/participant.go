@@ -64,7 +64,8 @@ type Host interface {
 	BeginImport(shard lineage.ImportedShard) ShardInstaller
 }
 
-// Participant executes a Coordinator's requests on the node's thread, one at a time. It is the acceptor
+// Participant executes a Coordinator's requests on the node's thread, one at a time, except that reapplied
+// commands run beside later requests, as the writes of clients do. It is the acceptor
 // of the plan's Paxos instance, and answers only after what it promises is durable.
 type Participant struct {
 	host Host
@@ -165,6 +166,8 @@ func (p *Participant) SubmitRequest(request *failoverpb.Request, done func(failo
 				return p.host.IsRolledBack(controlpb.DecodeWitness(witness))
 			})
 		done(failoverpb.Reply{Response: &failoverpb.Response{State: p.describeNode(), RolledBack: isRolledBack}})
+	case request.GetReapply() != nil && len(p.queue) == 0: // The node's load limiter bounds these.
+		p.executeRequest(request, done)
 	case len(p.queue) > maxQueuedRequestCount:
 		done(failoverpb.Reply{Err: fmt.Errorf("%d earlier recovery requests wait for the disk", len(p.queue))})
 	default:
@@ -176,23 +179,30 @@ func (p *Participant) SubmitRequest(request *failoverpb.Request, done func(failo
 }
 
 func (p *Participant) executeNext() {
-	next, response := p.queue[0], &failoverpb.Response{}
-	p.executeStep(next.request, response, func(err error) {
-		reply := failoverpb.Reply{Err: err}
-		if err == nil {
-			response.State, reply.Response = p.describeNode(), response
-			if next.request.GetRead() != nil {
-				response.State.Epoch = uint64(p.host.FindHighestEpoch())
-			}
-			if next.request.GetImport() != nil { // The record has the log of every imported shard.
-				response.State.Promotion = nil
-			}
-		}
+	next := p.queue[0]
+	p.executeRequest(next.request, func(reply failoverpb.Reply) {
 		next.done(reply)
 		p.queue = slices.Delete(p.queue, 0, 1)
 		if len(p.queue) > 0 {
 			p.executeNext()
 		}
+	})
+}
+
+func (p *Participant) executeRequest(request *failoverpb.Request, done func(failoverpb.Reply)) {
+	response := &failoverpb.Response{}
+	p.executeStep(request, response, func(err error) {
+		reply := failoverpb.Reply{Err: err}
+		if err == nil {
+			response.State, reply.Response = p.describeNode(), response
+			if request.GetRead() != nil {
+				response.State.Epoch = uint64(p.host.FindHighestEpoch())
+			}
+			if request.GetImport() != nil { // The record has the log of every imported shard.
+				response.State.Promotion = nil
+			}
+		}
+		done(reply)
 	})
 }
 

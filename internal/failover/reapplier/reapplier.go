@@ -22,6 +22,10 @@ const (
 	readSizeDivisor = 32
 )
 
+// maxNodeRequestCount is the number of concurrent requests to one node. With one, its log, its replication and its apply
+// workers would run in turn. Each further one lengthens the queue in which the writes of clients wait.
+const maxNodeRequestCount = 2
+
 // maxImmediatePollCount is the number of polls of a running job after which each further one waits for a retry. A poll is a log
 // entry, so it takes about as long as a batch of steps.
 const maxImmediatePollCount = 50_000
@@ -145,7 +149,7 @@ func (r *Reapplier) RunQueues(queues []*Queue) error {
 // errNoLeader is the cause of a round without progress in which no request failed.
 var errNoLeader = errors.New("no reachable node leads the shard")
 
-// nodeRun is the work of one node in a round.
+// nodeRun is work that one node receives in a round, in consecutive requests.
 type nodeRun struct {
 	node   failover.NodeResponse
 	queues []*Queue
@@ -171,6 +175,9 @@ func (r *Reapplier) runRound(queues []*Queue) (hasProgress bool, err error) {
 			}
 		}
 	}
+	if r.coordinator.RunConcurrently != nil {
+		runs = splitRuns(runs)
+	}
 	var tasks []func()
 	for index := range runs {
 		tasks = append(tasks, func() { r.sendQueues(&runs[index]) })
@@ -190,6 +197,24 @@ func (r *Reapplier) runRound(queues []*Queue) (hasProgress bool, err error) {
 		hasProgress, err = hasProgress || run.hasProgress, cmp.Or(run.err, err)
 	}
 	return hasProgress, err
+}
+
+// splitRuns distributes the queues of each run over up to maxNodeRequestCount runs. Multi-tag transactions stay in the first:
+// more of them at once stall clients, and a node stages the parts of only one large request.
+func splitRuns(runs []nodeRun) (split []nodeRun) {
+	for _, run := range runs {
+		groups := make([][]*Queue, min(len(run.queues), maxNodeRequestCount))
+		for index, queue := range run.queues {
+			if queue.parts != nil {
+				index = 0
+			}
+			groups[index%len(groups)] = append(groups[index%len(groups)], queue)
+		}
+		for _, queues := range groups {
+			split = append(split, nodeRun{node: run.node, queues: queues})
+		}
+	}
+	return split
 }
 
 // leadsShard takes an element of Reapplier.leaders.
