@@ -86,9 +86,12 @@ measure_cold_gets() {
 # measure_backup stops after 15 s, because a whole backup would need as much space as the node.
 measure_backup() {
 	local start=$EPOCHREALTIME output=$partner_directory.backup
-	timeout 15 "$twinkv" backup "$output" &>/dev/null || true
+	"$twinkv" backup "$output" &>/dev/null &
+	timeout 15 tail --pid $! --sleep-interval 0.1 --follow /dev/null || true
 	print_directory_rate backup "$output" "$start"
-	rm -r "$output"
+	kill $! 2>/dev/null || true
+	wait
+	rm -rf "$output"
 }
 
 measure_node() {

@@ -11,7 +11,8 @@
 #   run.sh watch                                          record the cluster's status every second
 #
 # Shards, link capacity, write rate and connections are those of the reference deployment times the node count / 60.
-# Environment: TWINKV (bin/twinkv), TWINKV_CONFIG (the cluster file), OUTPUT_DIRECTORY (this machine's logs and results).
+# Environment: TWINKV (bin/twinkv), TWINKV_CONFIG (the cluster file), OUTPUT_DIRECTORY (this machine's logs and results),
+# WRITE_RATE and LINK_MBIT (which replace those two totals).
 set -euo pipefail
 readonly twinkv=${TWINKV:-bin/twinkv}
 
@@ -36,7 +37,7 @@ print_config() {
 		sites = ["east", "west"]
 		primary_site = "east"
 		shard_count = $((20000 * node_count / 60))
-		settings.link_mbit = $((10000 * node_count / 60))
+		settings.link_mbit = ${LINK_MBIT:-$((10000 * node_count / 60))}
 		security.allow_plaintext = true
 		storage.data_directory = "$3"
 	EOF
@@ -76,7 +77,7 @@ drop_packets() {
 generate_load() {
 	local node_count
 	node_count=$(grep --count --fixed-strings '[[node]]' "$TWINKV_CONFIG")
-	exec "$twinkv" bench --workload payment-lifecycle --rate $((100000 * node_count / 95 / $1)) \
+	exec "$twinkv" bench --workload payment-lifecycle --rate $((${WRITE_RATE:-$((1000 * node_count))} * 100 / 95 / $1)) \
 		--connections $((2000 * node_count / 60 / $1)) --duration 0 --verify answers --output json "${@:2}" \
 		>"$OUTPUT_DIRECTORY/load.json" 2>"$OUTPUT_DIRECTORY/load.log"
 }
