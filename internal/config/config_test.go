@@ -80,7 +80,7 @@ func TestParseNamesEachDiagnostic(t *testing.T) {
 		{`"3s"`, `3s`, `line 8 ("async_after = 3s"): invalid TOML`},
 		{`"3s"`, `"900ms"`, `settings.async_after = "900ms": must be at least 1s`},
 		{`"3s"`, `"10s"`, `settings.async_after = "10s": must be less than max_write_stall (10s)`},
-		{`async_after = "3s"`, `max_write_stall = "2s"`, `settings.max_write_stall = "2s": must be greater than async_after (4s)`},
+		{`async_after = "3s"`, `max_write_stall = "2s"`, `settings.max_write_stall = "2s": must be greater than async_after (3.25s)`},
 		{`"8GiB"`, `"8000000"`, `storage.cache_size = "8000000": expected a quoted size with a unit`},
 		{`"8GiB"`, `"1,5GiB"`, `storage.cache_size = "1,5GiB": expected a quoted size`},
 		{`name = "east-2"`, `name = "east-1"`, `node[#2].name = "east-1": duplicate of node[east-1].name`},

@@ -37,7 +37,7 @@ func TestLeaderFailureDoesNotRestartLeaseWait(t *testing.T) {
 func TestIdleCycleAndHistory(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, c *sim.Cluster) {
 		heal := c.Network.CutLink()
-		require.Greater(t, waitForState(c, 2, 4200*time.Millisecond), 3700*time.Millisecond)
+		require.Greater(t, waitForState(c, 2, 3450*time.Millisecond), 3150*time.Millisecond)
 		c.RunFor(time.Second)
 		status := fetchStatus(t, c, c.GetSiteNodes(east)[0])
 		require.Equal(t, "async", status.Mode)
@@ -128,7 +128,9 @@ func TestLeadershipLeavesControllerWithoutRoute(t *testing.T) {
 }
 
 func TestShorterLeaseWaitsForEarlierGrants(t *testing.T) {
-	runScenario(t, sim.Options{}, func(t *testing.T, c *sim.Cluster) {
+	options := sim.Options{Settings: topology.MakeDefaultSettings()}
+	options.Settings.AsyncAfter, options.Settings.RecoverAfter = 4*time.Second, 2*time.Second
+	runScenario(t, options, func(t *testing.T, c *sim.Cluster) {
 		heal := c.Network.CutLink() // The holders cannot learn of the change, so they keep their leases.
 		_, err := callAdmin(c, c.GetSiteNodes(east)[0], &twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{AsyncAfterMs: 1500}})
 		require.NoError(t, err)

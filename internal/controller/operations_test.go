@@ -177,7 +177,7 @@ func TestInvalidOperationsChangeNothing(t *testing.T) {
 			{&twinkvv1.RemoveNodeRequest{Name: controllers[0].Spec.Name}, "1 of the site's 2 controllers are up"},
 			{&twinkvv1.RetireNodesRequest{}, "at least one name"},
 			{makeUpdate(&twinkvv1.Settings{AsyncAfterMs: 10_000}), "async_after_ms=10000"},
-			{makeUpdate(&twinkvv1.Settings{MaxWriteStallMs: 3000}), "async_after_ms=4000"},
+			{makeUpdate(&twinkvv1.Settings{MaxWriteStallMs: 3000}), "async_after_ms=3250"},
 			{makeUpdate(&twinkvv1.Settings{RepairAfterMs: -1}), "repair_after_ms=-1"},
 			{makeUpdate(&twinkvv1.Settings{LinkBudgetPercent: 101}), "link_budget_percent=101"},
 			{&twinkvv1.SwitchoverRequest{Site: "north"}, `site="north"`},

@@ -34,6 +34,11 @@ func (l *Leader) makeModeInput() *mode.Input {
 		Arbiter:      l.arbiter.GetReply(l.now),
 		LaggingCount: l.countLaggingShards(),
 	}
+	for _, peer := range l.group.ListPeers() {
+		if peer.Node.Site != l.options.Self.Site {
+			input.LinkContact = max(input.LinkContact, peer.HeardAt)
+		}
+	}
 	roles := l.state.Stored.Roles
 	var siteNodes [base.SiteCount][]base.NodeID
 	for index := range l.state.Topology.Nodes {

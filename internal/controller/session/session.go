@@ -155,9 +155,10 @@ func (t *Table) RecordReport(s *Session, header *wire.Header, report *controlpb.
 	return isDecisionDue
 }
 
-// affectsDecision reports whether next has news for a fence, an admission or a mode switch.
+// affectsDecision reports whether next has news for a fence, an admission, an attachment or a mode switch.
 func affectsDecision(previous, next *controlpb.Report) bool {
 	return next.Fenced != previous.Fenced || next.Challenge != previous.Challenge ||
+		next.Disk.GetAwaitedSequence() != previous.Disk.GetAwaitedSequence() ||
 		next.PreparedId != previous.PreparedId || next.SetVersion != previous.SetVersion ||
 		next.ConsentedSyncId != previous.ConsentedSyncId || next.BarrierId != previous.BarrierId ||
 		len(next.RecoveredShards) > 0 || (next.Load.GetBlockedCount() == 0) != (previous.Load.GetBlockedCount() == 0)

@@ -29,7 +29,7 @@ const (
 type Settings struct {
 	// MaxWriteStall bounds the duration of every request.
 	MaxWriteStall time.Duration
-	// AsyncAfter is the duration of a secondary node's lease.
+	// AsyncAfter is the duration of a secondary node's lease. The default leaves 250 ms to reconnect after a drop of 3 s.
 	AsyncAfter time.Duration
 	// RecoverAfter is how long the secondary site must be stable before sync-recover starts.
 	RecoverAfter time.Duration
@@ -59,7 +59,7 @@ func (s Settings) GetLinkBudget() float64 {
 func MakeDefaultSettings() Settings {
 	return Settings{
 		MaxWriteStall:     10 * time.Second,
-		AsyncAfter:        4 * time.Second,
+		AsyncAfter:        3250 * time.Millisecond,
 		RecoverAfter:      10 * time.Second,
 		ClockMargin:       250 * time.Millisecond,
 		RepairAfter:       5 * time.Minute,

@@ -126,13 +126,17 @@ func (o Options) describeShape() string {
 }
 
 // WasCreatedWith reports whether Start, given options, would create the same kind of cluster. The default scatter
-// width also matches 1, which was the default of the first release.
+// width and async_after also match the defaults of earlier releases.
 func (c *Cluster) WasCreatedWith(options Options) bool {
-	earlier := options
-	if cmp.Or(options.ScatterWidth, config.DefaultScatterWidth) == config.DefaultScatterWidth {
-		earlier.ScatterWidth = 1
+	earlier, asyncAfter := options, topology.MakeDefaultSettings().AsyncAfter
+	if cmp.Or(options.Settings.AsyncAfter, asyncAfter) == asyncAfter {
+		earlier.Settings.AsyncAfter = 4 * time.Second
 	}
-	return c.hasShape(options) || c.hasShape(earlier)
+	first := earlier
+	if cmp.Or(options.ScatterWidth, config.DefaultScatterWidth) == config.DefaultScatterWidth {
+		first.ScatterWidth = 1
+	}
+	return slices.ContainsFunc([]Options{options, earlier, first}, c.hasShape)
 }
 
 func (c *Cluster) hasShape(options Options) bool {

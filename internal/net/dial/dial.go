@@ -99,12 +99,14 @@ func ConnectWithBackoff(ctx context.Context, address string, reset <-chan struct
 	return connectRepeatedly(ctx, address, reset, getBackoffInterval)
 }
 
-// getBackoffInterval returns the time to the next attempt. Its jitter spreads the attempts of dials that began together.
+// getBackoffInterval returns the time to the next attempt. Its jitter spreads the attempts of dials that began together, so
+// that one of them soon finds a link that has returned.
 func getBackoffInterval(silence time.Duration) time.Duration {
+	interval := backoffInterval
 	if silence < backoffAfter {
-		return connectInterval
+		interval = connectInterval
 	}
-	return backoffInterval/2 + rand.N(backoffInterval)
+	return interval/2 + rand.N(interval)
 }
 
 func connectRepeatedly(

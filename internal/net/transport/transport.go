@@ -74,8 +74,8 @@ type Transport struct {
 	cancel     context.CancelFunc
 	counters   [env.LaneCount]laneCounters
 	refusalLog rate.Sometimes
-	// hasNewConnection is set by each established connection, and cleared by checkChannels.
-	hasNewConnection atomic.Bool
+	// newConnection has a value from each established connection until restartDials takes it.
+	newConnection chan struct{}
 
 	peersMutex sync.RWMutex
 	peers      map[base.NodeID]*peer
@@ -102,11 +102,12 @@ func Listen(options Options) (*Transport, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	t := &Transport{options: options, listener: listener, peers: map[base.NodeID]*peer{}}
+	t := &Transport{options: options, listener: listener, peers: map[base.NodeID]*peer{}, newConnection: make(chan struct{}, 1)}
 	t.refusalLog.Interval = logInterval
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.startGoroutine(t.acceptPeers)
 	t.startGoroutine(t.checkChannels)
+	t.startGoroutine(t.restartDials)
 	return t, nil
 }
 
@@ -187,19 +188,33 @@ func (t *Transport) ensurePeer(id base.NodeID) *peer {
 	return t.peers[id]
 }
 
+func (t *Transport) visitChannels(visit func(*channel)) {
+	t.peersMutex.RLock()
+	defer t.peersMutex.RUnlock()
+	for _, target := range t.peers {
+		for lane := range target.channels {
+			visit(&target.channels[lane])
+		}
+	}
+}
+
 func (t *Transport) checkChannels() {
 	for periodic.WaitForInterval(t.ctx, checkInterval) == nil {
-		now, hasNewConnection := time.Now(), t.hasNewConnection.Swap(false)
-		t.peersMutex.RLock()
-		for _, target := range t.peers {
-			for lane := range target.channels {
-				target.channels[lane].checkProgress(now)
-				if hasNewConnection { // When a link returns, its first connection starts all the others.
-					target.channels[lane].resetBackoff()
-				}
-			}
+		now := time.Now()
+		t.visitChannels(func(c *channel) { c.checkProgress(now) })
+	}
+}
+
+// restartDials makes the first connection after a link outage start all the others.
+func (t *Transport) restartDials() {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-t.newConnection:
+			t.visitChannels((*channel).resetBackoff)
+			_ = periodic.WaitForInterval(t.ctx, checkInterval) // The next iteration checks t.ctx.
 		}
-		t.peersMutex.RUnlock()
 	}
 }
 
@@ -215,7 +230,10 @@ func (t *Transport) serveConnection(c *channel, established *connection) {
 	err := established.socket.Attach()
 	if err == nil {
 		t.counters[c.lane].connections.Add(1)
-		t.hasNewConnection.Store(true)
+		select {
+		case t.newConnection <- struct{}{}:
+		default:
+		}
 		c.adoptConnection(established)
 		established.socket.RunReader(func() { err = readFrames(established.stream, deliverFrame) })
 	}

@@ -159,7 +159,7 @@ func (d *Detector) ReceiveHeartbeat(
 	if h.isNeighbor {
 		p.interest.RecordMessage(now)
 	}
-	wasReachable := p.health.Has(membership.Reachable)
+	wasReachable, wasHealthy := p.health.Has(membership.Reachable), p.isHealthy
 	echoesThisProcess := h.echoIncarnation == d.incarnation
 	if echoesThisProcess {
 		result = p.acceptEcho(now, header, h, isAttached)
@@ -168,7 +168,7 @@ func (d *Detector) ReceiveHeartbeat(
 		d.observeRoundTrip(now, p, h)
 	}
 	isHandshaking := isNewIncarnation || !wasReachable && (p.isHealthy || !echoesThisProcess)
-	result.NeedsReply = isHandshaking && now.Sub(p.sentAt) >= timing.MinHeartbeatInterval
+	result.NeedsReply = isHandshaking && (p.isHealthy && !wasHealthy || now.Sub(p.sentAt) >= timing.MinHeartbeatInterval)
 	return result
 }
 

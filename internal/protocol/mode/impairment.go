@@ -3,6 +3,7 @@ package mode
 import (
 	"fmt"
 
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 )
 
@@ -55,6 +56,18 @@ func findOperatorCause(state *State) string {
 	default:
 		return ""
 	}
+}
+
+// computeSwitchInstant returns the instant after which async may start: when every lease has expired, and an unreachable site has
+// been silent for async_after. The last lease request can precede an outage by a whole report interval, whereas the controllers
+// exchange heartbeats at every tick. The tolerated outage thus does not depend on its phase.
+func (m *Machine) computeSwitchInstant(input *Input) env.Instant {
+	expiry := m.grantor.GetExpiry(input.State.ComputeLongestLease(input.Settings.AsyncAfter))
+	if expiry == env.Never || m.unreachableAt != input.Now {
+		return expiry
+	}
+	lastGrant, _ := m.grantor.GetLastGrant()
+	return max(expiry, min(input.LinkContact, lastGrant.Add(timing.ReportInterval)).Add(input.Settings.AsyncAfter))
 }
 
 // isDraining reports whether the switch to async must wait although the leases have expired, because the secondary site

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 // cutLinkFor returns the active state at the end of the cut.
@@ -90,5 +91,17 @@ func TestDrainEnds(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) { require.Equal(t, base.StateID(2), script(newLeaderAfterShortCut(t))) })
+	}
+}
+
+func TestToleratedOutageCountsFromLastContact(t *testing.T) {
+	for contactDelay, expectedDelay := range map[time.Duration]time.Duration{
+		0: 0, 200 * time.Millisecond: 200 * time.Millisecond, time.Minute: timing.ReportInterval,
+	} {
+		l := newTestLeader(1)
+		l.runFor(time.Second)
+		l.LinkContact = l.Now.Add(contactDelay)
+		require.Equal(t, base.StateID(1), l.cutLinkFor(l.Settings.AsyncAfter+expectedDelay-timing.TickInterval), contactDelay)
+		require.Equal(t, base.StateID(2), l.cutLinkFor(3*timing.TickInterval), contactDelay)
 	}
 }

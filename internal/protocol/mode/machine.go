@@ -58,6 +58,8 @@ type Input struct {
 	SettingsVersion uint64
 	// RemoteContact is the last time that any storage node of the other site was heard.
 	RemoteContact env.Instant
+	// LinkContact is the last time that any controller of the other site was heard.
+	LinkContact env.Instant
 	// TargetSets holds, sorted and by site, the nodes that each set should have.
 	TargetSets [base.SiteCount][]base.NodeID
 	// RemovedNodes are gone for good, so a change of a set does not wait for them.
@@ -276,7 +278,7 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 	if cause == "" {
 		return nil, ""
 	}
-	if expiry := m.grantor.GetExpiry(state.ComputeLongestLease(input.Settings.AsyncAfter)); now <= expiry {
+	if expiry := m.computeSwitchInstant(input); now <= expiry {
 		m.awaitedExpiry = expiry
 		m.waitingFor = "the secondary site's leases to expire: " + cause
 		return nil, ""

@@ -83,6 +83,7 @@ type testLeader struct {
 
 func newTestLeader(active base.StateID) *testLeader {
 	l := &testLeader{Input: Input{Now: 1, State: State{ActiveID: active, ConfirmedID: 1}, Settings: topology.MakeDefaultSettings()}}
+	l.Settings.AsyncAfter = 4 * time.Second
 	l.State.Sets[1], l.TargetSets[1] = NodeSet{Version: 1, Nodes: secondaries}, secondaries
 	l.grantor = NewGrantor(1, l.Now, NodeSet{Nodes: []base.NodeID{1}}.HasMajority)
 	l.machine = NewMachine(l.Now, 0, 2, l.grantor)
