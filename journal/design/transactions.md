@@ -73,8 +73,28 @@ processor time, so these figures show no capacity. Every total was conserved, an
 Three more runs at 6ae45289 met such a host too. They completed 7,900, 18,900 and 24,000/s of 100,000 offered, against 44,300, 36,700 and 50,900/s with 8,192 in flight, and 34,200, 26,500 and
 39,300/s with 2,400 and no link delay.
 
-So beyond its capacity, the open loop completed only 18 to 83% of what the closed one did, with stalls of 2 to 7 s. The cause was not examined. That comes next, after the table on an idle machine and a
-comparison of single-shard writes with the commit before the transactions (6eb37e5e).
+So beyond its capacity, the open loop completed only 18 to 83% of what the closed one did, with stalls of 2 to 7 s. The cause was not examined.
+
+## On a quiet machine
+
+207a5433 with 20,000 shards, in runs of 10 s of which 4 s are warmup. The host withheld 2 to 3% of the processor time. Every total was conserved, and no answer was wrong.
+
+| Measurement | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `peak`: transfers/s, with no failure | 81,266 | 96,879 | 88,703 |
+| Its p50 and p99, ms | 27.2, 62.6 | 23.4, 53.3 | 25.0, 62.0 |
+| Its server CPU for each transfer, µs | 195 | 167 | 184 |
+| `rate`: completed of 100,000/s | 73,441 | 65,359 | 57,871 |
+| Its p50 and p99, ms | 186, 2,832 | 340, 1,825 | 685, 4,792 |
+| Its failures | 152,729 | 180,200 | 220,904 |
+| p50 at 500/s, against a put, ms | 3.77, 2.61 | 3.78, 2.56 | 3.95, 2.70 |
+| p99 at 500/s, against a put, ms | 25.3, 15.1 | 21.1, 11.6 | 31.2, 15.7 |
+
+4a19443e had reached 64,000 to 73,000/s with 2,400 in flight, and a p50 at 500/s of 1.29 to 1.41 times a put's. It did not alternate with these runs. The open loop still completes less than the closed one,
+which has no link delay here. These runs were not profiled, and PostgreSQL did not run beside them.
+
+The reference run alternated with 6eb37e5e, the commit before the transactions; [the manual](../../docs/using/performance.md#transfers) has each run. The medians changed by +0.2% for the server CPU, -7% for
+the p50 and +3% for the p99, all within the older commit's range. The host withheld 2, 7 and 3% in that commit's runs. The comparison includes every other change between the two commits.
 
 ## Limits
 
