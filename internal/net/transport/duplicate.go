@@ -82,6 +82,9 @@ func (t *Transport) probeAddress(node *topology.Node) (address string, err error
 		if err == nil {
 			address, err = readAddress(stream)
 		}
+		if err == nil { // The zero bytes that start the first frame of an HTTP/2 server read as an acceptance and an empty address.
+			_, _, err = net.SplitHostPort(address)
+		}
 		return err
 	})
 	return address, err

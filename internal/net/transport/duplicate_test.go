@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -33,6 +35,16 @@ func TestSecondProcessIsRefusedWhileFirstRuns(t *testing.T) {
 
 	first.Close()
 	established, err := second.dialNode(t.Context(), &acceptorNode, env.LaneControl, time.Minute)
+	require.NoError(t, err)
+	require.NoError(t, established.stream.Close())
+
+	// Another program that has taken the first address is no duplicate.
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", firstNode.Addresses.Peer)
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	defer server.Stop()
+	go func() { _ = server.Serve(listener) }()
+	established, err = second.dialNode(t.Context(), &acceptorNode, env.LaneControl, time.Minute)
 	require.NoError(t, err)
 	require.NoError(t, established.stream.Close())
 }
