@@ -32,3 +32,26 @@ those of the reference rate and more than the filters' 128 MiB hold, so each wri
 | An image loaded 32 KiB of the log for each value, although the other shards' values in it had left the page cache before their turn | A log above 8 times `cache_size` is read in single blocks |
 
 Keeping runs that refer to the log out of large merges would also bound the scan. It was not built, because a full merge is what bounds the life of a deleted value.
+
+## Second run
+
+d563974b, with these changes, on a quiet machine whose host withheld at most 2 s of CPU in a run. 58 million records took 208 s and 51.7 GB. `DURATION` was 12 s. The new node ran only twice, to save time.
+No operation failed, and no answer was wrong.
+
+| | New node | Dense node |
+|---|---|---|
+| Data at the restart, GB | 0.7, 5.3 | 51.6, 55.3, 59.6 |
+| Restart after SIGKILL, s | 2.3, 2.8 | 3.0, 4.0, 3.4 |
+| Cold get p99, ms | 1.8, 2.0 | 5.2, 6.4, 1.7 |
+| Write p99 at 4,000/s, ms | 2.9, 3.3 | 3.1, 4.4, 4.9 |
+| CPU for each write, µs | 140, 166 | 186, 196, 237 |
+| Bytes read for each write | 0, 1,811 | 2,180, 2,903, 9,325 |
+| Bytes written for each write | 5,272, 6,374 | 7,747, 9,042, 13,038 |
+| Peak writes/s | 209,434, 150,616 | 197,095, 191,036, 155,640 |
+| Its p99, ms | 170, 364 | 186, 249, 409 |
+| Its CPU for each write, µs | 20, 22 | 29, 28, 31 |
+| Backup, MB/s | 35, 137 | 320, 341, 323 |
+| Repair, MB/s | | 64 |
+
+The fill has a tenth of the first run's request IDs, so the lower write costs do not measure the changes alone. The cost of a write rose with each run, and the cause was not profiled.
+Runs this short do not show the steady state of merging and cleaning.

@@ -113,3 +113,20 @@ slow-and-silent-nodes.md it was 0.44 s. That run also had one write of 0.40 s wi
 
 The survivors use 2.7 of 8 cores, so something serial limits them: the event loop, a flush or the tunnel. We took no profile. The clients report stalls of 36 to 40 s, because
 a refused write's stall lasts until that client's next answer from the shard, and a client writes to a shard only every 2 s.
+
+## Cost of cluster version 4
+
+This table compares version 4 (257e3e0) with version 3 (eb74a1b) on one idle AMD EPYC machine with 32 cores, which ran all 60 nodes and the
+load. The commits alternated, three runs each. No run had a wrong answer. Other tenants of the host delayed the first runs most, and the first was of version 3.
+
+| | Version 3 | Version 4 |
+|---|---|---|
+| Reference run: write p50 | 8.5, 9.7 and 11.4 ms | 9.3, 9.5 and 9.9 ms |
+| Write p99 | 16.0, 23.7 and 27.8 ms | 17.3, 18.4 and 21.1 ms |
+| Server CPU per write | 173, 183 and 202 µs | 188, 191 and 192 µs |
+| Failed operations | None | None |
+| The same load with a link cut of 10 s: longest stall | 4.27, 4.29 and 5.45 s | 4.26, 4.26 and 4.30 s |
+| Back in sync after the link returns | 11, 12 and 22 s | 11, 11 and 12 s |
+| Failed operations | 0, 0 and 77,204 | None |
+
+The first rows are from `bench/run.sh --rate 60000 --connections 2000 --duration 20s --warmup 10s`. For the others, `twinkv bench` ran for 50 s, with `twinkv dev link cut` after 12 s.
