@@ -156,8 +156,35 @@ func listShardSchedules(transactions []*scheduledTransaction) (shards []*shardSc
 		slices.SortStableFunc(s.events, func(a, b shardEvent) int {
 			return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.step, b.step))
 		})
+		deferPrepares(s.events)
 	}
 	return shards
+}
+
+// deferPrepares moves each prepare after the transactions without IsCommand that precede the next write of a part. Such a
+// transaction can merge commands from both sides of the prepare, and has the version of the last. The order of prepares and
+// writes of parts is unchanged, so no cycle arises.
+func deferPrepares(events []shardEvent) {
+	var prepares []shardEvent
+	start := 0 // The first event that may move.
+	for index, event := range events {
+		switch {
+		case event.isPrepare:
+		case event.owner.single == nil:
+			start = index + 1
+		case !event.contents.IsCommand:
+			prepares = prepares[:0]
+			for _, earlier := range events[start : index+1] {
+				if earlier.isPrepare {
+					prepares = append(prepares, earlier)
+				} else {
+					events[start] = earlier
+					start++
+				}
+			}
+			copy(events[start:], prepares)
+		}
+	}
 }
 
 func (s *shardSchedule) handleEvent(event *shardEvent, isFunded map[uint64]bool) error {
