@@ -214,8 +214,10 @@ func (c *Cluster) waitUntilListening(ctx context.Context, process Process) error
 	if process.Role == RoleLink {
 		address = process.HTTPAddress
 	}
+	var dialErr error
 	err := pollUntil(ctx, 10*time.Millisecond, func() (bool, error) {
-		if conn, err := net.DialTimeout("tcp", address, time.Second); err == nil {
+		var conn net.Conn
+		if conn, dialErr = net.DialTimeout("tcp", address, time.Second); dialErr == nil {
 			return true, conn.Close()
 		}
 		handle, err := openProcess(c.getIdentityPath(process.Name))
@@ -225,6 +227,9 @@ func (c *Cluster) waitUntilListening(ctx context.Context, process Process) error
 		handle.release()
 		return false, nil
 	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w; last attempt: %w; %s ends with:\n%s", err, dialErr, c.GetLogPath(process.Name), c.ReadLogTail(process.Name, 20))
+	}
 	if err != nil {
 		return fmt.Errorf("wait until %s listens on %s: %w", process.Name, address, err)
 	}
