@@ -75,7 +75,7 @@ func (h *agentHost) SetLease(stateID base.StateID, expiresAt env.Instant, consen
 }
 
 func (h *agentHost) SetBarrierPhase(stateID base.StateID, phase mode.BarrierPhase) bool {
-	return h.partition.SetBarrierPhase(stateID, phase)
+	return h.partition.GetResponseGate().SetBarrierPhase(stateID, phase)
 }
 
 func (h *agentHost) SetCatchUpBudget(rate, protectedRate int64) {
@@ -86,10 +86,10 @@ func (h *agentHost) SetSecondaryEpoch(epoch base.Epoch) {
 	h.partition.GetHistoryRetention().SetSecondaryEpoch(epoch)
 }
 
-func (h *agentHost) ConfirmFloor(epoch base.Epoch) { h.partition.ConfirmFloor(epoch) }
+func (h *agentHost) ConfirmFloor(epoch base.Epoch) { h.partition.GetResponseGate().ConfirmFloor(epoch) }
 
 func (h *agentHost) StoreFloor(proposed base.Snapshot, done func()) {
-	h.partition.StoreFloor(proposed, done)
+	h.partition.GetEpochMachine().StoreFloor(proposed, done)
 }
 
 func (h *agentHost) ListShardConditions() []*controlpb.ConditionGroup {

@@ -161,7 +161,7 @@ func (n *Node) makeDiskReport() *controlpb.DiskReport {
 	}
 	report.Detached = n.peers.listWitnesses(func(p *peer) bool { return p.attachment.state == stateDetached })
 	if !v.IsVerified && !v.isNewDisk {
-		report.UnverifiedEpoch = new(uint64(n.partition.GetEpoch()))
+		report.UnverifiedEpoch = new(uint64(n.partition.GetEpochMachine().GetEpoch()))
 	}
 	if !n.isServing {
 		report.Fingerprint = uint64(n.partition.ComputeFingerprint())

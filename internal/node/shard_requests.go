@@ -50,7 +50,7 @@ func (n *Node) ReadAtSnapshot(
 	shard base.ShardID, snapshot base.Snapshot, use func(*kv.Image) error, finish func(command.Code),
 ) {
 	n.readClock()
-	n.partition.ReadAtSnapshot(shard, snapshot, use, finish)
+	n.partition.GetSnapshotServer().ReadAtSnapshot(shard, snapshot, use, finish)
 }
 
 // HoldHistory keeps the snapshots from oldest on readable for duration.
@@ -84,13 +84,15 @@ func (n *Node) EndVerification(verification *partition.Verification) {
 func (n *Node) GetGroup(shard base.ShardID) *raft.Group { return n.partition.GetGroup(shard) }
 
 // GetSnapshotLineage returns the proof of the snapshots that the cluster has had. The caller must not keep it.
-func (n *Node) GetSnapshotLineage() *epoch.Lineage { return n.partition.GetSnapshotLineage() }
+func (n *Node) GetSnapshotLineage() *epoch.Lineage { return n.partition.GetEpochMachine().GetLineage() }
 
 // GetSnapshotCatalog returns the snapshots that the node knows. The caller must not keep it.
-func (n *Node) GetSnapshotCatalog() *epoch.Catalog { return n.partition.GetSnapshotCatalog() }
+func (n *Node) GetSnapshotCatalog() *epoch.Catalog { return n.partition.GetEpochMachine().GetCatalog() }
 
 // GetSnapshotProgress returns the newest snapshot that a node of the secondary site durably holds.
-func (n *Node) GetSnapshotProgress() epoch.Progress { return n.partition.GetSnapshotProgress() }
+func (n *Node) GetSnapshotProgress() epoch.Progress {
+	return n.partition.GetEpochMachine().GetProgress()
+}
 
 // GetCompleteEpoch returns the epoch below which the existing replica of shard is known to have every committed entry.
 func (n *Node) GetCompleteEpoch(shard base.ShardID) base.Epoch {

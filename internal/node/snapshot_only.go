@@ -53,7 +53,7 @@ func (n *Node) updateSnapshotOnly() {
 		}
 	}
 	current := n.GetTopology()
-	n.partition.SetSnapshotOnly(isAllowed && n.hasLoadedShardMap && current != nil && current.PrimarySite != n.options.Self.Site)
+	n.partition.GetSnapshotServer().SetSnapshotOnly(isAllowed && n.hasLoadedShardMap && current != nil && current.PrimarySite != n.options.Self.Site)
 }
 
 // publishSavedShardMap passes the saved topology to clients, if the node is still in the secondary site of that generation.

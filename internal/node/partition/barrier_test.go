@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -53,7 +54,7 @@ func TestBarrierTimeoutAnswersAndIsNotReportedAsHold(t *testing.T) {
 	require.Empty(t, c.responses)
 	c.leader.expireBarrier()
 	require.Equal(t, command.CodeOK, c.takeResponse().Code)
-	require.False(t, c.leader.SetBarrierPhase(testAsyncID, mode.BarrierRelease))
+	require.False(t, c.leader.gate.SetBarrierPhase(testAsyncID, mode.BarrierRelease))
 }
 
 func TestBarrierHoldsNoResponseBeyondItsDeadline(t *testing.T) {
@@ -70,7 +71,7 @@ func TestBarrierIsNotReportedAsHoldAfterAdmission(t *testing.T) {
 	c.leader.SetServing(false)
 	c.activateAsync()
 	c.leader.SetServing(true)
-	require.False(t, c.leader.SetBarrierPhase(testAsyncID, mode.BarrierRelease))
+	require.False(t, c.leader.gate.SetBarrierPhase(testAsyncID, mode.BarrierRelease))
 }
 
 func TestBarrierTimeoutFailsResponsesInSecondarySite(t *testing.T) {
@@ -82,7 +83,7 @@ func TestBarrierTimeoutFailsResponsesInSecondarySite(t *testing.T) {
 	require.Equal(t, command.CodeLeadershipLost, c.takeResponse().Code)
 	c.runWrite(c.secondary)
 	require.Empty(t, c.responses)
-	c.secondary.SetBarrierPhase(testAsyncID, mode.BarrierNone)
+	c.secondary.gate.SetBarrierPhase(testAsyncID, mode.BarrierNone)
 	require.Equal(t, command.CodeOK, c.takeResponse().Code)
 }
 
@@ -94,4 +95,23 @@ func TestSecondaryLeaderAppendsOnlyUnderLease(t *testing.T) {
 	c.secondary.SetLease(base.InitialStateID, c.secondary.now.Add(time.Second), base.InitialStateID)
 	c.runWrite(c.secondary)
 	require.Equal(t, command.CodeOK, c.takeResponse().Code)
+}
+
+func TestHeldResponseCarriesStateIDOfRelease(t *testing.T) {
+	for stateCount, expectedMode := range []base.Mode{base.ModeAsync, base.ModeSyncRecover, base.ModeSync} {
+		c := newTestCluster(t)
+		m := c.leader
+		response := *m.makeResponse(command.CodeOK)
+		c.activateAsync()
+		m.gate.SendResponse(&responsegate.Waiter{Responder: c}, &response, 0)
+		identity := m.identity
+		identity.StateID += base.StateID(stateCount)
+		m.SetIdentity(identity)
+		require.Empty(t, c.responses)
+		m.gate.SetBarrierPhase(identity.StateID, mode.BarrierNone)
+		response = c.takeResponse()
+		require.Equal(t, command.CodeOK, response.Code)
+		require.Equal(t, identity.StateID, response.StateID)
+		require.Equal(t, expectedMode == base.ModeSync, response.BothSites)
+	}
 }

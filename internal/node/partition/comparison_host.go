@@ -30,7 +30,7 @@ func (h comparisonHost) SendQuery(query *raft.Message, isUrgent bool) {
 }
 
 func (h comparisonHost) SkipForgottenEpochs() {
-	h.partition.snapshots.machine.SkipForgottenEpochs(h.partition.disk.ReservedEpoch)
+	h.partition.epochs.SkipForgottenEpochs(h.partition.disk.ReservedEpoch)
 }
 
 // startComparison is called for each replica that the disk holds at the start, or that a leader's message creates.

@@ -9,9 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// GetEpoch returns the node's epoch.
-func (p *Partition) GetEpoch() base.Epoch { return p.snapshots.machine.GetEpoch() }
-
 // HasComparisons reports whether a restarted replica had not seen a leader commit at the last FinishComparisons.
 func (p *Partition) HasComparisons() bool { return len(p.restarted) > 0 }
 

@@ -8,7 +8,7 @@
 //	synced_message.go  releases the acknowledgments once package raftlog has made the records durable
 //	inbox.go           delivers the peers' acknowledgments, which commit the entry
 //	apply.go           applies committed entries on a worker
-//	response.go        acknowledges it with the state ID that is active at that moment
+//	response.go        acknowledges it with the active state ID, through package responsegate
 //
 // A Partition has no reference to its node. It shares only the Dependencies, and keeps its own copy of every
 // node-wide fact, which the node sets through the methods in node_state.go and through SetPeer and SetDiskUsage.
@@ -23,5 +23,5 @@
 // Work is proportional to activity, not to the number of shards. An input puts a replica on the dirty
 // list, which FlushReplicas drains. A replica that waits for something (a leader, an acknowledgment, a
 // membership step) is on the watch list, which every tick visits. An idle replica is on neither. Only
-// the snapshot round (snapshot_round.go) reads a few fields of every replica, once a second.
+// the snapshot round (epoch_host.go) reads a few fields of every replica, once a second.
 package partition

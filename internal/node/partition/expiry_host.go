@@ -5,28 +5,24 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/keyexpiry"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // PauseKeyExpiry keeps the node from proposing the removal of expired keys for duration.
 func (p *Partition) PauseKeyExpiry(duration time.Duration) { p.keyExpiry.PauseExpiry(duration) }
 
 // expiryHost implements keyexpiry.Host.
-type expiryHost struct{ *Partition }
+type expiryHost struct{ nodeView }
 
 func (h expiryHost) CountShards() (shardCount, leaderCount int) {
 	return len(h.replicas), h.leaderCount
 }
-func (h expiryHost) GetSettings() *topology.Settings { return &h.settings }
-func (h expiryHost) GetInstant() env.Instant         { return h.now }
-func (h expiryHost) GetMonotonicReading() int64      { return h.getMonotonicReading() }
+func (h expiryHost) GetMonotonicReading() int64 { return h.getMonotonicReading() }
 
 func (h expiryHost) FindReplica(shard base.ShardID) keyexpiry.Replica {
 	if r := h.findReplica(shard); r != nil {
-		return expiryReplica{r}
+		return expiryReplica{replicaView{r}}
 	}
 	return nil
 }
@@ -37,10 +33,7 @@ func (h expiryHost) ReadProposalStamp() command.Stamp {
 }
 
 // expiryReplica implements keyexpiry.Replica.
-type expiryReplica struct{ *replica }
-
-func (r expiryReplica) GetShard() base.ShardID { return r.shard }
-func (r expiryReplica) GetGroup() *raft.Group  { return &r.group }
+type expiryReplica struct{ replicaView }
 
 func (r expiryReplica) GetLeadership() *keyexpiry.Leadership {
 	if r.leadership == nil {
@@ -61,8 +54,4 @@ func (r expiryReplica) CanProposeExpiration() bool {
 func (r expiryReplica) ProposeCommand(data []byte) (base.LogIndex, error) {
 	r.markDirty()
 	return r.proposeCommand(data)
-}
-
-func (r expiryReplica) AddApplyBarrier(work func() error, finish func()) {
-	r.getApplyQueue().addBarrier(work, finish)
 }

@@ -61,7 +61,7 @@ func (p *Partition) ListRemovedShards() []base.ShardID {
 
 // FindHighestEpoch returns the highest epoch of the node and its replicas.
 func (p *Partition) FindHighestEpoch() base.Epoch {
-	highest := max(p.snapshots.machine.GetEpoch(), p.GetSnapshotCatalog().GetNewest().Epoch)
+	highest := max(p.epochs.GetEpoch(), p.epochs.GetCatalog().GetNewest().Epoch)
 	for r := range p.iterateReplicas {
 		highest = max(highest, r.group.GetEpoch())
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/leaseproof"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -57,4 +58,14 @@ func (r *replica) lacksLeaseToAppend() bool {
 	}
 	layout := r.getLayout()
 	return !slices.Contains(layout[:topology.SlotSecondaryVoter], p.options.Self.ID)
+}
+
+// hasRecentEchoes reports whether a majority has answered this node within timing.AppendEchoTimeout. The barrier omits a
+// removed node once the others have ignored it for that long, so it must then append no command.
+func (r *replica) hasRecentEchoes() bool {
+	p := r.partition
+	return r.group.HasQuorumAmong(func(id base.ReplicaID) bool {
+		remote := p.findPeer(id.GetNode())
+		return id == r.group.GetID() || remote != nil && p.now.Sub(remote.UnshiftedEchoedAt) < timing.AppendEchoTimeout
+	})
 }

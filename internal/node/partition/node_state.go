@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
@@ -37,6 +38,13 @@ type nodeState struct {
 	disk             logcomparison.DiskVerification
 }
 
+func (s *nodeState) isInSync() bool { return s.identity.StateID.GetMode() == base.ModeSync }
+
+// isInSecondarySite is also true without a topology, because only a node of that site then serves snapshots.
+func (p *Partition) isInSecondarySite() bool {
+	return p.topology == nil || p.options.Self.Site != p.topology.PrimarySite
+}
+
 // SetIdentity replaces the identity with one that has become durable.
 func (p *Partition) SetIdentity(identity raftlog.Identity) {
 	previous := p.identity
@@ -44,12 +52,13 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 		invariants.Failf("stateID=%d is below the active stateID=%d", identity.StateID, previous.StateID)
 	}
 	p.identity = identity
+	p.gate.SetState(identity.Generation, identity.StateID)
 	if identity.Generation != previous.Generation {
 		p.tokenGate.SetGeneration(identity.Generation, p.now)
 		p.resetSnapshots()
 	}
 	if previous.Generation != 0 && identity.Generation != previous.Generation {
-		p.releaseBarrier(identity.StateID) // No sync state of the new generation precedes its first state.
+		p.gate.ReleaseBarrier(identity.StateID) // No sync state of the new generation precedes its first state.
 	}
 	if identity.StateID != previous.StateID {
 		p.activateState()
@@ -59,7 +68,7 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 // activateState applies a new state ID. All shards read the same value, so only those that wait for a commit need
 // to be woken; sync-recover also needs a marker from every leader.
 func (p *Partition) activateState() {
-	p.beginState()
+	p.gate.BeginState(p.now)
 	p.recoveredShards = nil
 	p.advanceCountdowns(countdownTickCount)
 	for _, r := range p.serial.watched {
@@ -92,14 +101,11 @@ func (p *Partition) SetSettings(settings topology.Settings) { p.settings = setti
 // SetServing starts or stops the part in Raft. Stopping ends every leadership, and fails its requests.
 func (p *Partition) SetServing(isServing bool) {
 	p.isServing = isServing
-	p.snapshots.machine.StopRounds()
+	p.gate.SetServing(isServing)
+	p.epochs.StopRounds()
 	if !isServing {
-		// A later round may belong to another generation, which can lack writes that preceded these requests.
-		for i := range p.snapshots.creations {
-			p.respond(&p.snapshots.creations[i].waiter, p.makeResponse(command.CodeNotServing))
-		}
-		p.snapshots.creations = nil
-		epochHost{p}.ReleaseResponses()
+		p.snapshots.FailCreations()
+		p.gate.ReleaseResponses()
 	}
 	for r := range p.iterateReplicas {
 		if !isServing {

@@ -18,7 +18,6 @@ import (
 	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/node/removalexport"
 	"github.com/puvela/twinkv/internal/node/repair"
-	"github.com/puvela/twinkv/internal/node/snapshotread"
 	"github.com/puvela/twinkv/internal/node/traffic"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -66,16 +65,15 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		scheduler: dependencies.Scheduler, options: options, now: dependencies.Environment.GetInstant(),
 		traffic: traffic.MakeCounters(), heldAppends: heldAppends{},
 	}
-	p.archive.partition, p.history.partition = p, p
+	p.archive.partition = p
 	p.removalReader = removalexport.NewReader(exportHost{p}, p.environment, p.store)
 	p.transactions = newTransactionHost(p)
-	p.keyExpiry = keyexpiry.NewDriver(expiryHost{p}, p.store)
+	p.keyExpiry = keyexpiry.NewDriver(expiryHost{nodeView{p}}, p.store)
 	p.repair = repair.New(repair.Dependencies{
 		Self: options.Self.ID, Host: repairHost{p}, Environment: p.environment, Store: p.store, Alarms: p.alarms,
 		Logger: p.logger, Stop: p.stop,
 	})
 	p.removals = removaldriver.NewDriver(removalHost{p, dependencies.IsRemovalReleased}, p.store, options.RemovalStepSize)
-	p.snapshots.reads = snapshotread.NewQueue(p, p.environment, p.scheduler)
 	p.reads.costlyPacer = p.scheduler.NewPacer(maintenance.MakeFixedRates(costlyReadRate))
 	p.control = makeControlTraffic(p.scheduler)
 	p.serial.records = &p.log.Buffer
@@ -111,9 +109,10 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 // Start is called once identity, with the incarnation of this process, is durable.
 func (p *Partition) Start(identity raftlog.Identity) {
 	p.identity = identity
+	p.gate.SetState(identity.Generation, identity.StateID)
 	p.tokenGate.SetGeneration(identity.Generation, p.environment.GetInstant())
 	p.resetSnapshots()
-	p.beginState()
+	p.gate.BeginState(p.now)
 	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{
 		Self: p.options.Self, Logger: p.logger, Basis: p.options.Basis, Scheduler: p.scheduler,
 	})

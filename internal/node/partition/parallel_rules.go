@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/node/snapshotserver"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -47,7 +48,7 @@ func (r *replica) canReleaseInParallel(synced *SyncedMessage) bool {
 // canStartInParallel requires that the limiter has room for all requests of the step. It excludes a full disk because
 // lacksSpaceFor then uses shared scratch space, and jobs and multi-tag transactions because all shards share their driver.
 func (r *replica) canStartInParallel(request *command.Request) bool {
-	return request.Command != nil && !request.IsMultiTag && !isSnapshotRequest(request) && !r.partition.space.IsAnyDiskFull() &&
+	return request.Command != nil && !request.IsMultiTag && !snapshotserver.IsSnapshotRequest(request) && !r.partition.space.IsAnyDiskFull() &&
 		command.GetJobOperation(request.Command) == 0
 }
 
@@ -67,7 +68,7 @@ func (r *replica) canVisitInParallel() bool {
 		return false
 	}
 	for i := range l.writes {
-		if l.writes[i].deadline <= p.now {
+		if l.writes[i].Deadline <= p.now {
 			return false
 		}
 	}

@@ -18,7 +18,11 @@ import (
 	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/node/removalexport"
 	"github.com/puvela/twinkv/internal/node/repair"
+	"github.com/puvela/twinkv/internal/node/responsegate"
+	"github.com/puvela/twinkv/internal/node/retention"
+	"github.com/puvela/twinkv/internal/node/snapshotserver"
 	"github.com/puvela/twinkv/internal/node/traffic"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -73,12 +77,14 @@ type Partition struct {
 	catchUp       *catchup.Manager
 	load          overload.Limiter
 	archive       archiveLimiter
-	history       historyExpirer
+	history       retention.Expirer
 	repair        *repair.Manager
 	space         diskhealth.SpaceGuard
 	traffic       traffic.Counters
-	snapshots     snapshotState
-	barrier       barrierState
+	epochs        *epoch.Machine
+	rounds        roundState
+	snapshots     *snapshotserver.Server
+	gate          responsegate.Gate
 	lease         *leaseproof.Tracker
 	keyExpiry     *keyexpiry.Driver
 	jobs          jobdriver.Driver

@@ -65,7 +65,7 @@ func prefetchReplicas(replicas []*replica) (sum uint64) {
 	for _, r := range replicas {
 		sum += r.group.PrefetchMembers()
 		if l := r.leadership; l != nil && len(l.writes) > 0 {
-			sum += uint64(l.writes[0].deadline) + uint64(l.writes[0].result.Version)
+			sum += uint64(l.writes[0].Deadline) + uint64(l.writes[0].result.Version)
 		}
 	}
 	return sum

@@ -16,9 +16,9 @@ import (
 func (p *Partition) SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult)) {
 	p.callAfterApply(func() {
 		result := &failoverpb.SurveyResult{SyncEpoch: uint64(base.MaxEpoch - 1)}
-		result.FloorEpoch = uint64(p.snapshots.machine.GetStoredFloor().Epoch)
+		result.FloorEpoch = uint64(p.epochs.GetStoredFloor().Epoch)
 		maxEpoch := base.Epoch(request.GetMaxSnapshotEpoch())
-		if snapshot := p.GetSnapshotCatalog().FindByEpoch(cmp.Or(maxEpoch, base.MaxEpoch)); !snapshot.IsZero() {
+		if snapshot := p.epochs.GetCatalog().FindByEpoch(cmp.Or(maxEpoch, base.MaxEpoch)); !snapshot.IsZero() {
 			result.Snapshot = snapshot.String()
 		}
 		for r := range p.iterateReplicas {

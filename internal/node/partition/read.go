@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/txparticipant"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 )
@@ -22,7 +23,7 @@ const maxEarlyLookupCount = 2048
 // The replica must lead throughout. Nothing replaces or deletes the state of a leader, so the lookup needs no
 // order with the apply worker beyond index.
 type pendingRead struct {
-	waiter
+	responsegate.Waiter
 	replica *replica
 	// leadership is the one that accepted the read.
 	leadership                       *leadership
@@ -39,7 +40,7 @@ type pendingRead struct {
 	limiter      *overload.Limiter
 	acquiredSize int
 	// exposed includes every entry that page reflects.
-	exposed exposedLog
+	exposed responsegate.ExposedLog
 	ticket  txparticipant.Ticket
 
 	// The worker sets the remaining fields.
@@ -52,14 +53,14 @@ type pendingRead struct {
 	isLocked bool
 }
 
-func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
+func (r *replica) acceptRead(w responsegate.Waiter, request *command.Request) command.Code {
 	context, err := r.group.RequestRead()
 	if err != nil {
 		return command.CodeNotLeader
 	}
 	l := r.leadership
 	read := &pendingRead{
-		waiter: w, replica: r, leadership: l, query: request.Query, requireBothSites: request.RequireBothSites, context: context,
+		Waiter: w, replica: r, leadership: l, query: request.Query, requireBothSites: request.RequireBothSites, context: context,
 		allowsDeferral: request.AllowsDeferral,
 	}
 	queueIndex := len(l.unstartedReads)
@@ -95,7 +96,7 @@ func (read *pendingRead) hasEnded() bool { return read.limiter == nil }
 func (read *pendingRead) endWithFailure(code command.Code) {
 	p := read.replica.partition
 	read.setLimiter(nil, 0)
-	p.respond(&read.waiter, p.makeFailure(read.replica, code))
+	read.SendResponse(p.makeFailure(read.replica, code))
 }
 
 // checkExpiry fails read if its deadline or its leadership has passed, and reports whether it has ended.
@@ -104,7 +105,7 @@ func (read *pendingRead) checkExpiry() bool {
 	case read.hasEnded():
 	case r.leadership != read.leadership:
 		read.endWithFailure(command.CodeNotLeader)
-	case read.deadline <= r.partition.now:
+	case read.Deadline <= r.partition.now:
 		read.endWithFailure(command.CodeTimeout)
 	}
 	return read.hasEnded()
@@ -195,16 +196,16 @@ func (r *replica) finishRead(read *pendingRead) {
 	response := p.makeResponse(command.CodeOK)
 	response.Page, response.BothSites = read.page, read.requireBothSites
 	p.traffic.ReadCount++
-	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.acceptedAt))
+	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.AcceptedAt))
 	read.limiter = nil
 	read.page = command.Page{} // Partition.recentReads keeps read until the next tick.
 	switch {
-	case !read.requireBothSites || p.isInBothSites(&read.exposed):
-	case read.allowsDeferral && read.exposed.checkPrimaryCopy():
-		response.BothSites, response.Deferral = false, &command.Deferral{Shard: r.shard, Epoch: read.exposed.epoch}
+	case !read.requireBothSites || p.gate.IsInBothSites(&read.exposed):
+	case read.allowsDeferral && read.exposed.CheckPrimaryCopy():
+		response.BothSites, response.Deferral = false, &command.Deferral{Shard: r.shard, Epoch: read.exposed.Epoch}
 	default:
-		p.waitForFloor(&read.waiter, response, read.exposed, read.pageSize, false)
+		p.gate.WaitForFloor(&read.Waiter, response, read.exposed, read.pageSize, false)
 		return
 	}
-	p.respondWithState(&read.waiter, response, r.group.GetAppliedEpoch())
+	p.gate.SendResponse(&read.Waiter, response, r.group.GetAppliedEpoch())
 }

@@ -18,7 +18,7 @@ const minOverdueAge = timing.TickInterval / 2
 func (p *Partition) escalateOverdueReads() {
 	p.reads.recentGetCount = 0
 	oldCount := len(p.recentReads)
-	for oldCount > 0 && p.now.Sub(p.recentReads[oldCount-1].acceptedAt) < minOverdueAge {
+	for oldCount > 0 && p.now.Sub(p.recentReads[oldCount-1].AcceptedAt) < minOverdueAge {
 		oldCount--
 	}
 	for _, read := range p.recentReads[:oldCount] {

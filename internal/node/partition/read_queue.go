@@ -79,15 +79,15 @@ type readTask struct {
 
 // isCostly predicts the cost of a get from the previous one of its shard and connection.
 func (read *pendingRead) isCostly() bool {
-	return read.query.Kind != command.QueryGet || read.responder == read.leadership.largeValueReader
+	return read.query.Kind != command.QueryGet || read.Responder == read.leadership.largeValueReader
 }
 
 func (read *pendingRead) recordCost() {
 	switch l := read.leadership; {
 	case read.query.Kind != command.QueryGet || read.hasEnded():
 	case read.pageSize >= largePageSize:
-		l.largeValueReader = read.responder
-	case l.largeValueReader == read.responder:
+		l.largeValueReader = read.Responder
+	case l.largeValueReader == read.Responder:
 		l.largeValueReader = nil
 	}
 }

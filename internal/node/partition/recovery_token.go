@@ -5,11 +5,12 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
+	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // refuseEarlierCall answers request if its claim lacks a recovery of the shard, and reports whether it did.
-func (r *replica) refuseEarlierCall(w waiter, request *command.Request) bool {
+func (r *replica) refuseEarlierCall(w responsegate.Waiter, request *command.Request) bool {
 	p := r.partition
 	refusal := p.tokenGate.CheckClaim(request.Claim, r.shard, r.recoveryClock, p.now)
 	if refusal.Age == 0 || p.checkLeader(r) != command.CodeOK {
@@ -19,7 +20,7 @@ func (r *replica) refuseEarlierCall(w waiter, request *command.Request) bool {
 	p.runSerially(r.shard, func() {
 		response := p.makeResponse(command.CodeNotServing)
 		response.ClaimRefusal = refusal
-		p.respond(&refused, response)
+		refused.SendResponse(response)
 	})
 	return true
 }

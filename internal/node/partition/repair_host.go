@@ -97,7 +97,7 @@ func (r repairReplica) SubmitOrdered(run func() error, finish func()) {
 func (r repairReplica) FailWrites() {
 	p := r.partition
 	for index := range r.leadership.writes {
-		p.respond(&r.leadership.writes[index].waiter, p.makeFailure(r.replica, command.CodeLeadershipLost))
+		r.leadership.writes[index].SendResponse(p.makeFailure(r.replica, command.CodeLeadershipLost))
 	}
 }
 

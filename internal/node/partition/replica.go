@@ -155,7 +155,7 @@ func (r *replica) step(message *raft.Message) {
 	if message.Type == raft.MessagePreVote {
 		r.observePreVote(message.From)
 	}
-	r.group.RaiseEpoch(r.partition.snapshots.machine.GetEpoch())
+	r.group.RaiseEpoch(r.partition.epochs.GetEpoch())
 	r.group.Step(message)
 	r.finishComparison()
 	if r.group.IsLogOnly() != wasLogOnly {
@@ -242,7 +242,7 @@ func (r *replica) updateLeadership() {
 		r.resumeRemoval()
 		r.resumeTransactions()
 		r.invalidateRounds()
-		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())
+		r.partition.epochs.RaiseEpoch(r.group.GetEpoch())
 		r.invalidateNeighbors()
 	}
 }

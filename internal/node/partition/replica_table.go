@@ -94,7 +94,7 @@ func (p *Partition) addReplica(shard base.ShardID, id base.ReplicaID, state raft
 	}
 	r := &replica{partition: p, shard: shard}
 	r.group = *raft.NewGroup(id, r, state)
-	r.epochs = p.snapshots.machine.MakeReplica(shard, &r.group)
+	r.epochs = p.epochs.MakeReplica(shard, &r.group)
 	r.invalidateRounds()
 	r.invalidateNeighbors()
 	p.replicas[shard] = r

@@ -37,8 +37,8 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		UnconfirmedCount:         p.statuses.GetCount(shardstatus.Unconfirmed),
 		ConditionsVersion:        p.statuses.GetVersion(),
 		ArchiveSize:              p.archive.size,
-		Snapshots:                p.GetSnapshotProgress(),
-		StoredFloor:              p.snapshots.machine.GetStoredFloor(),
+		Snapshots:                p.epochs.GetProgress(),
+		StoredFloor:              p.epochs.GetStoredFloor(),
 		CatchUp: agent.CatchUpReport{
 			ShardCount: catchUp.ShardCount, RemainingBytes: catchUp.RemainingBytes, ReceivedBytes: catchUp.ReceivedBytes,
 		},

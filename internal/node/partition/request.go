@@ -9,20 +9,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
+	"github.com/puvela/twinkv/internal/node/snapshotserver"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// waiter is a client request that the node has accepted. Its responder is nil once it is answered.
-type waiter struct {
-	responder  command.Responder
-	tag        uint64
-	acceptedAt env.Instant
-	deadline   env.Instant
-}
-
 type pendingWrite struct {
-	waiter
+	responsegate.Waiter
 	index            base.LogIndex
 	size             int
 	requireBothSites bool
@@ -83,11 +77,11 @@ func (p *Partition) startRequest(request *command.Request) {
 	}
 	// Deadlines are checked once per tick, so the last ticks of the window are given up.
 	timeout = min(timeout, p.settings.MaxWriteStall-timing.DeadlineMargin)
-	w := waiter{responder: request.Responder, tag: request.Tag, acceptedAt: p.now, deadline: p.now.Add(timeout)}
+	w := responsegate.Waiter{Responder: request.Responder, Tag: request.Tag, AcceptedAt: p.now, Deadline: p.now.Add(timeout)}
 	r := p.findReplica(request.Shard)
-	if isSnapshotRequest(request) {
-		if code := p.startSnapshotRequest(w, request); code != command.CodeOK {
-			p.respond(&w, p.makeFailure(r, code))
+	if snapshotserver.IsSnapshotRequest(request) {
+		if code := p.snapshots.StartRequest(w, request); code != command.CodeOK {
+			w.SendResponse(p.makeFailure(r, code))
 		}
 		return
 	}
@@ -112,8 +106,8 @@ func (p *Partition) startRequest(request *command.Request) {
 	}
 }
 
-func (p *Partition) refuseRequest(shard base.ShardID, w waiter, code command.Code) {
-	p.runSerially(shard, func() { p.respond(&w, p.makeFailure(p.findReplica(shard), code)) })
+func (p *Partition) refuseRequest(shard base.ShardID, w responsegate.Waiter, code command.Code) {
+	p.runSerially(shard, func() { w.SendResponse(p.makeFailure(p.findReplica(shard), code)) })
 }
 
 // checkLeader returns the reason why r, which may be nil, serves no request, or CodeOK.
@@ -188,13 +182,13 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 // hasOverdueEntry reports whether the shard has been blocked for the whole window. It must then not use up the node's memory.
 func (r *replica) hasOverdueEntry() bool {
 	p, writes := r.partition, r.leadership.writes
-	return len(writes) > 0 && p.now.Sub(writes[0].acceptedAt) > p.settings.MaxWriteStall
+	return len(writes) > 0 && p.now.Sub(writes[0].AcceptedAt) > p.settings.MaxWriteStall
 }
 
 // proposeCommand must follow readProposalClocks.
 func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 	if command.NeedsStamp(data) {
-		r.partition.keyExpiry.StartClock(expiryReplica{r}, r.partition.proposalStamp)
+		r.partition.keyExpiry.StartClock(expiryReplica{replicaView{r}}, r.partition.proposalStamp)
 		data = command.AddStamp(data, r.partition.proposalStamp)
 	}
 	index, err := r.group.ProposeWithExactTime(data, r.partition.proposalTime)
@@ -204,7 +198,7 @@ func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 	return index, err
 }
 
-func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
+func (r *replica) acceptWrite(w responsegate.Waiter, request *command.Request) command.Code {
 	data, code := r.checkTokenCondition(request)
 	if code != command.CodeOK {
 		return code
@@ -214,7 +208,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 		return command.CodeNotLeader
 	}
 	r.observeJobProposal(request.Command, index)
-	write := pendingWrite{waiter: w, index: index, data: data, size: len(request.Command), requireBothSites: request.RequireBothSites}
+	write := pendingWrite{Waiter: w, index: index, data: data, size: len(request.Command), requireBothSites: request.RequireBothSites}
 	if !r.sendsToRemoteVoter() {
 		write.exemptSize = write.size
 	}
@@ -232,7 +226,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 		r.partition.load.AcceptRequest(len(request.Command))
 		r.partition.load.AddExemptSize(write.exemptSize)
 	}
-	r.needsVisit = r.needsVisit || w.deadline.Sub(w.acceptedAt) < maxCountdownDuration
+	r.needsVisit = r.needsVisit || w.Deadline.Sub(w.AcceptedAt) < maxCountdownDuration
 	r.markWriteProgress()
 	return command.CodeOK
 }
@@ -259,7 +253,7 @@ func (p *Partition) releaseWrite(write *pendingWrite) {
 
 // failWrite answers write with code unless it is answered, and ends it.
 func (r *replica) failWrite(write *pendingWrite, code command.Code) {
-	r.partition.respond(&write.waiter, r.partition.makeFailure(r, code))
+	write.SendResponse(r.partition.makeFailure(r, code))
 	r.partition.releaseWrite(write)
 }
 
@@ -268,23 +262,23 @@ func (r *replica) failWrite(write *pendingWrite, code command.Code) {
 func (r *replica) expireRequests() (isWaiting bool) {
 	p, l := r.partition, r.leadership
 	hasQuorum := r.group.HasReachableQuorum()
-	expireWaiter := func(w *waiter) {
-		if w.deadline <= p.now {
-			p.respond(w, p.makeFailure(r, command.CodeTimeout))
+	expireWaiter := func(w *responsegate.Waiter) {
+		if w.Deadline <= p.now {
+			w.SendResponse(p.makeFailure(r, command.CodeTimeout))
 		} else if !hasQuorum {
-			p.respond(w, p.makeFailure(r, command.CodeLeadershipLost))
+			w.SendResponse(p.makeFailure(r, command.CodeLeadershipLost))
 		}
-		isWaiting = isWaiting || w.responder != nil
+		isWaiting = isWaiting || w.Responder != nil
 	}
 	for i := range l.writes {
-		expireWaiter(&l.writes[i].waiter)
+		expireWaiter(&l.writes[i].Waiter)
 	}
 	expireRead := func(read *pendingRead) (isAnswered bool) {
-		expireWaiter(&read.waiter)
-		if read.responder == nil {
+		expireWaiter(&read.Waiter)
+		if read.Responder == nil {
 			read.setLimiter(nil, 0)
 		}
-		return read.responder == nil
+		return read.Responder == nil
 	}
 	l.unconfirmedReads = slices.DeleteFunc(l.unconfirmedReads, expireRead)
 	l.unstartedReads = slices.DeleteFunc(l.unstartedReads, expireRead)

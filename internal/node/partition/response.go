@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -27,14 +28,6 @@ func (p *Partition) makeFailure(r *replica, code command.Code) *command.Response
 		response.Leader = r.group.GetLeader().GetNode()
 	}
 	return response
-}
-
-// respond answers w unless it is already answered.
-func (p *Partition) respond(w *waiter, response *command.Response) {
-	if responder := w.responder; responder != nil {
-		w.responder = nil
-		responder.Respond(w.tag, response)
-	}
 }
 
 // finishWrites hands the results of applied entries to the writes that proposed them.
@@ -70,8 +63,8 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 		invariants.Failf("I3: shard=%d: acknowledgment of index=%d has stateID=%d below commitStateID=%d",
 			r.shard, write.index, stateID, commitStateID)
 	}
-	a := acknowledgment{*write, r.makeExposedLog(), write.result.Status != command.StatusApplied && r.mayHaveRevivableEntries()}
-	write.responder = nil
+	a := acknowledgment{*write, r, r.makeExposedLog(), write.result.Status != command.StatusApplied && r.mayHaveRevivableEntries()}
+	write.Responder = nil
 	if output := r.getStripe().output; output != nil {
 		output.acknowledgments = append(output.acknowledgments, a)
 		return
@@ -82,28 +75,29 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 // acknowledgment is the outcome of an applied write. It is sent within the same input, and so with the same state ID.
 type acknowledgment struct {
 	write        pendingWrite
-	exposed      exposedLog
+	leader       *replica
+	exposed      responsegate.ExposedLog
 	mayBeRevived bool
 }
 
 func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 	if a.write.hasSteps {
-		if l := a.exposed.leader.leadership; l != nil && l.term == a.exposed.term {
+		if l := a.leader.leadership; l != nil && l.term == a.exposed.Term {
 			l.transactions.HandleResults(&a.write.result)
 		}
 		return
 	}
 	if a.write.result.Status == command.StatusKeyLocked {
-		a.exposed.leader.queueLockedWrite(&a.write)
+		a.leader.queueLockedWrite(&a.write)
 		return
 	}
 	if a.write.result.Status == command.StatusWritesHeld { // The entry is in the log, which rules out a refusal (I10).
-		p.respond(&a.write.waiter, p.makeResponse(command.CodeTimeout))
+		a.write.SendResponse(p.makeResponse(command.CodeTimeout))
 		p.releaseWrite(&a.write)
 		return
 	}
 	if a.write.result.Status == command.StatusShardLocked { // With this code, the sender repeats the command.
-		p.respond(&a.write.waiter, p.makeResponse(command.CodeLeadershipLost))
+		a.write.SendResponse(p.makeResponse(command.CodeLeadershipLost))
 		p.releaseWrite(&a.write)
 		return
 	}
@@ -111,13 +105,13 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 	response.Result = write.result
 	response.BothSites = write.requireBothSites || p.isInSync()
 	response.MayBeRevived = a.mayBeRevived && !response.BothSites
-	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
+	p.load.CompleteRequest(write.size, p.now.Sub(write.AcceptedAt))
 	p.load.AddExemptSize(-write.exemptSize)
-	if write.requireBothSites && write.responder != nil && !p.isInBothSites(&a.exposed) {
-		p.waitForFloor(&write.waiter, response, a.exposed, 0, true)
+	if write.requireBothSites && write.Responder != nil && !p.gate.IsInBothSites(&a.exposed) {
+		p.gate.WaitForFloor(&write.Waiter, response, a.exposed, 0, true)
 		return
 	}
-	p.traffic.RecordWrite(response, p.now.Sub(write.acceptedAt))
-	p.scheduler.ObserveWrite(p.now.Sub(write.acceptedAt))
-	p.respondWithState(&write.waiter, response, a.exposed.epoch)
+	p.traffic.RecordWrite(response, p.now.Sub(write.AcceptedAt))
+	p.scheduler.ObserveWrite(p.now.Sub(write.AcceptedAt))
+	p.gate.SendResponse(&write.Waiter, response, a.exposed.Epoch)
 }

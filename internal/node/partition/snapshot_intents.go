@@ -44,7 +44,7 @@ func (r *replica) observeSteps(previous base.LogIndex, entries []raft.Entry) {
 			r.dropAppliedSteps()
 		}
 		r.unappliedSteps = append(r.unappliedSteps, stepRun{entry.Epoch, entry.Index})
-		r.partition.snapshots.hasTransactions.Store(true)
+		r.partition.rounds.hasTransactions.Store(true)
 	}
 }
 
@@ -56,7 +56,7 @@ func (r *replica) dropAppliedSteps() transaction.Summary {
 }
 
 // HasTransactions implements epoch.Host.
-func (h epochHost) HasTransactions() bool { return h.snapshots.hasTransactions.Load() }
+func (h epochHost) HasTransactions() bool { return h.rounds.hasTransactions.Load() }
 
 // SaveCommitIndexes implements epoch.Host.
 func (h epochHost) SaveCommitIndexes() { h.saveCommitIndexes() }
@@ -76,7 +76,7 @@ func (h epochHost) FindUnfinishedEpoch(target *epoch.Replica) base.Epoch {
 		unfinished = min(unfinished, summary.OldestIntentEpoch)
 	}
 	if summary.IsUsed {
-		h.snapshots.hasTransactions.Store(true)
+		h.rounds.hasTransactions.Store(true)
 	}
 	return unfinished
 }

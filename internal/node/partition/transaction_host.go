@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/txcoordinator"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 	"github.com/puvela/twinkv/internal/node/txparticipant"
@@ -86,7 +87,7 @@ func (h *transactionHost) GetStateID() base.StateID        { return h.partition.
 func (h *transactionHost) GetNextRound() env.Instant       { return h.partition.GetNextRound() }
 func (h *transactionHost) GetShardCount() int              { return len(h.partition.topology.Layouts) }
 func (h *transactionHost) GetMaxWriteStall() time.Duration { return h.partition.settings.MaxWriteStall }
-func (h *transactionHost) MustHold(epoch base.Epoch) bool  { return h.partition.mustHoldResponse(epoch) }
+func (h *transactionHost) MustHold(epoch base.Epoch) bool  { return h.partition.gate.MustHold(epoch) }
 
 // readClocks reads the wall clock once for each input.
 func (h *transactionHost) readClocks() {
@@ -294,7 +295,7 @@ func (t *transactionLeadership) ProposeSteps(entry []byte) {
 	p.transactions.readClocks()
 	index, err := r.proposeCommand(entry)
 	invariants.Assert(err == nil, "a leader that has passed CheckSteps cannot propose")
-	r.leadership.writes = append(r.leadership.writes, pendingWrite{waiter: waiter{acceptedAt: p.now, deadline: env.Never}, index: index, hasSteps: true})
+	r.leadership.writes = append(r.leadership.writes, pendingWrite{Waiter: responsegate.Waiter{AcceptedAt: p.now, Deadline: env.Never}, index: index, hasSteps: true})
 	r.markWriteProgress()
 }
 

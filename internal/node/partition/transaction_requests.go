@@ -7,13 +7,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/txparticipant"
 )
 
 // This file adapts the requests of clients to the packages of transactions across shards.
 
 // acceptTransaction is acceptWrite for a request with IsMultiTag.
-func (r *replica) acceptTransaction(w waiter, request *command.Request) command.Code {
+func (r *replica) acceptTransaction(w responsegate.Waiter, request *command.Request) command.Code {
 	p, home := r.partition, r.getTransactions()
 	if home.GetTable() == nil {
 		return command.CodeNotServing
@@ -23,7 +24,7 @@ func (r *replica) acceptTransaction(w waiter, request *command.Request) command.
 		for _, part := range request.ReappliedParts {
 			size += len(part.Data) + len(part.Header)
 		}
-		p.transactions.coordinator.StartReapplication(home, request.ReappliedParts, r.acceptCall(pendingWrite{waiter: w, size: size}))
+		p.transactions.coordinator.StartReapplication(home, request.ReappliedParts, r.acceptCall(pendingWrite{Waiter: w, size: size}))
 		return command.CodeOK
 	}
 	data, code := r.checkTokenCondition(request)
@@ -36,7 +37,7 @@ func (r *replica) acceptTransaction(w waiter, request *command.Request) command.
 		}
 		return r.acceptWrite(w, request)
 	}
-	call := r.acceptCall(pendingWrite{waiter: w, size: len(data), requireBothSites: request.RequireBothSites})
+	call := r.acceptCall(pendingWrite{Waiter: w, size: len(data), requireBothSites: request.RequireBothSites})
 	p.transactions.coordinator.StartCall(home, request, call)
 	return command.CodeOK
 }
@@ -59,13 +60,13 @@ type transactionCall struct {
 
 func (c *transactionCall) Acknowledge(result command.Result, epoch base.Epoch) {
 	r := c.home.replica
-	a := acknowledgment{write: c.write, exposed: r.makeExposedLog()}
+	a := acknowledgment{write: c.write, leader: r, exposed: r.makeExposedLog()}
 	// A prepare from sync can commit in async, and its vote can precede this call. During a switchover only the old primary site
 	// may then have it. A promotion of the new one keeps the epochs of sync without reaching a snapshot, so the floor must exceed them.
 	if c.write.requireBothSites && !r.partition.isInSync() {
 		epoch = max(epoch, r.partition.identity.StateID.GetFirstEpoch())
 	}
-	a.write.result, a.exposed.epoch = result, epoch
+	a.write.result, a.exposed.Epoch = result, epoch
 	a.mayBeRevived = result.Status != command.StatusApplied && (c.home.HasEnded() || r.mayHaveRevivableEntries())
 	r.partition.sendAcknowledgment(&a)
 }
@@ -79,12 +80,12 @@ func (c *transactionCall) MarkBlocked() {
 
 func (c *transactionCall) CheckExpiry() bool {
 	r, p := c.home.replica, c.home.replica.partition
-	if c.write.deadline <= p.now {
-		p.respond(&c.write.waiter, p.makeFailure(r, command.CodeTimeout))
+	if c.write.Deadline <= p.now {
+		c.write.SendResponse(p.makeFailure(r, command.CodeTimeout))
 	} else if !r.group.HasReachableQuorum() {
-		p.respond(&c.write.waiter, p.makeFailure(r, command.CodeLeadershipLost))
+		c.write.SendResponse(p.makeFailure(r, command.CodeLeadershipLost))
 	}
-	return c.write.responder == nil
+	return c.write.Responder == nil
 }
 
 // lockedWrite implements txparticipant.Write. Its first entry is in the log, which rules out a refusal (I10).
@@ -95,7 +96,7 @@ type lockedWrite struct {
 
 // queueLockedWrite takes a write whose entry has had command.StatusKeyLocked.
 func (r *replica) queueLockedWrite(write *pendingWrite) {
-	if write.responder == nil || r.leadership == nil {
+	if write.Responder == nil || r.leadership == nil {
 		r.failWrite(write, command.CodeLeadershipLost)
 		return
 	}
@@ -110,7 +111,7 @@ func (w *lockedWrite) GetCommand() []byte {
 }
 
 func (w *lockedWrite) CheckExpiry() bool {
-	isExpired := w.write.deadline <= w.replica.partition.now
+	isExpired := w.write.Deadline <= w.replica.partition.now
 	if isExpired {
 		w.replica.failWrite(&w.write, command.CodeTimeout)
 	}

@@ -44,7 +44,7 @@ func (r *replica) awaitsOnlyBusyMembers() bool {
 		return false
 	}
 	for i := range l.writes {
-		if l.writes[i].deadline.Sub(p.now) <= maxCountdownDuration {
+		if l.writes[i].Deadline.Sub(p.now) <= maxCountdownDuration {
 			return false
 		}
 	}
@@ -141,7 +141,7 @@ func (p *Partition) advanceCountdowns(elapsedTickCount uint8) {
 // watchAfterCountdown lets the skipped ticks count towards timing.BlockedAfter, so that a mode switch is no later.
 func (r *replica) watchAfterCountdown() {
 	if l := r.leadership; len(l.writes) > 0 && l.waitingIndex == 0 {
-		l.waitingIndex, l.waitingSince = l.writes[0].index, l.writes[0].acceptedAt
+		l.waitingIndex, l.waitingSince = l.writes[0].index, l.writes[0].AcceptedAt
 	}
 	r.watch()
 }

@@ -12,13 +12,13 @@ func (p *Partition) applyOldestWrites() {
 	oldestAt := p.now
 	for _, r := range p.serial.watched {
 		if r.leadership != nil && len(r.leadership.writes) > 0 && !r.isInstalling && r.canApply() {
-			leaders, oldestAt = append(leaders, r.replica), min(oldestAt, r.leadership.writes[0].acceptedAt)
+			leaders, oldestAt = append(leaders, r.replica), min(oldestAt, r.leadership.writes[0].AcceptedAt)
 		}
 	}
 	limit := oldestAt.Add(p.now.Sub(oldestAt) / oldestWriteDivisor)
 	for _, r := range leaders {
 		var through base.LogIndex
-		for i := 0; i < len(r.leadership.writes) && r.leadership.writes[i].acceptedAt <= limit; i++ {
+		for i := 0; i < len(r.leadership.writes) && r.leadership.writes[i].AcceptedAt <= limit; i++ {
 			through = r.leadership.writes[i].index
 		}
 		r.applyCommittedEntries(min(through, r.group.GetCommitIndex()))

@@ -16,7 +16,7 @@ func TestModeSwitchAnswersOldestWritesFirst(t *testing.T) {
 	c.runFor(time.Second)
 	identity := c.leader.identity
 	identity.StateID = identity.StateID.GetNextAsync()
-	c.leader.releaseBarrier(identity.StateID)
+	c.leader.gate.ReleaseBarrier(identity.StateID)
 	c.leader.SetIdentity(identity)
 	for len(c.responses) == 0 {
 		require.True(t, c.advanceMember(c.leader))

@@ -1,0 +1,69 @@
+package retention
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+const (
+	// Expired history is deleted in steps, expiryStepInterval apart, that each cover 1/expiryStepCount of the shards.
+	// A node that is short of disk space covers all of them in each step.
+	expiryStepInterval = time.Second
+	expiryStepCount    = 60
+)
+
+// Host is the partition of an Expirer.
+type Host interface {
+	GetWallTime() time.Time
+	GetSettings() *topology.Settings
+	GetDiskUsage() space.Usage
+	IsInSecondarySite() bool
+	// CountShards returns a number above the ID of each shard that has a replica on the node.
+	CountShards() int
+	// IsDamaged reports whether the node has a replica of shard with unreadable records.
+	IsDamaged(shard base.ShardID) bool
+	// ExpireHistory deletes the history of shard that no snapshot from oldest on needs, if the node has any.
+	ExpireHistory(shard base.ShardID, oldest base.Epoch)
+}
+
+// Expirer deletes the history that its History does not keep. The zero value is ready for use.
+type Expirer struct {
+	History
+	// The next step starts at stepAt, with the shard after nextShard.
+	nextShard int
+	stepAt    env.Instant
+}
+
+// RunTick runs a step if one is due. The node must take part in Raft, because its settings may be outdated otherwise.
+func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
+	if e.RestoreHolds(now); now < e.stepAt {
+		return
+	}
+	e.stepAt = now.Add(expiryStepInterval)
+	usage := host.GetDiskUsage()
+	oldest := e.UpdateBound(Conditions{
+		Now: now, Retention: host.GetSettings().HistoryRetention, Disk: usage, IsInSecondarySite: host.IsInSecondarySite(),
+		SiteEpoch: epochs.GetProgress().Snapshot.Epoch, CurrentEpoch: epochs.GetEpoch(),
+		FindEpoch: func(duration time.Duration) base.Epoch {
+			return epochs.GetCatalog().FindOldestRetained(host.GetWallTime(), duration)
+		},
+	})
+	epochs.ExpireSnapshots(e.GetOldestRetained())
+	shardCount, isSpaceLow := host.CountShards(), usage.Level >= space.LevelLow
+	stepSize := shardCount
+	if !isSpaceLow {
+		stepSize = (shardCount + expiryStepCount - 1) / expiryStepCount
+	}
+	for range stepSize {
+		e.nextShard = (e.nextShard + 1) % shardCount
+		// A salvage needs the history to take unchanged keys from a lagging replica.
+		if shard := base.ShardID(e.nextShard); isSpaceLow || !host.IsDamaged(shard) {
+			host.ExpireHistory(shard, oldest)
+		}
+	}
+}
