@@ -33,7 +33,7 @@ func (r *replica) detachFromGroup(term base.Term) {
 	}
 	r.detached = &detachedState{term: term}
 	r.stopRaft()
-	r.watch()
+	r.addToWatchList()
 }
 
 // reattachToGroup follows a forced configuration that has the replica as a member again.

@@ -66,7 +66,7 @@ func (r *replica) rankAmongVoters() (reachableCount, rank int) {
 func (r *replica) postponeCampaign() {
 	r.attemptCount = max(r.attemptCount, 1)
 	r.timerAt = max(r.timerAt, r.partition.now.Add(2*timing.CampaignStagger+4*r.partition.log.GetSyncLatency()))
-	r.watch()
+	r.addToWatchList()
 }
 
 // observePreVote corrects what the sender, or this replica, believes about the leader. An idle shard

@@ -30,7 +30,7 @@ func (p *Partition) escalateOverdueReads() {
 			continue
 		}
 		read.isOverdue = true
-		r.watch()
+		r.addToWatchList()
 		if !read.isConfirmed {
 			// A later round confirms earlier reads too. The error means that the flush will end the leadership.
 			_, _ = r.group.RequestRead()

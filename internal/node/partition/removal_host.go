@@ -56,7 +56,7 @@ func (r *replica) observeRemovalEntries() {
 		r.getApplyQueue().addBarrier(nil, func() {
 			r.partition.removals.AdvanceShard(l.removal)
 			r.markDirty()
-			r.watch()
+			r.addToWatchList()
 		})
 	}
 }

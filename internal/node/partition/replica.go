@@ -200,7 +200,7 @@ func (r *replica) flush() {
 		r.config = config
 		r.invalidateNeighbors()
 		r.invalidateRounds()
-		r.watch()
+		r.addToWatchList()
 	}
 	if !r.isInstalling && r.canApply() {
 		previous := r.group.GetAppliedMeta()
@@ -217,10 +217,10 @@ func (r *replica) flush() {
 		}
 		if r.needsVisit {
 			r.needsVisit = r.isDirty // This flush may have scheduled another one.
-			r.watch()
+			r.addToWatchList()
 		}
 	} else if !r.hasReachableLeader() {
-		r.watch()
+		r.addToWatchList()
 	}
 }
 

@@ -209,8 +209,8 @@ type watchedReplica struct {
 	shard base.ShardID
 }
 
-// watch schedules visit for every tick until it returns false.
-func (r *replica) watch() {
+// addToWatchList schedules visit for every tick until it returns false.
+func (r *replica) addToWatchList() {
 	if !r.isWatched {
 		r.isWatched = true
 		s := r.getStripe()
@@ -235,7 +235,7 @@ func (p *Partition) visitWatchedReplicas() {
 	if p.isWatchAllDue {
 		p.isWatchAllDue = false
 		for r := range p.iterateReplicas {
-			r.watch()
+			r.addToWatchList()
 		}
 	}
 	p.runSlowRetries()
@@ -250,7 +250,7 @@ func (p *Partition) visitWatchedReplicas() {
 		handle: func(_ *Partition, r *watchedReplica) {
 			r.isWatched = false
 			if !r.isRemoved && r.visit() {
-				r.watch()
+				r.addToWatchList()
 			}
 		},
 	})

@@ -31,7 +31,7 @@ func (p *Partition) runSlowRetries() {
 		r := p.slowRetries[0].replica
 		p.slowRetries[0], p.slowRetries, r.hasSlowRetry = slowRetry{}, p.slowRetries[1:], false
 		if !r.isRemoved && (r.leadership == nil || !r.isAssigned()) {
-			r.watch()
+			r.addToWatchList()
 		}
 		if r.leadership != nil && !r.group.NeedsPromptRetry() && r.group.NeedsRetry() {
 			r.group.Retry()

@@ -100,7 +100,7 @@ func (p *Partition) resumeQueuedSteps() {
 		p.stepQueue = dropFront(p.stepQueue, 1)
 		if l := r.leadership; l != nil && l.isStepQueued {
 			l.isStepQueued, l.settledConfig = false, nil
-			r.watch()
+			r.addToWatchList()
 			stepCount--
 		}
 	}

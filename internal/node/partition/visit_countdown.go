@@ -94,7 +94,7 @@ func (r *replica) updateCountdown() {
 		return
 	}
 	if l.settledPullers != r.group.GetPullingMembers() {
-		r.watch()
+		r.addToWatchList()
 	}
 	r.setCountdown(len(l.writes) > 0 || r.group.NeedsPromptRetry() || l.status != 1<<shardstatus.Serving && r.hasCopiedMember())
 	if l.lag.IsLagging {
@@ -143,5 +143,5 @@ func (r *replica) watchAfterCountdown() {
 	if l := r.leadership; len(l.writes) > 0 && l.waitingIndex == 0 {
 		l.waitingIndex, l.waitingSince = l.writes[0].index, l.writes[0].AcceptedAt
 	}
-	r.watch()
+	r.addToWatchList()
 }
