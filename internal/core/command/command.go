@@ -196,6 +196,9 @@ const (
 	QueryFindSnapshot
 	// QueryWorkList is a QueryScan of the records of reapply.WorkItem. ValidateQuery refuses it from a client.
 	QueryWorkList
+	// QueryFeedBounds and QueryFeedRead concern no single shard. After has the request, which package feed encodes.
+	QueryFeedBounds
+	QueryFeedRead
 )
 
 // The limits of one page of a scan. A page ends with the item that reaches MaxPageSize bytes.
