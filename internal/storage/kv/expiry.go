@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -111,16 +112,17 @@ func (b *Batch) recordExpiryTombstones(handle *shardHandle, deletes []command.Wr
 	if countPromotions(b.entry.Term) == 0 {
 		return nil
 	}
-	deletesBySet := map[tombstoneSet][]command.Write{}
-	for _, write := range deletes {
-		version, err := b.readVersion(handle, write.Key)
-		if err == nil && handle.reapplyState != nil {
-			version, err = handle.reapplyState.FindOriginalVersion(&reapplyShard{b, handle, b.entry.Term}, write.Key, version)
-		}
-		if err != nil {
+	deletesBySet, origins := map[tombstoneSet][]command.Write{}, make([]reapply.ValueOrigin, len(deletes))
+	shard := &reapplyShard{b, handle, b.entry.Term}
+	for index, write := range deletes {
+		var err error
+		if origins[index], err = shard.findValueOrigin(write.Key); err != nil {
 			return err
 		}
-		set, err := b.selectExpiryTombstones(handle, version)
+		set, err := b.selectExpiryTombstones(handle, origins[index].Version)
+		if generation := origins[index].RetainedGeneration; generation != 0 {
+			set.promotionCount = uint32(generation) - 1
+		}
 		if err == nil && deletesBySet[set] == nil { // Damage must be found before the first change.
 			_, _, err = b.loadTombstoneHeader(handle, set)
 		}
@@ -135,5 +137,18 @@ func (b *Batch) recordExpiryTombstones(handle *shardHandle, deletes []command.Wr
 			return err
 		}
 	}
+	for index, origin := range origins {
+		if origin.RetainedGeneration != 0 {
+			handle.updateReapplyState(func(state *reapply.State) { state.RecordRetainedExpiry(shard, deletes[index].Key, origin) })
+		}
+	}
 	return nil
+}
+
+func (s *reapplyShard) findValueOrigin(key []byte) (reapply.ValueOrigin, error) {
+	version, err := s.ReadVersion(key)
+	if err != nil || s.handle.reapplyState == nil {
+		return reapply.ValueOrigin{Version: version}, err
+	}
+	return s.handle.reapplyState.FindValueOrigin(s, key, version)
 }

@@ -54,16 +54,34 @@ func (s recordSet) loadKeyState(key []byte, current base.Version) (keyState, err
 	}
 }
 
-// FindOriginalVersion takes the current version of key. It returns the version that the old site gave that value if an export has
-// renumbered it, and otherwise current.
-func (s *State) FindOriginalVersion(store RecordStore, key []byte, current base.Version) (base.Version, error) {
+// ValueOrigin says which site has written a value that is about to expire. Its expiry is a conflict only for the exports of earlier
+// generations.
+type ValueOrigin struct {
+	// Version is the one that the old site gave the value if an export has renumbered it, and otherwise the current one.
+	Version base.Version
+	// RetainedGeneration, unless it is zero, has prepared the intent that wrote the value. Its export has not confirmed that write.
+	RetainedGeneration base.Generation
+	unconfirmedCount   int
+}
+
+// FindValueOrigin takes the current version of key.
+func (s *State) FindValueOrigin(store RecordStore, key []byte, current base.Version) (ValueOrigin, error) {
 	for index := range s.slots {
-		state, err := recordSet{store, s, s.slots[index].Generation}.loadKeyState(key, current)
-		if state.isRenumbered && state.unconfirmedCount == 0 || err != nil {
-			return state.exportedVersion, err
+		generation := s.slots[index].Generation
+		switch state, err := (recordSet{store, s, generation}).loadKeyState(key, current); {
+		case state.unconfirmedCount > 0:
+			return ValueOrigin{current, generation, state.unconfirmedCount}, err
+		case state.isRenumbered || err != nil:
+			return ValueOrigin{Version: state.exportedVersion}, err
 		}
 	}
-	return current, nil
+	return ValueOrigin{Version: current}, nil
+}
+
+// RecordRetainedExpiry takes an origin with RetainedGeneration. The key is then as if the intent had deleted it: a conflict for
+// later exported writes only until the export confirms that intent.
+func (s *State) RecordRetainedExpiry(store RecordStore, key []byte, origin ValueOrigin) {
+	recordSet{store, s, origin.RetainedGeneration}.storeKeyState(key, keyState{isRenumbered: true, unconfirmedCount: origin.unconfirmedCount})
 }
 
 func (s recordSet) storeKeyState(key []byte, state keyState) {

@@ -126,3 +126,52 @@ func TestExpiryOfReturnedPartIsNoConflict(t *testing.T) {
 			[]string{d.readNote(limitShard, "exported"), d.readNote(limitShard, "deleted"), d.readNote(limitShard, "replaced")})
 	})
 }
+
+// promoteWithExpiringIntent loses the primary site while both sites have the prepares of a transfer, which also puts the key
+// "limit" with ttl. continueInAsync runs behind the cut link. The new leaders commit the transfer, and the key then expires.
+func (d *disaster) promoteWithExpiringIntent(continueInAsync func(votes *rule)) {
+	const ttl = time.Minute
+	for d.FindLeader(d.home) == d.FindLeader(limitShard) {
+		d.home++
+	}
+	votes := d.dropVotes(limitShard)
+	d.startWrite(d.makeAddition(d.home, -10), d.makeAddition(limitShard, 10), d.makeExpiringLimit("limit", ttl))
+	d.waitForDrop(votes)
+	dropTransactions(d, promotion.PromoteOptions{}, func() { continueInAsync(votes) })
+	require.Equal(d.t, "500", d.readNote(limitShard, "limit"))
+	d.waitForExpiry("limit", ttl)
+}
+
+func TestExpiryOfRetainedIntentIsNoConflict(t *testing.T) {
+	t.Parallel()
+	for name, isDeletedByClient := range map[string]bool{"client writes other key": false, "client deletes key": true} {
+		t.Run(name, func(t *testing.T) {
+			runDisaster(t, func(d *disaster) {
+				d.promoteWithExpiringIntent(func(votes *rule) {
+					votes.release()
+					d.PollUntil("the commit", time.Minute, func() bool { return d.loadTable(limitShard).CountIntents() == 0 })
+					d.commitWrites(d.makeNote(limitShard, "limit", "dropped"))
+				})
+				d.commitWrites(d.makeNote(limitShard, "note", "new"))
+				var expectedReasons []reconcile.Reason
+				expectedValue := "dropped"
+				if isDeletedByClient {
+					d.commitWrites(d.makeNote(limitShard, "limit", "new"))
+					d.commitWrites(command.Write{Key: d.makeKey(limitShard, "limit"), Delete: true})
+					expectedReasons, expectedValue = []reconcile.Reason{reconcile.ReasonKeyChanged}, ""
+				}
+				require.ElementsMatch(t, expectedReasons, d.applyExports())
+				require.Equal(t, expectedValue, d.readNote(limitShard, "limit"))
+			})
+		})
+	}
+}
+
+// The old site aborts the transfer for the put, which therefore did not build on the value that has expired.
+func TestExpiredIntentThatOldSiteAbortedIsConflict(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.promoteWithExpiringIntent(func(*rule) { d.commitWrites(d.makeNote(limitShard, "limit", "dropped")) })
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, d.applyExports())
+		require.Empty(t, d.readNote(limitShard, "limit"))
+	})
+}
