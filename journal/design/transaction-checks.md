@@ -61,5 +61,3 @@ On an earlier commit, seed 95000447 of 600 had a `dr import` that left out a sha
 - The simulated clients bypass the router, and send no recovery token. The independent check uses every interface.
 - Ledgers have no expiring keys, overflows or values that are no integers, and no retry after the deduplication window.
 - With ledgers, the random recoveries restore and revert only all keys, and run no resolution.
-- No directed test covers the floor epoch of a both-sites transaction whose votes are from sync (`transactionCall.Acknowledge`). Neither maintenance nor a link cut with a withheld vote reproduces the bug,
-  because the floor never passes the votes' epoch; it needs a switchover. The mutation `both-sites-transaction-keeps-sync-epoch` depends on seed 96002562 (96001882 failed too).

@@ -10,7 +10,6 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | `apply` | It [misses the target](apply-speed.md) of 50,000 transactions/s at 20,000 shards. Overlapping its send windows is untried, and transactions across shards are not tuned |
 | Consistent promotion | It surveys and exports every removed write before any shard serves, unless one shard is large. Defer the export by its total size too: [83 s](../runs/national.md#second-run) against a target of 60 |
 | Transfers | The leaders' event loops limit them, because the coordinator and the participant run serially. Beyond the peak the rate collapses. No random test gives them a `ttl` or a recovery token, where a tester and a review found five wrong answers. The second pass of `dr audit` has all parts of the unbalanced epochs in memory |
-| Both-sites retries | By reading, one that joins an attempt without that flag may skip the participants' wait for a copy in the primary site. This is unconfirmed |
 | Slow machines | In both national runs, a node that had lost half of its cores to its host refused writes |
 | Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |
 | Layout | `partition.Partition` still has about 230 methods, and `leader.Leader` about 130. Salvage, jobs and replay remain in `storage/kv` |

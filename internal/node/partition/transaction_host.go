@@ -169,6 +169,8 @@ func (h *transactionHost) receiveMessage(from base.NodeID, message *txmessage.Me
 	switch {
 	case code != command.CodeOK:
 		h.exchange.SendMessage(from, 0, new(message.MakeRefusal(code, p.makeFailure(r, code).Leader)))
+	case message.Kind == txmessage.KindCopyCheck:
+		h.startCopyCheck(r, from, message)
 	case r.getTransactions().GetTable() == nil:
 		h.exchange.SendMessage(from, 0, new(message.MakeRefusal(command.CodeNotServing, p.options.Self.ID)))
 	case message.Kind == txmessage.KindQuery, message.Kind == txmessage.KindAbortRequest:
@@ -297,11 +299,6 @@ func (t *transactionLeadership) ProposeSteps(entry []byte) {
 	invariants.Assert(err == nil, "a leader that has passed CheckSteps cannot propose")
 	r.leadership.writes = append(r.leadership.writes, pendingWrite{Waiter: responsegate.Waiter{AcceptedAt: p.now, Deadline: env.Never}, index: index, hasSteps: true})
 	r.markWriteProgress()
-}
-
-func (t *transactionLeadership) IsInPrimarySite(index base.LogIndex) bool {
-	p := t.replica.partition
-	return p.isInSync() || t.replica.group.GetSiteIndex(p.topology.PrimarySite) >= index
 }
 
 func (t *transactionLeadership) LoadTable(done func(*transaction.Table)) bool {

@@ -61,14 +61,13 @@ type transactionCall struct {
 func (c *transactionCall) Acknowledge(result command.Result, epoch base.Epoch) {
 	r := c.home.replica
 	a := acknowledgment{write: c.write, leader: r, exposed: r.makeExposedLog()}
-	// A prepare from sync can commit in async, and its vote can precede this call. During a switchover only the old primary site
-	// may then have it. A promotion of the new one keeps the epochs of sync without reaching a snapshot, so the floor must exceed them.
-	if c.write.requireBothSites && !r.partition.isInSync() {
-		epoch = max(epoch, r.partition.identity.StateID.GetFirstEpoch())
-	}
 	a.write.result, a.exposed.Epoch = result, epoch
 	a.mayBeRevived = result.Status != command.StatusApplied && (c.home.HasEnded() || r.mayHaveRevivableEntries())
 	r.partition.sendAcknowledgment(&a)
+}
+
+func (c *transactionCall) NeedsPrimaryCopies() bool {
+	return c.write.requireBothSites && !c.home.replica.partition.isInSync()
 }
 
 func (c *transactionCall) Fail(code command.Code) { c.home.replica.failWrite(&c.write, code) }

@@ -35,6 +35,8 @@ type attempt struct {
 	failure command.Code
 	// firstParts are the indexes of the parts that the next attempt prepares before the others.
 	firstParts []int
+	// checkedResult is set with stepCopyCheck.
+	checkedResult *checkedResult
 
 	// nextIndex is that of the first part that sendBurst has not visited.
 	nextIndex        int
@@ -62,7 +64,8 @@ func (a *attempt) findPart(shard base.ShardID) *part {
 	return nil
 }
 
-func (r *request) startAttempt(firstParts []int) {
+// addAttempt returns a new attempt of r, which has no phase yet.
+func (r *request) addAttempt() *attempt {
 	c := r.coordinator
 	a := &attempt{coordinator: c, home: r.home, id: transaction.AttemptID{Home: r.home.GetShard(), Term: r.home.GetTerm()}, request: r}
 	parts := slices.Grow(a.inlineParts[:0], len(r.parts))
@@ -73,7 +76,13 @@ func (r *request) startAttempt(firstParts []int) {
 	a.votedAt = c.host.GetInstant()
 	c.attempts.addNewAttempt(a, a.votedAt)
 	c.scheduleCheck(checkInterval)
-	c.AttemptCount++
+	return a
+}
+
+func (r *request) startAttempt(firstParts []int) {
+	a := r.addAttempt()
+	parts := a.parts
+	r.coordinator.AttemptCount++
 	a.beginPhase(transaction.StepPrepare, parts)
 	if len(firstParts) > 0 {
 		for index := range parts {

@@ -39,6 +39,8 @@ type Call interface {
 	// Acknowledge takes a result that exposes entries up to epoch.
 	Acknowledge(result command.Result, epoch base.Epoch)
 	Fail(code command.Code)
+	// NeedsPrimaryCopies reports whether the call requires both sites, and the node is not in sync.
+	NeedsPrimaryCopies() bool
 	// CheckExpiry answers the client if its deadline has passed, and reports whether it has.
 	CheckExpiry() bool
 	// MarkBlocked says that the call has waited for a shard without a leader, so its latency says nothing about the load.
@@ -118,6 +120,8 @@ func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
 	case p == nil || p.state == partDone || reply.Step.Kind != a.stepKind:
 	case reply.Kind == txmessage.KindRefusal:
 		a.handleRefusal(p, from, reply.Code)
+	case a.stepKind == stepCopyCheck:
+		a.handleCopyCheck(p)
 	case a.stepKind == transaction.StepDecide:
 		a.handleDecide(reply)
 	case a.stepKind == transaction.StepResolve:

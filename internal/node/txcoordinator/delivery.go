@@ -104,7 +104,7 @@ func (a *attempt) sendStep(index int, kind txmessage.Kind) {
 	p.node, p.isInvolved = c.exchange.FindLeader(p.shard), true
 	p.state, p.retryAt = partSent, now.Add(min(max(now.Sub(p.startedAt), minReplyTimeout), maxReplyTimeout))
 	epoch := max(a.commitEpoch, a.home.GetEpoch())
-	if a.stepKind == transaction.StepPrepare { // It exposes no entry.
+	if a.stepKind == transaction.StepPrepare || a.stepKind == stepCopyCheck { // It exposes no entry.
 		epoch = 0
 	}
 	switch c.exchange.SendMessage(p.node, epoch, &message); {
@@ -121,7 +121,7 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 	switch step.Kind, step.Attempt = a.stepKind, a.id; {
 	case a.stepKind == transaction.StepPrepare:
 		r := a.request
-		message.IsWide, message.RequireBothSites, message.RequiredToken = r.isWide(), r.requireBothSites, r.requiredToken
+		message.IsWide, message.RequiredToken = r.isWide(), r.requiredToken
 		if r.reappliedParts != nil {
 			step.Prepare.Reapplication = r.reappliedParts[index].Header
 		}
@@ -131,6 +131,8 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 				step.Prepare.Participants[i] = a.parts[i+1].shard
 			}
 		}
+	case a.stepKind == stepCopyCheck:
+		message.Kind = txmessage.KindCopyCheck
 	case a.stepKind == transaction.StepFence:
 	case a.outcome == transaction.OutcomeCommit && index == 0:
 		step.Outcome, step.CommitEpoch, step.Votes = a.outcome, a.commitEpoch, a.votes
@@ -218,7 +220,7 @@ func (a *attempt) scheduleRetry(p *part, retryAt env.Instant) {
 func (a *attempt) checkAttempt(now env.Instant) {
 	switch r := a.request; {
 	case a.isEnded:
-	case a.home.HasEnded():
+	case a.home.HasEnded(), a.stepKind == stepCopyCheck && !r.expireCalls():
 		if a.endAttempt(); r != nil {
 			r.endRequest(command.CodeLeadershipLost)
 		}

@@ -30,9 +30,8 @@ type request struct {
 	fingerprint uint64
 	priority    transaction.Priority
 	// data is the client's command, and parts are its parts. An inherited request has neither until a retry joins it.
-	data             []byte
-	parts            []transaction.Part
-	requireBothSites bool
+	data  []byte
+	parts []transaction.Part
 	// requiredToken is the condition of the call that has supplied data, or zero. Every shard checks it.
 	requiredToken recoverytoken.Token
 	// reappliedParts replace data if the request executes an exported transaction again.
@@ -74,7 +73,7 @@ func (c *Coordinator) StartCall(home Home, submitted *command.Request, call Call
 			r.requiredToken = submitted.Claim.Token
 		}
 	}
-	r.calls, r.requireBothSites = append(r.calls, call), r.requireBothSites || submitted.RequireBothSites
+	r.calls = append(r.calls, call)
 	r.expiresAt = c.host.GetInstant().Add(c.host.GetMaxWriteStall())
 	if isNew {
 		r.scheduleAttempt(nil)
@@ -149,8 +148,11 @@ func (r *request) acknowledgeCalls(result command.Result, epoch base.Epoch) {
 	r.calls = nil
 	for _, call := range calls {
 		result.Replayed = result.Replayed || r.isAnswered && result.Status != command.StatusRequestIDReused
-		r.isAnswered = true
-		call.Acknowledge(result, epoch)
+		if r.isAnswered = true; len(r.parts) > 1 && call.NeedsPrimaryCopies() {
+			r.startCopyCheck(call, checkedResult{result, epoch})
+		} else {
+			call.Acknowledge(result, epoch)
+		}
 	}
 }
 

@@ -28,18 +28,18 @@ const (
 	KindQuery
 	// KindAbortRequest is a KindQuery for an Intent that blocks another request.
 	KindAbortRequest
+	// KindCopyCheck asks the leader of Shard for a KindResult once the primary site holds all that the shard has committed.
+	KindCopyCheck
 )
 
 // Message is one request or reply. Step.Attempt is always set, and the other fields as the Kind requires.
 type Message struct {
 	Kind  Kind
 	Shard base.ShardID
-	// Step is complete in a KindStep. A reply has only the Kind and the Attempt of its request, whose Kind is zero for a query.
+	// Step is complete in a KindStep. A reply has only the Kind and the Attempt of its request, whose Kind is zero for a query or a KindCopyCheck.
 	Step transaction.Step
 	// IsWide marks the prepare of a transaction with many shards, which requests aborts without a delay.
 	IsWide bool
-	// RequireBothSites delays the vote of a prepare until the primary site holds it. The floor covers only the other site.
-	RequireBothSites bool
 	// RequiredToken, unless it is zero, makes a shard that knows a later recovery answer a prepare with transaction.StatusRefused.
 	RequiredToken recoverytoken.Token
 	// IsOlder is set in a KindAbortRequest if the blocked request is older than the Intent.
@@ -65,7 +65,7 @@ func (m *Message) MakeRefusal(code command.Code, leader base.NodeID) Message {
 
 // GetAddressedShard returns the shard whose leader must receive m.
 func (m *Message) GetAddressedShard() base.ShardID {
-	if m.Kind == KindStep || m.Kind == KindPoll {
+	if m.Kind == KindStep || m.Kind == KindPoll || m.Kind == KindCopyCheck {
 		return m.Shard
 	}
 	return m.Step.Attempt.Home
@@ -80,7 +80,7 @@ func (m *Message) IsUrgent() bool {
 func (m *Message) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(m.Kind))
 	if m.Kind == KindStep {
-		buffer = codec.AppendBool(codec.AppendBool(buffer, m.IsWide), m.RequireBothSites)
+		buffer = codec.AppendBool(buffer, m.IsWide)
 		return m.Step.AppendTo(codec.AppendUvarint(buffer, m.RequiredToken))
 	}
 	buffer = m.Step.Attempt.AppendTo(append(buffer, byte(m.Step.Kind)))
@@ -95,8 +95,6 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 		return codec.AppendUvarint(append(buffer, byte(m.Code)), m.Leader)
 	case KindAbortRequest:
 		return codec.AppendBool(buffer, m.IsOlder)
-	case KindPoll:
-		return codec.AppendBool(buffer, m.RequireBothSites)
 	default:
 		return buffer
 	}
@@ -106,7 +104,7 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 func (m *Message) ReadFrom(reader *codec.Reader, shard base.ShardID) {
 	*m = Message{Kind: Kind(reader.ReadUint8()), Shard: shard}
 	if m.Kind == KindStep {
-		m.IsWide, m.RequireBothSites, m.RequiredToken = reader.ReadBool(), reader.ReadBool(), recoverytoken.Token(reader.ReadUvarint())
+		m.IsWide, m.RequiredToken = reader.ReadBool(), recoverytoken.Token(reader.ReadUvarint())
 		if m.Step.ReadFrom(reader); m.Step.Attempt.Home == shard {
 			reader.Fail() // Only the coordinator of the same leadership may send it.
 		}
@@ -127,9 +125,7 @@ func (m *Message) ReadFrom(reader *codec.Reader, shard base.ShardID) {
 		m.Code, m.Leader = command.Code(reader.ReadUint8()), base.NodeID(reader.ReadBounded(math.MaxUint16))
 	case KindAbortRequest:
 		m.IsOlder = reader.ReadBool()
-	case KindPoll:
-		m.RequireBothSites = reader.ReadBool()
-	case KindQuery:
+	case KindPoll, KindQuery, KindCopyCheck:
 	default:
 		reader.Fail()
 	}

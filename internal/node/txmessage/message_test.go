@@ -18,8 +18,9 @@ func listTestMessages() []Message {
 	prepare := reply
 	prepare.Prepare = transaction.Prepare{Priority: 9, Part: command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: []byte("a")}}})}
 	return []Message{
-		{Kind: KindStep, Shard: testShard, Step: prepare, IsWide: true, RequireBothSites: true, RequiredToken: 4},
-		{Kind: KindPoll, Shard: testShard, Step: reply, RequireBothSites: true},
+		{Kind: KindStep, Shard: testShard, Step: prepare, IsWide: true, RequiredToken: 4},
+		{Kind: KindPoll, Shard: testShard, Step: reply},
+		{Kind: KindCopyCheck, Shard: testShard, Step: query},
 		{Kind: KindResult, Shard: testShard, Step: reply, Status: transaction.StatusPrepared, Vote: transaction.Vote{Version: 5, Epoch: 6}, Clock: 8},
 		{Kind: KindResult, Shard: testShard, Step: reply, Status: transaction.StatusRejected, Result: command.Result{Status: command.StatusConditionFailed, Version: 4}},
 		{Kind: KindRefusal, Shard: testShard, Step: reply, Code: command.CodeNotLeader, Leader: 2},

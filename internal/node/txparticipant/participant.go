@@ -31,8 +31,6 @@ type Leadership interface {
 	ProposeSteps(entry []byte)
 	// NeedsPartner reports whether a salvage has committed entries on this disk alone.
 	NeedsPartner() bool
-	// IsInPrimarySite reports whether the node is in sync, or the primary site is known to hold the entry at index.
-	IsInPrimarySite(index base.LogIndex) bool
 	// LoadTable returns false until every inherited entry is committed. Otherwise it calls done from a later input, with the
 	// records after those entries, or with nil if they are unreadable.
 	LoadTable(done func(*transaction.Table)) bool

@@ -185,7 +185,7 @@ func (s *Shard) releaseVote(r *request) bool {
 	isWithheldBy := func(h *hold) bool {
 		return (h.phase == phaseReading || h.phase == phaseDraining && r.intent.Priority > h.threshold) && h.isWrittenBy(r.intent)
 	}
-	if slices.ContainsFunc(s.holds, isWithheldBy) || !s.isDurable(r.intent, r.requireBothSites) {
+	if slices.ContainsFunc(s.holds, isWithheldBy) || !s.isDurable() {
 		return false
 	}
 	s.finishRequest(r)

@@ -19,12 +19,10 @@ var testKey = []byte("account")
 type testShard struct {
 	txtest.Node
 	*Shard
-	t                 *testing.T
-	entry             []byte
-	finishLoad        func(*transaction.Table)
-	lacksPrimaryCopy  bool
-	requiresBothSites bool
-	needsPartner      bool
+	t            *testing.T
+	entry        []byte
+	finishLoad   func(*transaction.Table)
+	needsPartner bool
 }
 
 func (s *testShard) GetEpoch() base.Epoch                           { return 1 }
@@ -32,7 +30,6 @@ func (s *testShard) CheckSteps() command.Code                       { return com
 func (s *testShard) CheckPrepare(*transaction.Prepare) command.Code { return command.CodeOK }
 func (s *testShard) ProposeSteps(entry []byte)                      { s.entry = entry }
 func (s *testShard) NeedsPartner() bool                             { return s.needsPartner }
-func (s *testShard) IsInPrimarySite(base.LogIndex) bool             { return !s.lacksPrimaryCopy }
 
 func (s *testShard) LoadTable(done func(*transaction.Table)) bool {
 	s.finishLoad = done
@@ -84,7 +81,7 @@ func newTestShard(t *testing.T, priorities ...transaction.Priority) *testShard {
 // applyStep returns the result of takeVotes.
 func (s *testShard) applyStep(kind transaction.StepKind, priority transaction.Priority) []uint64 {
 	step := makeStep(kind, priority)
-	s.ReceiveMessage(txtest.Peer, &txmessage.Message{Kind: txmessage.KindStep, Shard: 1, Step: step, RequireBothSites: s.requiresBothSites})
+	s.ReceiveMessage(txtest.Peer, &txmessage.Message{Kind: txmessage.KindStep, Shard: 1, Step: step})
 	s.participant.Advance()
 	require.Equal(s.t, transaction.AppendStep(nil, &step), s.entry)
 	results := &transaction.Results{Steps: []transaction.StepResult{*s.makeResult(s.table, &step)}}
@@ -176,16 +173,5 @@ func TestVoteWaitsForSecondDisk(t *testing.T) {
 	s.ReceiveMessage(txtest.Peer, &txmessage.Message{Kind: txmessage.KindPoll, Shard: 1, Step: makeStep(transaction.StepPrepare, 10)})
 	require.Empty(t, s.takeVotes())
 	s.needsPartner, s.Now = false, s.participant.Advance()
-	require.Equal(t, []uint64{20}, s.takeVotes())
-}
-
-func TestBothSitesVoteWaitsForPrimaryCopy(t *testing.T) {
-	s := newTestShard(t)
-	s.lacksPrimaryCopy = true
-	require.Equal(t, []uint64{10}, s.applyStep(transaction.StepPrepare, 10))
-	s.requiresBothSites = true
-	require.Empty(t, s.applyStep(transaction.StepPrepare, 20))
-	require.Empty(t, s.applyStep(transaction.StepPrepare, 20))
-	s.lacksPrimaryCopy, s.Now = false, s.participant.Advance()
 	require.Equal(t, []uint64{20}, s.takeVotes())
 }

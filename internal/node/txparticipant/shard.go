@@ -44,8 +44,8 @@ type request struct {
 	// requester gets the result. It is zero for a forget.
 	requester base.NodeID
 	// write is nil for a step.
-	write                    Write
-	isWide, requireBothSites bool
+	write  Write
+	isWide bool
 	// isPending is set for a prepare that is neither answered nor canceled.
 	isPending, isCanceled bool
 	// isListed is set once the request has been in Shard.waiters or Shard.withheld, which may still refer to it.
@@ -108,7 +108,7 @@ func (s *Shard) ReceiveMessage(from base.NodeID, message *txmessage.Message) {
 		return
 	case step.Kind == transaction.StepPrepare:
 		r := s.participant.allocateRequest()
-		r.step, r.requester, r.isWide, r.requireBothSites = *step, from, message.IsWide, message.RequireBothSites
+		r.step, r.requester, r.isWide = *step, from, message.IsWide
 		s.acceptPrepare(r)
 		return
 	case step.Outcome != transaction.OutcomeCommit:
@@ -131,7 +131,7 @@ func (s *Shard) answerPoll(from base.NodeID, poll *txmessage.Message) {
 	case s.findPrepare(poll.Step.Attempt) != nil:
 	case intent == nil:
 		s.sendMessage(from, new(poll.MakeRefusal(command.CodeLeadershipLost, 0)))
-	case s.isDurable(intent, poll.RequireBothSites):
+	case s.isDurable():
 		s.sendVote(from, transaction.StepPrepare, intent)
 	}
 }
@@ -217,8 +217,8 @@ func (s *Shard) handleResult(r *request, result *transaction.StepResult) {
 		s.handleNewIntent(r, result.Added)
 	case result.Status == transaction.StatusPrepared && s.table.FindIntent(result.Attempt) != nil: // The vote may have been sent.
 		s.finishRequest(r)
-		if intent := s.table.FindIntent(result.Attempt); s.isDurable(intent, r.requireBothSites) {
-			s.sendVote(r.requester, result.Kind, intent)
+		if s.isDurable() {
+			s.sendVote(r.requester, result.Kind, s.table.FindIntent(result.Attempt))
 		}
 	default:
 		s.finishRequest(r)
@@ -226,10 +226,8 @@ func (s *Shard) handleResult(r *request, result *transaction.StepResult) {
 	}
 }
 
-// isDurable reports whether enough disks hold intent for its vote.
-func (s *Shard) isDurable(intent *transaction.Intent, requireBothSites bool) bool {
-	return !s.leadership.NeedsPartner() && (!requireBothSites || s.leadership.IsInPrimarySite(intent.Position.Index))
-}
+// isDurable reports whether enough disks hold a committed intent for its vote.
+func (s *Shard) isDurable() bool { return !s.leadership.NeedsPartner() }
 
 func (s *Shard) sendVote(to base.NodeID, kind transaction.StepKind, intent *transaction.Intent) {
 	s.observeVote(intent)

@@ -1,0 +1,115 @@
+package transactions
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// stalledSwitchover has made west the primary site, and both west replicas of shard other are down. So only east can commit
+// the entries of that shard, and its snapshots advance the floor. Shards home and third have all their replicas.
+type stalledSwitchover struct {
+	*fixture
+	failedNodes []*sim.Process
+}
+
+// runStalledSwitchover starts script while the cluster is still in sync.
+func runStalledSwitchover(t *testing.T, script func(s *stalledSwitchover)) {
+	runScheduleWithOptions(t, sim.Options{Seed: 1, NodeCount: 5, ShardCount: 12}, func(f *fixture) {
+		otherLayout := f.GetLayout(f.other)
+		s := &stalledSwitchover{f, otherLayout[topology.SlotSecondaryVoter:]}
+		f.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
+		f.WaitUntil("the new primary site", time.Minute, func() bool { return f.GetTopology().PrimarySite == simtest.West })
+		simtest.HoldDownNodes(s.failedNodes...)
+		var intactShards []base.ShardID
+		for shard := range base.ShardID(f.Options.ShardCount) {
+			if layout := f.GetLayout(shard); layout[0].IsRunning() && layout[1].IsRunning() && layout[2].IsRunning() && layout[3].IsRunning() {
+				intactShards = append(intactShards, shard)
+			}
+		}
+		f.home, f.third = intactShards[0], intactShards[1]
+		script(s)
+	})
+}
+
+// waitForAsyncFloor returns once the floor advances in async. It needs a blocked entry of shard other.
+func (s *stalledSwitchover) waitForAsyncFloor() {
+	s.WaitUntil("async", time.Minute, func() bool { return s.GetStateID().GetMode() == base.ModeAsync })
+	require.True(s.t, s.retryRequest(requireBothSites(s.makeTransfer(s.third, 0))).BothSites)
+}
+
+func (s *stalledSwitchover) makeTransfer(target base.ShardID, amount int64) command.Request {
+	return s.makeRequest(command.Command{Writes: []command.Write{s.makeAddition(s.home, 0), s.makeAddition(target, amount)}})
+}
+
+func requireBothSites(request command.Request) command.Request {
+	request.RequireBothSites = true
+	return request
+}
+
+// requireResultAfterPrimaryCopy requires that started gets its result only once the west replicas of shard other have returned.
+func (s *stalledSwitchover) requireResultAfterPrimaryCopy(started *call, expected command.Status) {
+	for range 2 { // The floor passes the epoch of started.
+		require.True(s.t, s.retryRequest(requireBothSites(s.makeTransfer(s.third, 0))).BothSites)
+	}
+	require.True(s.t, s.GetSummary().SwitchoverRunning)
+	require.Nil(s.t, started.response, "the primary site lacks the entries of a participant")
+	for _, p := range s.failedNodes {
+		simtest.Release(p)
+	}
+	response := s.retryRequest(started.request)
+	require.Equal(s.t, expected, response.Result.Status)
+	require.True(s.t, response.BothSites)
+}
+
+func TestBothSitesResultWaitsForPrimaryCopyOfEachPart(t *testing.T) {
+	t.Parallel()
+	runInAsync := func(name string, expected command.Status, startCall func(s *stalledSwitchover) *call) {
+		t.Run(name, func(t *testing.T) {
+			runStalledSwitchover(t, func(s *stalledSwitchover) {
+				s.startWrite(s.makeAddition(s.other, 1))
+				s.waitForAsyncFloor()
+				s.requireResultAfterPrimaryCopy(startCall(s), expected)
+			})
+		})
+	}
+	runInAsync("first call", command.StatusApplied, func(s *stalledSwitchover) *call {
+		return s.startCall(requireBothSites(s.makeTransfer(s.other, 30)))
+	})
+	runInAsync("retry joins attempt", command.StatusApplied, func(s *stalledSwitchover) *call {
+		return s.startCall(requireBothSites(s.startCall(s.makeTransfer(s.other, 30)).request))
+	})
+	runInAsync("retry replays result", command.StatusApplied, func(s *stalledSwitchover) *call {
+		transfer := s.startCall(s.makeTransfer(s.other, 30))
+		s.requireApplied(transfer)
+		s.RunFor(100 * time.Millisecond)
+		return s.startCall(requireBothSites(transfer.request))
+	})
+	runInAsync("rejection", command.StatusOutOfBounds, func(s *stalledSwitchover) *call {
+		s.requireApplied(s.startWrite(s.makePut(s.other, 0)))
+		return s.startCall(requireBothSites(s.makeTransfer(s.other, -30)))
+	})
+}
+
+// The prepare of shard other has an epoch of sync, and commits in async. A consistent promotion of west keeps all those epochs
+// without a snapshot, so the floor does not protect the transaction.
+func TestBothSitesRetryOfPrepareFromSyncWaitsForPrimaryCopy(t *testing.T) {
+	runStalledSwitchover(t, func(s *stalledSwitchover) {
+		s.RunFor(time.Second)
+		transfer := s.startCall(s.makeTransfer(s.other, 30))
+		s.RunFor(100 * time.Millisecond)
+		require.Nil(t, transfer.response)
+		require.Equal(t, base.ModeSync, s.GetStateID().GetMode())
+		retry := s.startCall(requireBothSites(transfer.request))
+		s.requireApplied(transfer)
+		s.requireResultAfterPrimaryCopy(retry, command.StatusApplied)
+	})
+}
