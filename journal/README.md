@@ -149,6 +149,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The national run](runs/national.md)
 - [Following the manual as an operator](runs/operator-review.md)
 - [What delays writes in an outage on two cores](runs/outage-latency.md)
+- [Published figures, with their commits](runs/published-figures.md)
 - [Review of the recovery fixes](runs/recovery-review.md)
 - [Eight seeds of 33ddf2a](runs/seed-sweeps-liveness.md)
 - [Safety failures in the sweeps of cluster version 3](runs/seed-sweeps-safety.md)

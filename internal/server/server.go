@@ -1,9 +1,3 @@
-// Package server serves a storage node's client listeners: the Go client's stream, gRPC and HTTP. A Proxy
-// serves the last two beside an application.
-//
-// Unary gRPC and HTTP requests go through an embedded Go client, so any node accepts any request, and
-// routing and retries exist once. Buffers for large requests and responses share one memory limit, and a
-// request that does not fit is refused as overloaded.
 package server
 
 import (

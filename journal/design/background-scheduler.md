@@ -16,7 +16,7 @@ In the outage run, p99 went from 33 ms in sync to between 67 and 1,350 ms in asy
 
 ## Design
 
-Each kind of work has a required rate from its debt, and an optional rate that follows the node's own write latency. See [the manual](../../docs/internals/background-work.md).
+Each kind of work has a required rate from its debt, and an optional rate that follows the node's own write latency. See [the manual](../../docs/internals/architecture.md#overload-and-background-work).
 
 | Question | Rejected | Chosen |
 |---|---|---|

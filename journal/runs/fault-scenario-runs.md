@@ -1,6 +1,6 @@
 # Runs of the fault scenarios
 
-The single runs behind the summary in [Fault scenarios](../../docs/internals/chaos.md#results).
+The single runs behind the summary in [Fault scenarios](../../docs/using/performance.md#measured-on-an-earlier-release).
 
 60 nodes, 20,000 shards and the load generator share 10 cores of an AMD EPYC virtual machine, and one disk with other clusters. Each row is one run of commit 018400a:
 

@@ -8,7 +8,7 @@ from the client, one to the other site, and one durable write while as many writ
 
 Below the targets, results that name no commit are of the first release (018400a), including the comparison with the peers.
 [bench/README.md](../../bench/README.md) has the commands. Other figures are in [Fault scenarios](../../docs/internals/chaos.md) and
-[API](../../docs/using/api.md#latency-by-interface).
+[API](../../docs/using/performance.md#one-machine).
 
 ## Targets
 

@@ -35,7 +35,8 @@ func collectMatches(t *testing.T, root, suffix string, pattern *regexp.Regexp) (
 
 func TestManualCitesOnlyExistingTests(t *testing.T) {
 	declaredNames := collectMatches(t, ".", "_test.go", declaredTestPattern)
-	require.Empty(t, slices.DeleteFunc(collectMatches(t, "docs", ".md", citedTestPattern), func(name string) bool {
+	citedNames := slices.Concat(collectMatches(t, "docs", ".md", citedTestPattern), collectMatches(t, "test", ".md", citedTestPattern))
+	require.Empty(t, slices.DeleteFunc(citedNames, func(name string) bool {
 		return slices.Contains(declaredNames, name)
 	}))
 }

@@ -1,6 +1,3 @@
-// Package statequery collects what storage nodes and controllers know of the control state, without a controller leader.
-//
-// Every answer of a Round comes from its cluster and generation, and was made after the Round began.
 package statequery
 
 import (

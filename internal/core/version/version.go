@@ -1,19 +1,3 @@
-// Package version defines the cluster version, which selects the formats of frames, log records and commands.
-//
-// Each binary runs at a Range of versions, and each process reports its Range to the controller leader. Finalization
-// raises the persisted cluster version, and nothing lowers it within a generation. It happens on an operator's request, as
-// part of a promotion, or when a cluster starts on data from below the Range.
-//
-// Guarantees:
-//   - A process writes a format only when the cluster version has reached the version that introduced it. Binaries whose
-//     ranges contain the cluster version can therefore run together.
-//   - Each frame and log batch starts with a version at least as high as that of its contents. A binary stops at a version
-//     above its Range, so a process that missed the finalization never decodes a later format.
-//   - The data of every release opens, but no request is served at a version below the Range.
-//   - The recovery and bulk commands run only at Latest; see CheckFinalized.
-//
-// To change a format, add a Version constant, make it Latest, write the new format only if the cluster version
-// is at least that constant, and keep reading the earlier format.
 package version
 
 import (

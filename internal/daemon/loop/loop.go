@@ -1,8 +1,3 @@
-// Package loop drives an env.Machine in production, and runs each of its task queues on one goroutine.
-//
-// The goroutine of Run is the event loop. In each iteration it reads the sockets that have input, delivers the
-// inbox, advances the Machine and writes the responses. While it is idle, another goroutine that has an input runs
-// an iteration itself, because waking a thread costs more than most inputs do (journal/design/event-loop.md).
 package loop
 
 import (

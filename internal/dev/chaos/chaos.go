@@ -1,9 +1,3 @@
-// Package chaos runs fault scenarios against a local cluster under load, and judges them from what
-// clients and operators can observe.
-//
-// Every scenario gets a new cluster. After its faults the cluster must return to sync by itself, every
-// recorded history must be linearizable, and every acknowledged write must be read back. Package devcluster
-// injects all faults, from outside the server processes.
 package chaos
 
 import (

@@ -1,7 +1,3 @@
-// Package workload generates load against a cluster, measures it and records its history.
-//
-// With a rate, the load is open loop: operation n is due at n/rate, whatever happened to earlier
-// operations, and its latency counts from that time. Every operation that starts ends up in the Report.
 package workload
 
 import (

@@ -1,12 +1,3 @@
-// Package router delivers requests to shard leaders over stream connections, and retries them.
-//
-// Every Call ends exactly once, within the cluster's MaxWriteStall, and its Outcome says whether any
-// attempt may have been appended to a log. A Response of an old generation is never accepted. There is no
-// goroutine or timer per Call, and an idle Router uses no CPU.
-//
-// The package only makes decisions. It starts no goroutine, reads no clock and opens no socket, and no result
-// depends on the order of a map, so a Router is deterministic if its Environment is. Its mutexes and atomics let
-// concurrent callers submit requests without a hand-off to another thread.
 package router
 
 import (

@@ -1,11 +1,3 @@
-// Package keyexpiry proposes the removal of expired keys.
-//
-// A node passes over the shards that it leads, and reads from memory whether one needs an expiry step. A step lists the
-// due keys on the shard's apply queue, and then proposes expiration commands. Without a due key, its command only
-// records the time that has passed, which a restarted node could not count otherwise. Such steps have a queue and a budget
-// of their own, so that they delay no removal.
-//
-// The pass also notes when each follower has applied the last such record. As the next leader, it counts from then.
 package keyexpiry
 
 import (

@@ -1,22 +1,3 @@
-// Package logcomparison keeps a replica whose disk may have lost synced writes from breaking Raft's guarantees.
-//
-// A Comparison lasts from a restart or the replica's creation until the replica has seen a leader commit. It guards
-// against three things that the replica may have forgotten:
-//
-//   - A term. It could vote twice, or follow a leader that it had helped to depose. The successor of that leader is
-//     one of the leader's members, and has a durable witness. So the heartbeats of all those members rule this out.
-//     Otherwise the replica skips those terms.
-//   - An epoch. A leader that it elects could add entries to a published snapshot. Two voters of one site confirm a
-//     snapshot without any entry, so no log shows that. The node therefore always skips those epochs.
-//   - An entry. That may have no witness: a leader sends an entry before its own sync, and a crash erases the
-//     witnesses that it has not saved. But the first committed entry that a candidate lacks is on a majority of the
-//     candidate's voters. So the replica helps to elect only a log that is at least as long as each of theirs. Its own
-//     pre-votes collect their last entries.
-//
-// The rules use the sender's configuration, because the replica may have forgotten any change of its own.
-//
-// No timeout ends the wait. If X is unreachable, A and Y cannot tell "A and X committed, and A lost the entry"
-// from "A crashed, and there was no entry".
 package logcomparison
 
 import (

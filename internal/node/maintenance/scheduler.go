@@ -1,14 +1,3 @@
-// Package maintenance schedules the background work of a storage node.
-//
-// Work proceeds in steps of about a millisecond, whose cost is counted in bytes. Each kind of work has a Pacer, which
-// starts a step as soon as either of two rates allows it:
-//
-//   - The required rate follows from the work's debt and from the rate at which the node logs writes. Nothing lowers it,
-//     so no work falls so far behind that it stalls writes.
-//   - The optional rate is what the node can spare. It falls within a tick when writes are late.
-//
-// A step that has started would still delay writes on a busy processor, so its worker has a Yielder. All other methods
-// run on the thread of an env.Machine.
 package maintenance
 
 import (

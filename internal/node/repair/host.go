@@ -1,16 +1,3 @@
-// Package repair restores the replicas whose applied state has unreadable records.
-//
-// Such a replica keeps its identity. Its log and its votes are intact, so it still votes, acknowledges and can be
-// elected: the shard keeps its majority, and entries that only this replica holds still reach the others. As a
-// leader it answers what it can read, and hands over as soon as an intact voter is current. There are three remedies:
-//
-//	manager.go  A follower stops applying, and pulls an image that is at least as new as its applied index. Its old
-//	            state is deleted only when that image is complete.
-//	local.go    Without a source for an image, it reads the replica again, and drops unreadable records on which no key
-//	            depends. After a transient read error there are none.
-//	salvage.go  If no replica is intact, it executes a plan whose loss an operator has confirmed.
-//
-// key_range.go reads the unreadable ranges again, and removes those that stay unreadable from the storage engine.
 package repair
 
 import (

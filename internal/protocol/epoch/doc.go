@@ -28,4 +28,9 @@
 //
 // Messages may be lost, duplicated, delayed and reordered, and several nodes may coordinate at once: a node begins
 // each epoch at most once. Timeouts only abandon rounds. The epoch of an abandoned round is no snapshot.
+//
+// # Timing
+//
+// A periodic round is abandoned after 12.5 ms, and repeated with twice the limit, up to 50 ms. If the coordinator cannot
+// reach a node that leads shards, a node that reaches both relays the round.
 package epoch

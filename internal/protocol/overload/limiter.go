@@ -1,4 +1,3 @@
-// Package overload decides when a node sheds load. It performs no I/O and reads no clock.
 package overload
 
 import (

@@ -1,10 +1,3 @@
-// Package wal is a write-ahead log of opaque batches, with one durable write per batch.
-//
-// Open replays, in order, every batch whose Append succeeded and that was not released. It may also
-// replay released batches, and one last batch whose Append failed or was interrupted. It corrects one flipped
-// bit in each sector and in the manifest. It returns ErrCorrupt for other damage in any replayable batch,
-// including the last, and for a missing or truncated file. It cannot detect a rollback to an earlier valid
-// state, which includes a device that drops its last acknowledged write: that is the job of base.Witness.
 package wal
 
 import (

@@ -1,0 +1,66 @@
+// Package maintenance schedules the background work of a storage node.
+//
+// Work proceeds in steps of about a millisecond, whose cost is counted in bytes. Each kind of work has a Pacer, which
+// starts a step as soon as either of two rates allows it:
+//
+//   - The required rate follows from the work's debt and from the rate at which the node logs writes. Nothing lowers it,
+//     so no work falls so far behind that it stalls writes.
+//   - The optional rate is what the node can spare. It falls within a tick when writes are late.
+//
+// A step that has started would still delay writes on a busy processor, so its worker has a Yielder. All other methods
+// run on the thread of an env.Machine.
+//
+// # Rates
+//
+// One processor does about 256 MiB/s. Each kind of work has these rates:
+//
+//   - Flushes, merges, the cleaner, file removal. Required rate: By debt. Optional rate, loaded: 16 MiB/s for all of them
+//     and the checkpoint. Idle: 64 MiB/s.
+//   - A checkpoint's archive writes. Required rate: Twice the base rate. Optional rate, loaded: The same 16 MiB/s. Idle:
+//     The same.
+//   - Scrub. Required rate: 1 MiB/s. Optional rate, loaded: 8 MiB/s. Idle: 8 MiB/s.
+//   - Log entries that a catch-up source sends. Required rate: What ends its backlog within 12 s, up to 48 MiB/s, while
+//     writes are tolerable. After that time at least two thirds of the base rate, rising to twice the base rate in 10
+//     minutes. Optional rate, loaded: 256 MiB/s. Idle: 1 GiB/s.
+//   - Images that it sends. Required rate: Its part of a repair. Optional rate, loaded: The same. Idle: The same.
+//   - Membership steps for third voters. A source sends a joining one its entries without pacing. Required rate: 420 a
+//     second. Optional rate, loaded: As when idle, up to 1,280 a second. Idle: One for each led shard in 1.6 s.
+//   - Large pages of snapshot scans. Required rate: 1/32 of a processor. Optional rate, loaded: An eighth. Idle: No limit.
+//   - Large pages of other reads. Required rate: An eighth. Optional rate, loaded: An eighth. Idle: No limit.
+//   - Backups and exports. Required rate: An eighth. Optional rate, loaded: A quarter. Idle: No limit.
+//
+// A node is loaded while its log grows by at least 128 KiB/s, or for the last two kinds by any write. The base rate is that
+// growth plus 2 MiB/s. The link budget limits what a node pulls, and its leaders' control messages.
+//
+// # Debt
+//
+// The engine reports how far each kind of work is behind, from 0 to 1. For a flush, 1 means that the next segment of the
+// write buffer is half full. The required rate rises exponentially with the debt, from half the base rate to 32 times that.
+// At 1 the steps run without pauses. Below 0.25, the growth of the log counts only in proportion to the debt. A
+// checkpoint's flush has a debt of at least 0.2. A flush that a new replica or an operator's command waits for has a debt
+// of at least 0.8 and a required rate of at least 192 MiB/s. On an idle node its debt is 1.
+//
+// At its required rate, a checkpoint has visited all replicas when half of its interval has passed. From then on it
+// archives at least five bytes for each that the node logs.
+//
+// While a node sends an archived backlog, its full merges, cleaner and scrub pause below a debt of 0.5, unless disk space
+// is low or a file is damaged.
+//
+// # Late writes
+//
+// A write is late if it took 1.2 times the node's usual p99, and 1 ms more than that. The usual p99 is the median of the
+// last 60 seconds in sync mode. A node that starts in another mode uses its first five. At under 100 writes/s those periods
+// are longer.
+//
+// Every 50 ms the node compares the share of late writes with 1%. Above it, all optional rates fall by up to half, to no
+// less than 1/64. Below it they recover, and double in 0.7 s. A node that leads no shard has no late writes. A catch-up
+// source's required rate follows the same rule with a limit of 1.6 times the usual p99, up to which writes are tolerable.
+//
+// # Yielding the processor
+//
+// After each 64 KiB, the engine's jobs, the reads of a catch-up source and the applies of followers call sched_yield until
+// no other thread waits for their processor. With a spare processor, that costs one system call. The mean pause is at most
+// 4 ms without debt, 2 ms at a debt of 0.5, and zero at 1, so work that falls behind regains its share. An apply task has a
+// debt of 1 at 2 MiB, or when anything waits for it. No lock is held during a pause, which thread priorities could not
+// ensure.
+package maintenance

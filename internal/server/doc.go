@@ -1,0 +1,22 @@
+// Package server serves a storage node's client listeners: the Go client's stream, gRPC and HTTP. A Proxy
+// serves the last two beside an application.
+//
+// Unary gRPC and HTTP requests go through an embedded Go client, so any node accepts any request, and
+// routing and retries exist once. Buffers for large requests and responses share one memory limit, and a
+// request that does not fit is refused as overloaded.
+//
+// # Memory and connections of clients
+//
+// A node has 256 MiB for requests and responses above 64 KiB in transit, and 128 MiB for requests that it forwards. What
+// does not fit is overloaded, or closes a gRPC connection in the middle of a message. A value in a JSON response counts at
+// least about five times. A batch whose values do not fit still runs, and only its gets fail.
+//
+// A request must arrive within 10 s. A node closes these connections:
+//
+//   - Go client. If a write to it blocks for: 10 s. If it is idle for: 163 s.
+//   - HTTP. If a write to it blocks for: 10 s. If it is idle for: 2 minutes.
+//   - gRPC. If a write to it blocks for: 40 s. It may leave at most 64 MiB unread.
+//
+// Clients get half of a node's descriptor limit, and at most 32,768 connections. At that limit, a new connection replaces
+// an idle one, or waits.
+package server
