@@ -26,6 +26,6 @@
 //     without any controller.
 //  2. node/agent offers the topology of that generation to the controllers (promotion.go).
 //  3. controller/consensus creates a new group from it, and elects a leader (bootstrap.go).
-//  4. controller/leader admits the nodes (package admission), commits and amends the verdict (promotion_record.go), places
-//     the shards of late nodes (readmission.go), and lets the former primary site rejoin (rejoin.go).
+//  4. controller/leader admits the nodes (package admission), commits and amends the verdict (promotionrecord), places
+//     the shards of late nodes (recoveryplanner), and lets the former primary site rejoin.
 package controller

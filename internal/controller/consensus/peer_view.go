@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -32,6 +33,11 @@ type PeerView struct {
 	IsLive bool
 	// IsParticipating is set if it is also in this group, with a verified disk.
 	IsParticipating bool
+}
+
+// IsCurrent reports whether the peer takes part in the group with the disk that state has last admitted.
+func (v PeerView) IsCurrent(state *metadata.State) bool {
+	return v.IsParticipating && v.Message.DiskId == state.FindRecord(v.Node.ID).GetDiskId()
 }
 
 // ListPeers describes the other controllers of the cluster file and of the applied state.

@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/audit"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/roster"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -27,8 +28,6 @@ type operation struct {
 	request proto.Message
 	// acceptsProvisional is set if that node knows AdminResponse.Provisional.
 	acceptsProvisional bool
-	// survey is set once a removal or a retirement has started one.
-	survey removalSurvey
 	// response is set once the change is proposed.
 	response *twinkvv1.OperationResponse
 	// refusal is set if the operation finished with an error.
@@ -80,9 +79,9 @@ func (l *Leader) receiveRequest(received *operation, isForThisTerm bool) {
 	case *twinkvv1.GetStatusRequest:
 		l.sendAdminResponse(received.from, received.id, l.buildStatusResponse(), nil)
 	case *controlpb.PromotionRecord:
-		l.sendAdminResponse(received.from, received.id, l.exchangePromotionRecord(received.from, request), nil)
+		l.sendAdminResponse(received.from, received.id, l.promotion.ExchangePromotionRecord(received.from, request), nil)
 	case *controlpb.ShardOffer:
-		grant, err := l.receiveOffer(received.from, request)
+		grant, err := l.recoveries.ReceiveOffer(received.from, request)
 		l.sendAdminResponse(received.from, received.id, grant, err)
 	case *twinkvv1.ListShardsRequest:
 		l.sendAdminResponse(received.from, received.id, l.statusBuilder.ListShards(l.collectStatusInput()), nil)
@@ -106,8 +105,8 @@ func (l *Leader) sendAdminResponse(to base.NodeID, id uint64, response proto.Mes
 func (l *Leader) decideOperation() *controlpb.Change {
 	for queue := &l.operations; len(queue.waiting) > 0; {
 		next := queue.waiting[0]
-		change, detail, err := l.planOperation(next.request)
-		if errors.Is(err, errSurveyPending) {
+		change, detail, err := l.planOperation(next.request, next.actor)
+		if errors.Is(err, roster.ErrSurveyPending) {
 			return nil
 		}
 		event := l.audit.MakeOperatorEvent(next.request, next.actor, detail)
@@ -116,12 +115,13 @@ func (l *Leader) decideOperation() *controlpb.Change {
 		}
 		next.response = &twinkvv1.OperationResponse{Changed: change != nil, Detail: detail}
 		if change != nil {
-			l.recordRecovery(change, next.request, event)
+			l.losses.RecordRecovery(change, next.request, event)
 			change.Events = append(change.Events, event)
 			return change
 		}
 		next.refusal = err
 		queue.finishFirst(l.now)
+		l.roster.EndSurvey()
 		l.answerOperation(next)
 	}
 	return nil
@@ -135,12 +135,13 @@ func (l *Leader) finishOperation() {
 	}
 	done := queue.waiting[0]
 	queue.finishFirst(l.now)
+	l.roster.EndSurvey()
 	if _, isConfirmation := done.request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
 		l.gate.ColdStart.RecordConfirmation()
 	}
 	if placement, isPlacement := done.request.(*twinkvv1.PlaceShardsRequest); isPlacement &&
 		len(placement.LateNodes) == 0 {
-		done.response.RecoveryEpochs = l.listReservedNumbers(placement)
+		done.response.RecoveryEpochs = l.recoveries.ListReservedNumbers(placement)
 	}
 	l.answerOperation(done)
 }

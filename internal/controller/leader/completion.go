@@ -36,7 +36,7 @@ func (l *Leader) answerOperation(finished *operation) {
 func (l *Leader) findCompletionBlocker(request proto.Message) string {
 	switch request := request.(type) {
 	case *twinkvv1.RemoveNodeRequest:
-		node, _, err := l.findNamedNode(request.Name)
+		node, _, err := l.state.FindNamedNode(request.Name)
 		if err == nil && node.Role == topology.RoleController && (!l.group.AreVotersSettled() || !l.proposer.IsFullyApplied()) {
 			return "the controllers may still need its vote; keep it running, start those that are down"
 		}

@@ -128,7 +128,7 @@ func (l *Leader) addUpdates(node *topology.Node, s *session.Session, directive *
 	if s.RecoveredID == state.Mode.ActiveID {
 		directive.RecoveredCount = s.RecoveredCount
 	}
-	directive.FullDiskAction = uint32(l.movePlanner.withdrawals.GetAction(node.ID))
+	directive.FullDiskAction = uint32(l.moves.GetFullDiskAction(node.ID))
 	l.floor.AddFloor(node, s, directive)
 	l.linkBudget.AddShare(node.ID, directive)
 }

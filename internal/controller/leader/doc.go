@@ -12,7 +12,11 @@
 //	directive.go           sends what has been applied to the nodes
 //	status.go              collects the input of package clusterstatus
 //
-// A decider is a method that returns a change or nil, in a file of its own topic. An operator's request is a case of
-// planOperation. The parts with a state of their own are the packages session, admission, audit, arbiterclient, floor,
-// linkbudget and switchover.
+// A decider is a method that returns a change or nil. An operator's request is a case of planOperation. Each topic has a
+// package that owns its volatile state, and reaches the Leader only through host.go:
+//
+//	session, admission, roster                      the nodes, their disks and the node table
+//	moveplanner, switchover                         the layouts
+//	promotionrecord, recoveryplanner, lossrecorder  what follows a promotion or a forced recovery
+//	arbiterclient, audit, floor, linkbudget, readiness
 package leader

@@ -11,7 +11,13 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/floor"
 	"github.com/puvela/twinkv/internal/controller/linkbudget"
+	"github.com/puvela/twinkv/internal/controller/lossrecorder"
 	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/controller/moveplanner"
+	"github.com/puvela/twinkv/internal/controller/promotionrecord"
+	"github.com/puvela/twinkv/internal/controller/readiness"
+	"github.com/puvela/twinkv/internal/controller/recoveryplanner"
+	"github.com/puvela/twinkv/internal/controller/roster"
 	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/controller/switchover"
 	"github.com/puvela/twinkv/internal/core/alarm"
@@ -19,7 +25,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/mode"
-	"github.com/puvela/twinkv/internal/recovery/plantransfer"
 )
 
 // Leader is the volatile state of one term of leadership.
@@ -55,16 +60,13 @@ type Leader struct {
 	grantor     *mode.Grantor
 	modeMachine *mode.Machine
 	operations  operationQueue
-	movePlanner movePlanner
 	switchover  *switchover.Driver
-	lateNodes   offerTable
-	// receivedRecord merges the promotion records that nodes have sent since the last decision.
-	receivedRecord *controlpb.PromotionRecord
-	planReceiver   plantransfer.Receiver
-	// nextRelocationAt is the earliest time at which new addresses may be recorded.
-	nextRelocationAt env.Instant
-	// promotionReadyAt is the last time that the secondary site was found ready for a promotion.
-	promotionReadyAt env.Instant
+	moves       *moveplanner.Planner
+	roster      *roster.Roster
+	promotion   *promotionrecord.Keeper
+	losses      *lossrecorder.Recorder
+	recoveries  *recoveryplanner.Planner
+	readiness   *readiness.Monitor
 
 	// clusterAlarms concern the whole cluster. Each leader derives them again.
 	clusterAlarms alarm.Set
@@ -82,15 +84,32 @@ func New(now env.Instant, state *metadata.State, proposer Proposer, group Group,
 		grantor: grantor, modeMachine: mode.NewMachine(now, options.Self.Site, len(state.Topology.Layouts), grantor),
 		sessions: session.NewTable(state, now), audit: audit.NewRecorder(state, options.Environment),
 	}
-	l.arbiter = arbiterclient.NewClient(state, options.Environment, options.CallArbiter, func() { l.isDecisionDue = true })
+	requestDecision := func() { l.isDecisionDue = true }
+	l.arbiter = arbiterclient.NewClient(state, options.Environment, options.CallArbiter, requestDecision)
 	l.floor, l.linkBudget = floor.NewTracker(state, l.sessions), linkbudget.NewAllocator(state, l.sessions)
 	l.gate = admission.NewGate(admission.Options{
 		ClusterName: options.ClusterName, Site: options.Self.Site, Term: proposer.GetTerm(), State: state, Sessions: l.sessions,
-		Audit: l.audit, Alarms: &l.clusterAlarms, Group: group, Arbiter: l.arbiter, Host: l,
+		Audit: l.audit, Alarms: &l.clusterAlarms, Group: group, Arbiter: l.arbiter, Host: host{l},
 	})
 	l.switchover = switchover.NewDriver(switchover.Options{
-		Site: options.Self.Site, State: state, Sessions: l.sessions, Audit: l.audit, Paths: options.Paths, Host: switchoverHost{l},
+		Site: options.Self.Site, State: state, Sessions: l.sessions, Audit: l.audit, Paths: options.Paths, Host: host{l},
 	})
+	l.moves = moveplanner.New(moveplanner.Options{State: state, Sessions: l.sessions, Audit: l.audit})
+	l.roster = roster.New(roster.Options{
+		ClusterName: options.ClusterName, State: state, Sessions: l.sessions, Audit: l.audit, Gate: l.gate, Group: group, Host: host{l},
+		Environment: options.Environment,
+	})
+	l.promotion = promotionrecord.New(promotionrecord.Options{
+		ClusterName: options.ClusterName, State: state, Sessions: l.sessions, Audit: l.audit, Group: group,
+		Environment: options.Environment, RequestDecision: requestDecision,
+	})
+	l.losses = lossrecorder.New(lossrecorder.Options{
+		ClusterName: options.ClusterName, State: state, Sessions: l.sessions, Promotion: l.promotion, Environment: options.Environment,
+	})
+	l.recoveries = recoveryplanner.New(recoveryplanner.Options{
+		ClusterName: options.ClusterName, State: state, Sessions: l.sessions, Audit: l.audit, Promotion: l.promotion, Logger: options.Logger,
+	})
+	l.readiness = readiness.New(readiness.Options{Self: options.Self.ID, State: state, Sessions: l.sessions, Group: group})
 	return l
 }
 
@@ -177,7 +196,7 @@ func (l *Leader) runTimers() {
 		l.linkBudget.DivideBudget()
 		l.updateLeaseAlarm()
 		l.arbiter.UpdateAlarm(l.now, &l.clusterAlarms)
-		l.updatePromotionAlarm()
+		l.readiness.UpdateAlarm(&l.clusterAlarms, l.readyAt)
 		l.linkBudget.SampleBacklog()
 	}
 }
@@ -185,9 +204,11 @@ func (l *Leader) runTimers() {
 // decideChange returns the most urgent change, or nil. Every earlier change has been applied.
 func (l *Leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
-		l.decideFence, l.decideMode, l.decideLosses, l.decidePromotionRecord, l.decideImports,
-		l.decideOperation, l.decideFencedMembership, l.gate.DecideAdmissions, l.decideRelocations, l.decideRemovedStates, l.gate.DecideRetirements,
-		l.gate.DecideRefills, func() *controlpb.Change { return l.switchover.Decide(l.readyAt) }, l.decideMoves, l.gate.DecideWitnesses,
+		l.decideFence, l.decideMode, l.losses.DecideLosses, l.promotion.DecidePromotionRecord, l.recoveries.DecideImports,
+		l.decideOperation, l.roster.DecideFencedMembership, l.gate.DecideAdmissions,
+		l.roster.DecideRelocations, l.roster.DecideRemovedStates, l.gate.DecideRetirements,
+		l.gate.DecideRefills, func() *controlpb.Change { return l.switchover.Decide(l.readyAt) },
+		func() *controlpb.Change { return l.moves.DecideMoves(l.readyAt, l.switchover.BlocksMoves) }, l.gate.DecideWitnesses,
 	}
 	if l.state.IsFenced() {
 		deciders = []func() *controlpb.Change{l.decideOperation}

@@ -1,13 +1,10 @@
 package leader
 
 import (
-	"slices"
-
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
-	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/mode"
@@ -35,7 +32,7 @@ func (l *Leader) makeModeInput() *mode.Input {
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
 		Arbiter:      l.arbiter.GetReply(l.now),
-		LaggingCount: l.countLaggingShards(), ConfirmsSets: l.state.Topology.ClusterVersion >= version.V5,
+		LaggingCount: l.sessions.CountLaggingShards(), ConfirmsSets: l.state.Topology.ClusterVersion >= version.V5,
 	}
 	for _, peer := range l.group.ListPeers() {
 		if peer.Node.Site != l.options.Self.Site {
@@ -51,12 +48,12 @@ func (l *Leader) makeModeInput() *mode.Input {
 		case node.State == topology.NodeRemoved:
 			input.RemovedNodes = append(input.RemovedNodes, node.ID)
 			// Its reports never count, so no barrier completes while it is listed.
-			if node.Site == l.state.Topology.PrimarySite && !l.checkNodeReplaced(node.ID) {
+			if node.Site == l.state.Topology.PrimarySite && !l.sessions.CheckNodeReplaced(node.ID) {
 				input.BarrierNodes = append(input.BarrierNodes, node.ID)
 			}
 		case node.Site == l.state.Topology.PrimarySite && roles.SwitchoverSite == nil:
 			input.BarrierNodes = append(input.BarrierNodes, node.ID)
-		case l.isRepairedNode(node.ID):
+		case l.moves.IsRepairedNode(node.ID):
 		default:
 			siteNodes[node.Site] = append(siteNodes[node.Site], node.ID)
 			if set := l.state.Mode.Sets[node.Site]; set.Contains(node.ID) || record.DiskId != 0 && l.sessions.IsUp(l.sessions.Get(node.ID)) {
@@ -72,55 +69,10 @@ func (l *Leader) makeModeInput() *mode.Input {
 	return input
 }
 
-// isRepairedNode reports whether a storage node is down, and the layouts have replaced it.
-func (l *Leader) isRepairedNode(id base.NodeID) bool {
-	return slices.Contains(l.movePlanner.repairedNodes, id) && !l.sessions.IsUp(l.sessions.Get(id))
-}
-
-// countLaggingShards returns the number of shards that no leader reports as current in both sites.
-func (l *Leader) countLaggingShards() int {
-	shardCount, servingCount, laggingCount := len(l.state.Topology.Layouts), 0, 0
-	for _, s := range l.sessions.IterateStorageNodes {
-		if load := s.Report.Load; l.sessions.IsUp(s) {
-			servingCount += int(load.GetServingCount())
-			// A leader that does not serve may have been deposed. Otherwise its shard is absent from servingCount.
-			idleCount := int(load.GetLeaderCount()) - int(load.GetServingCount())
-			laggingCount += max(int(load.GetLaggingCount())-idleCount, int(load.GetUnconfirmedCount()))
-		}
-	}
-	return laggingCount + max(shardCount-servingCount, 0)
-}
-
 // mayHaveForgottenAsyncWrites reports whether a lease could prove sync although a rollback has erased a later async state.
 // Its writes are in both sites once every shard is current there.
 func (l *Leader) mayHaveForgottenAsyncWrites() bool {
-	return l.group.MayLackCommittedChange() && l.countLaggingShards() > 0
-}
-
-// checkNodeReplaced reports whether the removed node id can append no write. It may have heard neither of its removal,
-// nor of the leaders that have deposed it. But it needs recent echoes, which no node with the current topology sends it.
-func (l *Leader) checkNodeReplaced(id base.NodeID) bool {
-	removed := l.sessions.Get(id)
-	if removed.ReplacedAt == 0 && l.areShardsIndependentOf(id) {
-		removed.ReplacedAt = l.now
-	}
-	return removed.ReplacedAt != 0 && l.now.Sub(removed.ReplacedAt) >= timing.RemovedLeaderTimeout
-}
-
-// areShardsIndependentOf reports whether every shard has committed a configuration without the removed node id, and all
-// its members know of the removal.
-func (l *Leader) areShardsIndependentOf(id base.NodeID) bool {
-	current, servingCount := l.state.Topology, 0
-	for node, s := range l.sessions.IterateStorageNodes {
-		isInformed := s.Report.GetTopologyVersion() == current.Version
-		if !isInformed && l.isAssigned(node.ID) {
-			return false
-		}
-		if isInformed && l.sessions.IsUp(s) && s.Report.Load.GetUnsettledCount() == 0 {
-			servingCount += int(s.Report.Load.GetServingCount())
-		}
-	}
-	return servingCount == len(current.Layouts) && !l.isAssigned(id)
+	return l.group.MayLackCommittedChange() && l.sessions.CountLaggingShards() > 0
 }
 
 // addModeProgress adds the consent to sync and the barrier to directive.

@@ -14,9 +14,9 @@ import (
 	"github.com/puvela/twinkv/internal/controller/metadata"
 )
 
-// planOperation validates a request. It returns the change, or nil if there is nothing to change, and the
+// planOperation validates the request of actor. It returns the change, or nil if there is nothing to change, and the
 // text for the operator and the audit log. An error has a gRPC status.
-func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string, error) {
+func (l *Leader) planOperation(request proto.Message, actor string) (*controlpb.Change, string, error) {
 	if confirmation, isConfirmation := request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
 		return l.confirmNoPromotion(confirmation.ClusterName)
 	}
@@ -36,19 +36,19 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	}
 	switch request := request.(type) {
 	case *twinkvv1.AddNodeRequest:
-		return l.addNode(request.Node, request.SiteName)
+		return l.roster.AddNode(request.Node, request.SiteName)
 	case *twinkvv1.DrainNodeRequest:
-		return l.drainNode(request.Name, request.Cancel)
+		return l.roster.DrainNode(request.Name, request.Cancel)
 	case *twinkvv1.RemoveNodeRequest:
-		return l.removeNode(request.Name, request.ConfirmDataLoss)
+		return l.roster.RemoveNode(request.Name, request.ConfirmDataLoss)
 	case *twinkvv1.RetireNodesRequest:
-		return l.retireNodes(request.Names, request.Reason, request.ConfirmDataLoss)
+		return l.roster.RetireNodes(request.Names, request.Reason, request.ConfirmDataLoss)
 	case *twinkvv1.TrustDiskRequest:
 		return l.gate.TrustDisk(request)
 	case *twinkvv1.FinalizeUpgradeRequest:
 		return l.finalizeUpgrade(request)
 	case *twinkvv1.PlaceShardsRequest:
-		return l.placeShards(request)
+		return l.recoveries.PlaceShards(request)
 	case *twinkvv1.SetMaintenanceRequest:
 		return l.setMaintenance(request.Enabled)
 	case *twinkvv1.ForceAsyncRequest:
@@ -58,17 +58,17 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	case *twinkvv1.SwitchoverRequest:
 		return l.switchover.PlanStart(request.Site, l.buildStatus)
 	case *twinkvv1.RejoinRequest:
-		return l.allowRejoin(request.ConfirmDataLoss)
+		return l.promotion.AllowRejoin(request.ConfirmDataLoss)
 	case *twinkvv1.RecordExportRequest:
-		return l.recordExport(request)
+		return l.losses.RecordExport(request)
 	case *twinkvv1.RecordApplyRequest:
-		return l.recordApply(request)
+		return l.losses.RecordApply(request)
 	case *twinkvv1.RecordConflictsRequest:
-		return l.recordConflicts(request)
+		return l.losses.RecordConflicts(request)
 	case *twinkvv1.AcceptLossRequest:
-		return l.acceptLoss(request)
+		return l.losses.AcceptLoss(request, actor)
 	case *twinkvv1.CheckPurgeRequest:
-		return nil, "the store holds no missing write", l.checkPurge(request)
+		return nil, "the store holds no missing write", l.losses.CheckPurge(request, l.buildStatus)
 	case *controlpb.RecordSalvageRequest:
 		return audit.PlanSalvageEvent(request)
 	case *twinkvv1.RecordBackupEventRequest:

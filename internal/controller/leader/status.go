@@ -50,10 +50,10 @@ func (l *Leader) buildStatusResponse() *twinkvv1.Status {
 func (l *Leader) collectStatusInput() *clusterstatus.Input {
 	input := &clusterstatus.Input{
 		ClusterName: l.options.ClusterName, Self: l.options.Self, WallTime: l.environment.GetWallTime(), State: l.state,
-		WaitingFor: cmp.Or(l.describeRecoveryStep(), l.modeMachine.GetWaitingFor()),
+		WaitingFor: cmp.Or(l.recoveries.DescribeRecoveryStep(), l.modeMachine.GetWaitingFor()),
 		Operation:  l.describeOperation(), Alarms: l.clusterAlarms.List(),
-		MissingWrites: l.observeLosses().ListMissingWrites(),
-		Promotion:     l.describePromotion(), IsPromotionReady: l.findPromotionBlocker() == "",
+		MissingWrites: l.losses.ObserveLosses().ListMissingWrites(),
+		Promotion:     l.promotion.DescribePromotion(), IsPromotionReady: l.readiness.FindPromotionBlocker() == "",
 		ForegroundRate: l.linkBudget.ComputeForegroundRate(), CatchUpBudget: l.linkBudget.ComputeCatchUpBudget(), Backlog: l.linkBudget.GetBacklog(),
 		ArbiterHealth: l.arbiter.DescribeHealth(l.now), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
 	}
@@ -79,10 +79,10 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 // describeOperation adds a repair to the progress of a switchover, which may wait for it.
 func (l *Leader) describeOperation() string {
 	description := l.switchover.GetDescription()
-	if description != "" && l.movePlanner.repair.isRunning() {
-		return description + "; " + l.movePlanner.description
+	if description != "" && l.moves.IsRepairing() {
+		return description + "; " + l.moves.GetDescription()
 	}
-	return cmp.Or(description, l.movePlanner.description)
+	return cmp.Or(description, l.moves.GetDescription())
 }
 
 func (l *Leader) describeProcess(node *topology.Node) *clusterstatus.Process {
@@ -105,7 +105,7 @@ func (l *Leader) describeProcess(node *topology.Node) *clusterstatus.Process {
 		process.Alarms, process.ContactAge = s.Report.Alarms, l.now.Sub(cmp.Or(s.Contact.GetInstant(), l.readyAt))
 		process.Handovers, process.HasQuarantinedStore = l.sessions.PruneHandovers(s), s.Report.Disk.GetHasQuarantinedStore()
 		process.Incarnation, process.IsUnanswered = s.Header.Incarnation, s.Report.Unanswered
-		process.IsUnreferenced = node.State == topology.NodeDraining && l.areShardsIndependentOf(node.ID)
+		process.IsUnreferenced = node.State == topology.NodeDraining && l.sessions.AreShardsIndependentOf(node.ID)
 	}
 	return process
 }

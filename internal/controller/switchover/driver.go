@@ -31,8 +31,6 @@ type Host interface {
 	AreVotersSettled() bool
 	// IsProcessUp accepts the ID of a storage node or a controller.
 	IsProcessUp(id base.NodeID) bool
-	// IsAssigned reports whether a layout names the storage node id.
-	IsAssigned(id base.NodeID) bool
 	// ListTargetSets returns the nodes that each site's node set should have.
 	ListTargetSets() [base.SiteCount][]base.NodeID
 }

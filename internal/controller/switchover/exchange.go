@@ -122,7 +122,7 @@ func (d *Driver) isExchangeComplete(counts *shardCounts) bool {
 	var hasAbsentNode [base.SiteCount]bool
 	for _, node := range current.Nodes {
 		if node.Role == topology.RoleStorage && (node.State == topology.NodeRemoved || !d.Host.IsProcessUp(node.ID)) {
-			hasAbsentNode[node.Site] = hasAbsentNode[node.Site] || d.Host.IsAssigned(node.ID)
+			hasAbsentNode[node.Site] = hasAbsentNode[node.Site] || d.State.IsAssigned(node.ID)
 		}
 	}
 	shardCount, isStalled := len(current.Layouts), d.Sessions.GetNow().Sub(d.exchange.progressAt) >= settleTimeout

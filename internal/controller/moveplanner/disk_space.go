@@ -1,4 +1,4 @@
-package leader
+package moveplanner
 
 import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"

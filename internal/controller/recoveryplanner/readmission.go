@@ -1,4 +1,4 @@
-package leader
+package recoveryplanner
 
 import (
 	"fmt"
@@ -6,11 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/stores"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -39,21 +38,6 @@ type shardOffer struct {
 	isUnproven bool
 }
 
-// offerTable is the leader's volatile knowledge of the late nodes' stores.
-type offerTable struct {
-	offers map[base.NodeID]*shardOffer
-	// isChanged is set if an offer has arrived since the last decision.
-	isChanged bool
-}
-
-func (l *Leader) isLate(node *topology.Node) bool {
-	return slices.Contains(l.getPromotionRecord().GetReport().GetMissingNodes(), node.Name)
-}
-
-func (l *Leader) hasUnplacedShards() bool {
-	return slices.Contains(l.state.Topology.Layouts, topology.Layout{})
-}
-
 // findGrant returns the unfinished imports of store, or nil.
 func findGrant(state *controlpb.PromotionState, store base.StoreID) *controlpb.ImportGrant {
 	for _, grant := range state.GetGrants() {
@@ -64,63 +48,60 @@ func findGrant(state *controlpb.PromotionState, store base.StoreID) *controlpb.I
 	return nil
 }
 
-// receiveOffer notes an offer for the next decision, and returns the committed grant.
-func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
-	logs, err := lineage.DecodeOfferedLogs(message.Logs, from, len(l.state.Topology.Layouts))
+// ReceiveOffer notes an offer for the next decision, and returns the committed grant.
+func (p *Planner) ReceiveOffer(from base.NodeID, message *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
+	logs, err := lineage.DecodeOfferedLogs(message.Logs, from, len(p.State.Topology.Layouts))
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	store := base.StoreID(message.Store)
-	if current := l.state.Topology.FindNode(from).GetStore(); store != current {
+	if current := p.State.Topology.FindNode(from).GetStore(); store != current {
 		return nil, status.Errorf(codes.FailedPrecondition, "store=%s has been replaced by %s", store, current)
-	}
-	if l.lateNodes.offers == nil {
-		l.lateNodes.offers = map[base.NodeID]*shardOffer{}
 	}
 	earlierStore := base.StoreID(message.EarlierStore)
 	if len(logs) > 0 {
 		earlierStore = logs[0].ID.GetStore()
 	}
 	isReplaced := message.MayBeReplaced ||
-		earlierStore != 0 && l.state.GetStores().ClassifyStore(earlierStore, l.state.Topology.Generation-1) != stores.StatusCurrent
-	l.lateNodes.offers[from] = &shardOffer{
+		earlierStore != 0 && p.State.GetStores().ClassifyStore(earlierStore, p.State.Topology.Generation-1) != stores.StatusCurrent
+	p.offers[from] = &shardOffer{
 		store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards,
 		isIncomplete: message.Incomplete || isReplaced, isReplaced: isReplaced, isUnproven: message.MayHaveUnrecordedSuccessor,
 	}
-	l.lateNodes.isChanged = true
-	shards := findGrant(l.state.Stored.Promotion, store).GetShards()
-	return &controlpb.ImportGrant{Store: message.Store, Shards: shards, Logs: verdict.SelectResumedLogs(l.getPromotionRecord(), shards)}, nil
+	p.hasNewOffer = true
+	shards := findGrant(p.State.Stored.Promotion, store).GetShards()
+	return &controlpb.ImportGrant{Store: message.Store, Shards: shards, Logs: verdict.SelectResumedLogs(p.State.GetPromotionRecord(), shards)}, nil
 }
 
 // findOffer returns the offer of a late node that is up with the store that made it, or nil.
-func (l *Leader) findOffer(node *topology.Node) *shardOffer {
-	offer := l.lateNodes.offers[node.ID]
-	if offer != nil && offer.store == node.GetStore() && l.sessions.IsUp(l.sessions.Get(node.ID)) && l.isLate(node) {
+func (p *Planner) findOffer(node *topology.Node) *shardOffer {
+	offer := p.offers[node.ID]
+	if offer != nil && offer.store == node.GetStore() && p.Sessions.IsUp(p.Sessions.Get(node.ID)) && p.State.IsLate(node) {
 		return offer
 	}
 	return nil
 }
 
-// decideImports ends the grants of finished imports, or grants shards once every late node has offered its store,
+// DecideImports ends the grants of finished imports, or grants shards once every late node has offered its store,
 // except for at most one that runs without a complete earlier store.
-func (l *Leader) decideImports() *controlpb.Change {
-	if change := l.endGrantWithoutSource(); change != nil {
+func (p *Planner) DecideImports() *controlpb.Change {
+	if change := p.endGrantWithoutSource(); change != nil {
 		return change
 	}
-	if change := l.endServedImports(); change != nil || !l.lateNodes.isChanged {
+	if change := p.endServedImports(); change != nil || !p.hasNewOffer {
 		return change
 	}
-	l.lateNodes.isChanged = false
-	if change := l.endFinishedGrants(); change != nil {
+	p.hasNewOffer = false
+	if change := p.endFinishedGrants(); change != nil {
 		return change
 	}
 	// An offered log may be that of a replica which was replaced long ago. Only the other late stores can show that.
 	missingStoreCount := 0
-	for node, s := range l.sessions.IterateStorageNodes {
-		if offer := l.findOffer(node); offer != nil && offer.isIncomplete {
+	for node, s := range p.Sessions.IterateStorageNodes {
+		if offer := p.findOffer(node); offer != nil && offer.isIncomplete {
 			missingStoreCount++
-		} else if offer == nil && l.isLate(node) {
-			if !l.sessions.IsUp(s) || s.Report.Disk == nil || s.Report.Disk.HasQuarantinedStore {
+		} else if offer == nil && p.State.IsLate(node) {
+			if !p.Sessions.IsUp(s) || s.Report.Disk == nil || s.Report.Disk.HasQuarantinedStore {
 				return nil
 			}
 			missingStoreCount++
@@ -129,31 +110,31 @@ func (l *Leader) decideImports() *controlpb.Change {
 	if missingStoreCount > 1 { // Those stores may have both current replicas of a shard.
 		return nil
 	}
-	change, shardCount, _ := l.grantImports(func(ranked []lineage.ReplicaLog) bool {
+	change, shardCount, _ := p.grantImports(func(ranked []lineage.ReplicaLog) bool {
 		// An absent member may hold acknowledged writes that the others lack.
-		return !slices.ContainsFunc(ranked[0].ListMemberNodes(l.state.Topology.PrimarySite), func(id base.NodeID) bool {
-			node := l.state.Topology.FindNode(id)
+		return !slices.ContainsFunc(ranked[0].ListMemberNodes(p.State.Topology.PrimarySite), func(id base.NodeID) bool {
+			node := p.State.Topology.FindNode(id)
 			hasReturned := slices.ContainsFunc(ranked, func(log lineage.ReplicaLog) bool {
-				return log.ID.GetNode() == id && !l.lateNodes.offers[id].isIncomplete && !ranked[0].NamesLaterStore(log.ID.GetStore())
+				return log.ID.GetNode() == id && !p.offers[id].isIncomplete && !ranked[0].NamesLaterStore(log.ID.GetStore())
 			})
-			return !hasReturned && (node == nil || l.isLate(node) || missingStoreCount > 0)
+			return !hasReturned && (node == nil || p.State.IsLate(node) || missingStoreCount > 0)
 		})
 	})
 	if change == nil {
 		return nil
 	}
-	return l.audit.AddEvent(change, controlpb.EventNode,
+	return p.Audit.AddEvent(change, controlpb.EventNode,
 		"%d unavailable shards continue from replicas that missed the promotion", shardCount)
 }
 
 // endGrantWithoutSource ends the grant of one node that reports no quarantined store. Such a node makes no offer.
-func (l *Leader) endGrantWithoutSource() *controlpb.Change {
-	for index, grant := range l.state.Stored.Promotion.GetGrants() {
+func (p *Planner) endGrantWithoutSource() *controlpb.Change {
+	for index, grant := range p.State.Stored.Promotion.GetGrants() {
 		if len(grant.Shards) == 0 {
 			continue
 		}
-		if s := l.sessions.Get(base.StoreID(grant.Store).GetNode()); l.sessions.IsUp(s) && s.Report.Disk != nil && !s.Report.Disk.HasQuarantinedStore {
-			next := l.clonePromotionState()
+		if s := p.Sessions.Get(base.StoreID(grant.Store).GetNode()); p.Sessions.IsUp(s) && s.Report.Disk != nil && !s.Report.Disk.HasQuarantinedStore {
+			next := p.State.ClonePromotionState()
 			next.Grants[index].Shards = nil
 			return &controlpb.Change{Promotion: next}
 		}
@@ -161,10 +142,10 @@ func (l *Leader) endGrantWithoutSource() *controlpb.Change {
 	return nil
 }
 
-func (l *Leader) endFinishedGrants() *controlpb.Change {
-	next, isChanged := l.clonePromotionState(), false
+func (p *Planner) endFinishedGrants() *controlpb.Change {
+	next, isChanged := p.State.ClonePromotionState(), false
 	for _, grant := range next.Grants {
-		offer := l.lateNodes.offers[base.StoreID(grant.Store).GetNode()]
+		offer := p.offers[base.StoreID(grant.Store).GetNode()]
 		if offer != nil && offer.store == base.StoreID(grant.Store) {
 			grantedCount := len(grant.Shards)
 			grant.Shards = slices.DeleteFunc(grant.Shards, func(shard uint32) bool {
@@ -186,12 +167,12 @@ func (l *Leader) endFinishedGrants() *controlpb.Change {
 
 // grantImports places each unplaced shard whose ranked offered logs satisfy isReady. The change is nil if there is none.
 // replacedCount counts the shards that it omits because their best log is in a replaced store.
-func (l *Leader) grantImports(
+func (p *Planner) grantImports(
 	isReady func(ranked []lineage.ReplicaLog) bool,
 ) (change *controlpb.Change, shardCount, replacedCount int) {
 	logsByShard := map[base.ShardID][]lineage.ReplicaLog{}
-	for node := range l.sessions.IterateStorageNodes {
-		if offer := l.findOffer(node); offer != nil {
+	for node := range p.Sessions.IterateStorageNodes {
+		if offer := p.findOffer(node); offer != nil {
 			for _, log := range offer.logs {
 				logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
 			}
@@ -199,20 +180,20 @@ func (l *Leader) grantImports(
 	}
 	var moves []placement.Move
 	var logs []lineage.ReplicaLog
-	next := l.clonePromotionState()
+	next := p.State.ClonePromotionState()
 	for _, shard := range slices.Sorted(maps.Keys(logsByShard)) {
 		ranked := logsByShard[shard]
 		lineage.RankLogs(ranked)
-		if l.state.Topology.Layouts[shard] != (topology.Layout{}) || !isReady(ranked) {
+		if p.State.Topology.Layouts[shard] != (topology.Layout{}) || !isReady(ranked) {
 			continue
 		}
-		node := l.state.Topology.FindNode(ranked[0].ID.GetNode())
-		if l.findOffer(node).isReplaced {
+		node := p.State.Topology.FindNode(ranked[0].ID.GetNode())
+		if p.findOffer(node).isReplaced {
 			replacedCount++
 			continue
 		}
-		if err := l.recordImport(next, &ranked[0], node.GetStore()); err != nil {
-			l.logger.Warn("ignored an offered replica", "node", node.Name, "error", err)
+		if err := p.recordImport(next, &ranked[0], node.GetStore()); err != nil {
+			p.Logger.Warn("ignored an offered replica", "node", node.Name, "error", err)
 			continue
 		}
 		grant := findGrant(next, node.GetStore())
@@ -232,54 +213,54 @@ func (l *Leader) grantImports(
 
 // readmitNodes grants the shards that the named late nodes hold, without waiting for the nodes that neither
 // report nor are among running_nodes.
-func (l *Leader) readmitNodes(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
-	isConfirmed, err := l.parseConfirmation(request.ConfirmDataLoss)
+func (p *Planner) readmitNodes(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
+	isConfirmed, err := controlpb.ParseLossConfirmation(p.ClusterName, request.ConfirmDataLoss)
 	if err != nil {
 		return nil, "", err
 	}
 	names, runningNodes := request.LateNodes, request.RunningNodes
 	var ids []base.NodeID
 	for _, name := range names {
-		node, _, err := l.findNamedNode(name)
+		node, _, err := p.State.FindNamedNode(name)
 		switch {
 		case err != nil:
 			return nil, "", err
-		case l.state.Topology.Generation == 1, l.getPromotionRecord() != nil && !l.isLate(node):
+		case p.State.Topology.Generation == 1, p.State.GetPromotionRecord() != nil && !p.State.IsLate(node):
 			return nil, "", status.Errorf(codes.FailedPrecondition,
 				"%s is not a node of the promoted site that missed the promotion; `twinkv dr import` reads any other store", name)
-		case l.findOffer(node) == nil && l.hasUnplacedShards():
+		case p.findOffer(node) == nil && p.State.HasUnplacedShards():
 			return nil, "", controlpb.NewTemporaryRefusal("%s has not offered the store that it had before the promotion", name)
 		}
 		ids = append(ids, node.ID)
 	}
 	// A command of an earlier release probes no node. Neither does one that has read the status of the fenced site.
-	if l.hasUnplacedShards() && !slices.ContainsFunc(l.state.Topology.Nodes, func(node topology.Node) bool {
-		return node.Site == l.state.Topology.PrimarySite && slices.Contains(runningNodes, uint32(node.ID))
+	if p.State.HasUnplacedShards() && !slices.ContainsFunc(p.State.Topology.Nodes, func(node topology.Node) bool {
+		return node.Site == p.State.Topology.PrimarySite && slices.Contains(runningNodes, uint32(node.ID))
 	}) {
 		return nil, "", status.Error(codes.FailedPrecondition, "running_nodes names no node of the promoted site, so the writes of a running node "+
 			"could be dropped; run the command again, with the binary of the nodes and the endpoints of that site")
 	}
-	for node, s := range l.sessions.IterateStorageNodes {
-		if !l.isLate(node) || l.findOffer(node) != nil || !l.hasUnplacedShards() {
+	for node, s := range p.Sessions.IterateStorageNodes {
+		if !p.State.IsLate(node) || p.findOffer(node) != nil || !p.State.HasUnplacedShards() {
 			continue
 		}
 		// A node moves its earlier store aside only after its first report, and is admitted only after that.
-		hasEarlierStore := s.Report.Disk.GetHasQuarantinedStore() || s.Header.Generation != 0 && s.Header.Generation < l.state.Topology.Generation
+		hasEarlierStore := s.Report.Disk.GetHasQuarantinedStore() || s.Header.Generation != 0 && s.Header.Generation < p.State.Topology.Generation
 		switch {
-		case !l.sessions.IsFresh(s) && slices.Contains(runningNodes, uint32(node.ID)):
+		case !p.Sessions.IsFresh(s) && slices.Contains(runningNodes, uint32(node.ID)):
 			return nil, "", controlpb.NewTemporaryRefusal("%s is running and may have later writes, but the controller leader "+
 				"receives no report from it; restore its connection to the controllers, or stop that node", node.Name)
-		case l.sessions.IsFresh(s) && hasEarlierStore:
+		case p.Sessions.IsFresh(s) && hasEarlierStore:
 			return nil, "", controlpb.NewTemporaryRefusal(
 				"%s is running, and has yet to offer an earlier store that may have later writes; repeat the command, or stop that node", node.Name)
 		}
 	}
-	change, shardCount, replacedCount := l.grantImports(func(ranked []lineage.ReplicaLog) bool {
+	change, shardCount, replacedCount := p.grantImports(func(ranked []lineage.ReplicaLog) bool {
 		return slices.ContainsFunc(ranked, func(log lineage.ReplicaLog) bool {
 			return slices.Contains(ids, log.ID.GetNode())
 		})
 	})
-	if unproven := l.listUnprovenSources(change); len(unproven) > 0 && !isConfirmed {
+	if unproven := p.listUnprovenSources(change); len(unproven) > 0 && !isConfirmed {
 		return nil, "", status.Errorf(codes.FailedPrecondition, "the stores of %s are from an earlier release, which records no successor, so they "+
 			"may lack the sync writes since a rebuild; run `twinkv dr import` on the directories of all replicas, including those of the fenced site, "+
 			"or pass --confirm-data-loss CLUSTER_NAME", strings.Join(unproven, ", "))
@@ -288,7 +269,7 @@ func (l *Leader) readmitNodes(request *twinkvv1.PlaceShardsRequest) (*controlpb.
 		return nil, "", status.Errorf(codes.FailedPrecondition, "the best offered log of %d shards is in a store that may have been replaced "+
 			"before the promotion; run `twinkv dr import` on the directories of all replicas, including those of the fenced site", replacedCount)
 	}
-	unplaced := slices.DeleteFunc(slices.Clone(l.state.Topology.Layouts), func(layout topology.Layout) bool {
+	unplaced := slices.DeleteFunc(slices.Clone(p.State.Topology.Layouts), func(layout topology.Layout) bool {
 		return layout != topology.Layout{}
 	})
 	detail := fmt.Sprintf("%d unavailable shards continue from %s, and %d remain unavailable",
@@ -301,40 +282,12 @@ func (l *Leader) readmitNodes(request *twinkvv1.PlaceShardsRequest) (*controlpb.
 }
 
 // listUnprovenSources returns the nodes to which change, a result of grantImports, grants shards from a store that isUnproven.
-func (l *Leader) listUnprovenSources(change *controlpb.Change) (names []string) {
+func (p *Planner) listUnprovenSources(change *controlpb.Change) (names []string) {
 	for _, grant := range change.GetPromotion().GetGrants() {
 		store := base.StoreID(grant.Store)
-		if len(grant.Shards) > len(findGrant(l.state.Stored.Promotion, store).GetShards()) && l.lateNodes.offers[store.GetNode()].isUnproven {
-			names = append(names, l.state.Topology.FindNode(store.GetNode()).Name)
+		if len(grant.Shards) > len(findGrant(p.State.Stored.Promotion, store).GetShards()) && p.offers[store.GetNode()].isUnproven {
+			names = append(names, p.State.Topology.FindNode(store.GetNode()).Name)
 		}
 	}
 	return names
-}
-
-// describeRecoveryStep returns what the cluster waits for after a promotion, with the operator's command, or "".
-func (l *Leader) describeRecoveryStep() string {
-	var late []string
-	for node, s := range l.sessions.IterateStorageNodes {
-		if l.isLate(node) && !l.sessions.IsFresh(s) {
-			late = append(late, node.Name)
-		}
-	}
-	unstarted := l.listUnstartedNodes()
-	switch unexported := l.listUnexportedNodes(); {
-	case len(unstarted) > 0:
-		return "`twinkv dr promote`, which has not finished on " + strings.Join(unstarted, ", ")
-	case l.countUngrantedImports() > 0:
-		return "`twinkv dr import` for " + controlpb.FormatCount(uint32(l.countUngrantedImports()), "shard") +
-			" whose import has failed or is still running"
-	case l.hasUnplacedShards() && len(late) > 0:
-		return "the return of " + strings.Join(late, ", ") + "; without them, `twinkv dr readmit` or `twinkv dr import`"
-	case l.hasUnplacedShards():
-		return "`twinkv dr import` or `twinkv dr readmit` for the shards without a replica"
-	case len(unexported) > 0:
-		return "`twinkv dr reconcile` on the disks of " + strings.Join(unexported, ", ")
-	case l.state.Stored.Roles.AwaitingRejoin:
-		return "`twinkv dr rejoin`"
-	default:
-		return ""
-	}
 }

@@ -1,4 +1,4 @@
-package leader
+package moveplanner
 
 import (
 	"testing"
@@ -29,7 +29,7 @@ func TestRepairProgress(t *testing.T) {
 }
 
 func TestSecondLossPreservesRepairRate(t *testing.T) {
-	var planner movePlanner
+	var planner Planner
 	describeAt := func(second int, plan placement.Plan) string {
 		planner.updateProgress(env.Instant(time.Duration(second)*time.Second), &plan)
 		return planner.description

@@ -1,4 +1,4 @@
-package leader
+package recoveryplanner
 
 import (
 	"fmt"
@@ -17,22 +17,22 @@ import (
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
-// placeShards prepares an operator's import. It adds each target to its shard's layout, after which no late node is
+// PlaceShards prepares an operator's import. It adds each target to its shard's layout, after which no late node is
 // granted that shard.
-func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
-	current := l.state.Topology
+func (p *Planner) PlaceShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
+	current := p.State.Topology
 	if len(request.LateNodes) > 0 {
-		return l.readmitNodes(request)
+		return p.readmitNodes(request)
 	}
 	if len(request.ForcedLogs) > 0 {
-		return l.recordForcedShards(request)
+		return p.recordForcedShards(request)
 	}
 	if len(request.Shards) != len(request.Nodes) {
 		return nil, "", status.Errorf(codes.InvalidArgument, "shard count=%d differs from node count=%d",
 			len(request.Shards), len(request.Nodes))
 	}
-	for node := range l.sessions.IterateStorageNodes {
-		for _, shard := range findGrant(l.state.Stored.Promotion, node.GetStore()).GetShards() {
+	for node := range p.Sessions.IterateStorageNodes {
+		for _, shard := range findGrant(p.State.Stored.Promotion, node.GetStore()).GetShards() {
 			if slices.Contains(request.Shards, shard) {
 				return nil, "", status.Errorf(codes.FailedPrecondition,
 					"%s is importing shard=%d; wait, or stop it and name it as dead", node.Name, shard)
@@ -48,7 +48,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 				"shard=%d and node ID=%d: expected a shard and a storage node of the primary site",
 				shard, request.Nodes[index])
 		}
-		moves = l.appendPlacement(moves, base.ShardID(shard), node)
+		moves = p.appendPlacement(moves, base.ShardID(shard), node)
 	}
 	logs, err := lineage.DecodeLogs(request.Logs, len(current.Layouts))
 	if err == nil && len(logs) != len(request.Shards) {
@@ -57,10 +57,10 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 	if err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
-	change := &controlpb.Change{Promotion: l.clonePromotionState()}
+	change := &controlpb.Change{Promotion: p.State.ClonePromotionState()}
 	for index := range logs {
 		target := current.FindNode(base.NodeID(request.Nodes[index]))
-		if err := l.recordImport(change.Promotion, &logs[index], target.GetStore()); err != nil {
+		if err := p.recordImport(change.Promotion, &logs[index], target.GetStore()); err != nil {
 			return nil, "", status.Error(codes.FailedPrecondition, err.Error())
 		}
 	}
@@ -77,8 +77,8 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 
 // appendPlacement adds node to the layout of shard, unless that names it. Clients find a shard through its layout, and a
 // repair needs one running node in it.
-func (l *Leader) appendPlacement(moves []placement.Move, shard base.ShardID, node *topology.Node) []placement.Move {
-	current := l.state.Topology
+func (p *Planner) appendPlacement(moves []placement.Move, shard base.ShardID, node *topology.Node) []placement.Move {
+	current := p.State.Topology
 	layout, slot := current.Layouts[shard], topology.SlotLeader
 	if slices.Contains(layout[:], node.ID) {
 		return moves
@@ -94,7 +94,7 @@ func (l *Leader) appendPlacement(moves []placement.Move, shard base.ShardID, nod
 }
 
 // recordImport notes in next that target is to import log.
-func (l *Leader) recordImport(next *controlpb.PromotionState, log *lineage.ReplicaLog, target base.StoreID) error {
+func (p *Planner) recordImport(next *controlpb.PromotionState, log *lineage.ReplicaLog, target base.StoreID) error {
 	index, isPending := slices.BinarySearch(next.UnimportedShards, uint32(log.Shard))
 	if !isPending && len(next.ImportStores) > 0 {
 		next.ImportStores[log.Shard] = 0 // The shard may have served on target and left it, so this is no rerun.
@@ -103,7 +103,7 @@ func (l *Leader) recordImport(next *controlpb.PromotionState, log *lineage.Repli
 		}
 		next.PreviousRecoveryNumbers[log.Shard] = next.ImportRecoveryNumbers[log.Shard]
 	}
-	if err := l.reserveRecoveryNumber(next, log, target); err != nil {
+	if err := p.reserveRecoveryNumber(next, log, target); err != nil {
 		return err
 	}
 	if !isPending {
@@ -112,33 +112,27 @@ func (l *Leader) recordImport(next *controlpb.PromotionState, log *lineage.Repli
 	return nil
 }
 
-// isImportTarget reports whether the current store of node has yet to import a shard. Its report counts no replica of that shard.
-func (l *Leader) isImportTarget(node *topology.Node) bool {
-	state := l.state.Stored.Promotion
-	return slices.ContainsFunc(state.GetUnimportedShards(), func(shard uint32) bool { return base.StoreID(state.ImportStores[shard]) == node.GetStore() })
-}
-
 // endServedImports removes the shards that have a leader from PromotionState.UnimportedShards.
-func (l *Leader) endServedImports() *controlpb.Change {
-	unimported := l.state.Stored.Promotion.GetUnimportedShards()
+func (p *Planner) endServedImports() *controlpb.Change {
+	unimported := p.State.Stored.Promotion.GetUnimportedShards()
 	if len(unimported) == 0 {
 		return nil
 	}
-	servedByShard := l.collectServedShards()
+	servedByShard := p.Sessions.CollectServedShards()
 	isServed := func(shard uint32) bool { return servedByShard[shard] }
 	if !slices.ContainsFunc(unimported, isServed) {
 		return nil
 	}
-	next := l.clonePromotionState()
+	next := p.State.ClonePromotionState()
 	next.UnimportedShards = slices.DeleteFunc(next.UnimportedShards, isServed)
 	return &controlpb.Change{Promotion: next}
 }
 
 // countUngrantedImports counts the placed shards that only `dr import` can continue, because no node has their grant.
-func (l *Leader) countUngrantedImports() int {
-	state := l.state.Stored.Promotion
+func (p *Planner) countUngrantedImports() int {
+	state := p.State.Stored.Promotion
 	count := len(state.GetUnimportedShards())
-	for node := range l.sessions.IterateStorageNodes {
+	for node := range p.Sessions.IterateStorageNodes {
 		for _, shard := range findGrant(state, node.GetStore()).GetShards() {
 			if _, found := slices.BinarySearch(state.UnimportedShards, shard); found {
 				count--

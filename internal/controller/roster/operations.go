@@ -1,4 +1,4 @@
-package leader
+package roster
 
 import (
 	"fmt"
@@ -19,21 +19,6 @@ import (
 )
 
 const maxNameLength = 63
-
-// findNamedNode returns a node and a copy of its record.
-func (l *Leader) findNamedNode(name string) (*topology.Node, *controlpb.NodeRecord, error) {
-	nodes := l.state.Topology.Nodes
-	index := slices.IndexFunc(nodes, func(node topology.Node) bool {
-		return node.Name == name && node.State != topology.NodeRemoved
-	})
-	if index < 0 {
-		index = slices.IndexFunc(nodes, func(node topology.Node) bool { return node.Name == name })
-	}
-	if index < 0 {
-		return nil, nil, status.Errorf(codes.NotFound, "the cluster has no node with name=%q", name)
-	}
-	return &nodes[index], proto.CloneOf(l.state.Stored.Nodes[index]), nil
-}
 
 func makeNodeChange(records ...*controlpb.NodeRecord) *controlpb.Change {
 	return &controlpb.Change{Nodes: records}
@@ -57,25 +42,26 @@ func validateSpec(spec *twinkvv1.NodeSpec) error {
 	}
 }
 
-func (l *Leader) addNode(spec *twinkvv1.NodeSpec, siteName string) (*controlpb.Change, string, error) {
+// AddNode plans an AddNodeRequest.
+func (r *Roster) AddNode(spec *twinkvv1.NodeSpec, siteName string) (*controlpb.Change, string, error) {
 	if err := validateSpec(spec); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
-	siteNames := l.state.Topology.SiteNames
+	siteNames := r.State.Topology.SiteNames
 	if index := slices.Index(siteNames[:], siteName); index >= 0 {
 		spec.Site = uint32(index)
 	} else if siteName != "" {
 		return nil, "", status.Errorf(codes.InvalidArgument, "site=%q: the cluster has the sites %q", siteName, siteNames)
 	}
 	controllerCount := 0
-	for index, node := range l.state.Topology.Nodes {
-		known, isRemoved := l.state.Stored.Nodes[index].Node.Spec, node.State == topology.NodeRemoved
+	for index, node := range r.State.Topology.Nodes {
+		known, isRemoved := r.State.Stored.Nodes[index].Node.Spec, node.State == topology.NodeRemoved
 		switch {
 		case !isRemoved && proto.Equal(known, spec):
 			return nil, spec.Name + " is already a member", nil
 		case !isRemoved && known.Id == spec.Id && known.Name == spec.Name && known.Role == spec.Role &&
 			known.Site == spec.Site:
-			return l.relocateNode(spec)
+			return r.relocateNode(spec)
 		case known.Id == spec.Id:
 			return nil, "", status.Errorf(codes.AlreadyExists, "id=%d belongs to %s, and IDs are never reused",
 				spec.Id, known.Name)
@@ -91,19 +77,19 @@ func (l *Leader) addNode(spec *twinkvv1.NodeSpec, siteName string) (*controlpb.C
 			controllerCount)
 	}
 	// An earlier generation may have added the same node without this one knowing.
-	recoveryNumber := 1 + (l.state.Stored.Generation-1)*uint32(base.StoreSerialGap)
+	recoveryNumber := 1 + (r.State.Stored.Generation-1)*uint32(base.StoreSerialGap)
 	record := &controlpb.NodeRecord{Node: &controlpb.Node{Spec: spec, StoreSerial: recoveryNumber}, StoreSerialUnused: true}
 	return makeNodeChange(record), fmt.Sprintf("added %s %s to site %s",
-		spec.Role, spec.Name, l.state.Topology.SiteNames[spec.Site]), nil
+		spec.Role, spec.Name, r.State.Topology.SiteNames[spec.Site]), nil
 }
 
 // relocateNode gives a member new addresses or a new rack, for a replacement machine.
-func (l *Leader) relocateNode(spec *twinkvv1.NodeSpec) (*controlpb.Change, string, error) {
-	node, record, err := l.findNamedNode(spec.Name)
+func (r *Roster) relocateNode(spec *twinkvv1.NodeSpec) (*controlpb.Change, string, error) {
+	node, record, err := r.State.FindNamedNode(spec.Name)
 	if err != nil {
 		return nil, "", err
 	}
-	if l.describeProcess(node).GetHealth() == controlpb.HealthUp && record.Node.Spec.PeerAddress != spec.PeerAddress {
+	if r.Host.DescribeProcess(node).GetHealth() == controlpb.HealthUp && record.Node.Spec.PeerAddress != spec.PeerAddress {
 		return nil, "", status.Errorf(codes.FailedPrecondition, "%s is up at peer address=%q; stop it first",
 			spec.Name, node.Addresses.Peer)
 	}
@@ -113,12 +99,12 @@ func (l *Leader) relocateNode(spec *twinkvv1.NodeSpec) (*controlpb.Change, strin
 }
 
 // requireReplacements fails if the site of a storage node could not hold two replicas of each shard without it.
-func (l *Leader) requireReplacements(node *topology.Node, requireRacks bool) error {
-	others := slices.DeleteFunc(placement.ListStorageNodes(l.state.Topology.Nodes, node.Site),
+func (r *Roster) requireReplacements(node *topology.Node, requireRacks bool) error {
+	others := slices.DeleteFunc(placement.ListStorageNodes(r.State.Topology.Nodes, node.Site),
 		func(other topology.Node) bool {
 			return other.ID == node.ID
 		})
-	site := l.state.Topology.SiteNames[node.Site]
+	site := r.State.Topology.SiteNames[node.Site]
 	switch {
 	case len(others) < 2:
 		return status.Errorf(codes.FailedPrecondition,
@@ -132,8 +118,9 @@ func (l *Leader) requireReplacements(node *topology.Node, requireRacks bool) err
 	}
 }
 
-func (l *Leader) drainNode(name string, cancel bool) (*controlpb.Change, string, error) {
-	node, record, err := l.findNamedNode(name)
+// DrainNode plans a DrainNodeRequest.
+func (r *Roster) DrainNode(name string, cancel bool) (*controlpb.Change, string, error) {
+	node, record, err := r.State.FindNamedNode(name)
 	switch {
 	case err != nil:
 		return nil, "", err
@@ -148,25 +135,26 @@ func (l *Leader) drainNode(name string, cancel bool) (*controlpb.Change, string,
 	case node.State == topology.NodeDraining:
 		return nil, name + " is already draining", nil
 	}
-	if err := l.requireReplacements(node, true); err != nil {
+	if err := r.requireReplacements(node, true); err != nil {
 		return nil, "", err
 	}
 	record.Node.State = uint32(topology.NodeDraining)
 	return makeNodeChange(record), "started to drain " + name, nil
 }
 
-func (l *Leader) removeNode(name, confirmation string) (*controlpb.Change, string, error) {
-	node, record, err := l.findNamedNode(name)
+// RemoveNode plans a RemoveNodeRequest. It may return ErrSurveyPending.
+func (r *Roster) RemoveNode(name, confirmation string) (*controlpb.Change, string, error) {
+	node, record, err := r.State.FindNamedNode(name)
 	switch {
 	case err != nil:
 	case node.State == topology.NodeRemoved:
 		return nil, name + " is already removed", nil
-	case l.state.Stored.Roles.SwitchoverSite != nil:
+	case r.State.Stored.Roles.SwitchoverSite != nil:
 		err = status.Error(codes.FailedPrecondition, "a switchover is running")
 	case node.Role == topology.RoleController:
-		err = l.checkControllerRemoval(node)
+		err = r.checkControllerRemoval(node)
 	default:
-		err = l.checkStorageRemoval(node, confirmation)
+		err = r.checkStorageRemoval(node, confirmation)
 	}
 	if err != nil {
 		return nil, "", err
@@ -175,47 +163,42 @@ func (l *Leader) removeNode(name, confirmation string) (*controlpb.Change, strin
 	return makeNodeChange(record), "removed " + name, nil
 }
 
-func (l *Leader) checkControllerRemoval(node *topology.Node) error {
+func (r *Roster) checkControllerRemoval(node *topology.Node) error {
 	count, upCount := 0, 0
-	for _, id := range l.state.ListControllers(node.Site).Nodes {
+	for _, id := range r.State.ListControllers(node.Site).Nodes {
 		if id != node.ID {
 			count++
-			if l.describeProcess(l.state.Topology.FindNode(id)).GetHealth() == controlpb.HealthUp {
+			if r.Host.DescribeProcess(r.State.Topology.FindNode(id)).GetHealth() == controlpb.HealthUp {
 				upCount++
 			}
 		}
 	}
-	if count == 0 || node.Site == l.state.Topology.PrimarySite && 2*upCount <= count {
+	if count == 0 || node.Site == r.State.Topology.PrimarySite && 2*upCount <= count {
 		return status.Errorf(codes.FailedPrecondition,
 			"without %s, %d of the site's %d controllers are up; add or start one first", node.Name, upCount, count)
 	}
 	return nil
 }
 
-func (l *Leader) isAssigned(id base.NodeID) bool {
-	return slices.ContainsFunc(l.state.Topology.Layouts, func(layout topology.Layout) bool {
-		return slices.Contains(layout[:], id)
-	})
-}
-
-func (l *Leader) checkStorageRemoval(node *topology.Node, confirmation string) error {
-	s := l.sessions.Get(node.ID)
-	if l.sessions.IsUp(s) {
-		if l.isImportTarget(node) {
+func (r *Roster) checkStorageRemoval(node *topology.Node, confirmation string) error {
+	s := r.Sessions.Get(node.ID)
+	if r.Sessions.IsUp(s) {
+		if r.State.IsImportTarget(node) {
 			return newImportTargetRefusal(node)
 		}
-		if count := s.Report.Load.GetReplicaCount(); l.isAssigned(node.ID) || count > 0 {
+		if count := s.Report.Load.GetReplicaCount(); r.State.IsAssigned(node.ID) || count > 0 {
 			return status.Errorf(codes.FailedPrecondition,
 				"%s is up and holds %d replicas; run `twinkv node drain %s` first", node.Name, count, node.Name)
 		}
 	}
-	if err := l.checkMajoritiesWithout([]*topology.Node{node}, confirmation); err != nil {
+	if err := r.checkMajoritiesWithout([]*topology.Node{node}, confirmation); err != nil {
 		return err
 	}
-	return l.requireReplacements(node, false)
+	return r.requireReplacements(node, false)
 }
 
-func (l *Leader) retireNodes(names []string, reason, confirmation string) (*controlpb.Change, string, error) {
+// RetireNodes plans a RetireNodesRequest. It may return ErrSurveyPending.
+func (r *Roster) RetireNodes(names []string, reason, confirmation string) (*controlpb.Change, string, error) {
 	if len(names) == 0 || len(reason) > controlpb.MaxReasonLength {
 		return nil, "", status.Errorf(codes.InvalidArgument,
 			"expected at least one name and a reason of at most %d bytes", controlpb.MaxReasonLength)
@@ -223,14 +206,14 @@ func (l *Leader) retireNodes(names []string, reason, confirmation string) (*cont
 	change := &controlpb.Change{}
 	var retired []*topology.Node
 	for _, name := range names {
-		node, record, err := l.findNamedNode(name)
+		node, record, err := r.State.FindNamedNode(name)
 		switch {
 		case err != nil:
 			return nil, "", err
 		case node.Role != topology.RoleStorage:
 			return nil, "", status.Errorf(codes.InvalidArgument, "%s is not a storage node", name)
 		case !record.Retired:
-			l.gate.RetireStore(record)
+			r.Gate.RetireStore(record)
 			record.AdmissionCount++
 			record.DiskId, record.Incarnation, record.StoreSerialUnused, record.Retired = 0, 0, true, true
 			change.Nodes, retired = append(change.Nodes, record), append(retired, node)
@@ -239,7 +222,7 @@ func (l *Leader) retireNodes(names []string, reason, confirmation string) (*cont
 	if len(change.Nodes) == 0 {
 		return nil, "the disks are already retired", nil
 	}
-	if err := l.checkMajoritiesWithout(retired, confirmation); err != nil {
+	if err := r.checkMajoritiesWithout(retired, confirmation); err != nil {
 		return nil, "", err
 	}
 	return change, fmt.Sprintf(controlpb.RetirementPrefix+"%s: %s", strings.Join(names, ", "), reason), nil
