@@ -20,6 +20,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/env/envtest"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/drift"
@@ -40,6 +41,7 @@ type testTerm struct {
 	// proposed is the change in flight, or nil.
 	proposed *controlpb.Change
 	evidence consensus.NodeEvidence
+	peers    []consensus.PeerView
 	// lastSent has the last envelope for each node.
 	lastSent map[base.NodeID]*controlpb.Envelope
 }
@@ -50,7 +52,7 @@ func (*testTerm) TakeGrants() []mode.Grant     { return nil }
 func (*testTerm) MayLackCommittedChange() bool { return false }
 
 func (*testTerm) IsGenerationConfirmed() bool                   { return true }
-func (*testTerm) ListPeers() []consensus.PeerView               { return nil }
+func (f *testTerm) ListPeers() []consensus.PeerView             { return f.peers }
 func (*testTerm) ComputeRoundTripP99(base.SiteID) time.Duration { return 0 }
 func (*testTerm) ReconcileMembers(env.Instant)                  {}
 func (f *testTerm) GetAppliedIndex() base.LogIndex              { return f.appliedIndex }
@@ -156,4 +158,29 @@ func TestLeaderBehindNodesIsNotReady(t *testing.T) {
 		f.evidence = evidence
 		require.False(t, f.leader.IsReady(), "evidence=%+v", evidence)
 	}
+}
+
+// Only a survey could prove that no shard needs the node, and only an operation can wait for one.
+func TestRemovalOfFencedGenerationIsNotRepeatedForAdmittedNodeThatIsDown(t *testing.T) {
+	f := startTestTerm(t)
+	stored := f.state.Encode()
+	added := proto.CloneOf(stored.Nodes[len(stored.Nodes)-1])
+	added.Node.Spec.Id, added.Node.Spec.Name, added.DiskId, added.StoreSerialUnused = 100, "unassigned", 99, false
+	added.Node.Spec.Site = uint32(f.state.Topology.PrimarySite.GetOther())
+	stored.Generation, stored.Nodes = 2, append(stored.Nodes, added)
+	promoted, err := metadata.DecodeState(stored)
+	require.NoError(t, err)
+	*f.state = *promoted
+	removed := proto.CloneOf(added.Node)
+	removed.State = uint32(topology.NodeRemoved)
+	f.peers = []consensus.PeerView{{
+		Node: f.state.Topology.Nodes[1], Header: wire.Header{ClusterID: f.state.Topology.ClusterID, Generation: 1}, IsLive: true,
+		Message: &controlpb.PeerMessage{FinalNodes: []*controlpb.Node{removed}},
+	}}
+	for f.leader.Advance(f.environment.Now, true); f.proposed != nil; f.leader.Advance(f.environment.Now, true) {
+		f.commitChange()
+	}
+	require.Equal(t, topology.NodeActive, f.state.Topology.FindNode(100).State)
+	surveyID, _ := f.leader.roster.GetRemovalSurvey()
+	require.Zero(t, surveyID)
 }

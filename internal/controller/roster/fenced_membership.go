@@ -43,8 +43,10 @@ func (r *Roster) repeatNodeChange(fenced *controlpb.Node) (change *controlpb.Cha
 	if isInPrimarySite && (record.DiskId != 0 || !r.State.IsLate(node) || !hasAllShards) {
 		return nil, ""
 	}
-	// A node of the fenced site can be admitted before any of its controllers returns.
-	if record.DiskId != 0 && (node.Role != topology.RoleStorage || r.State.IsAssigned(node.ID) || r.checkStorageRemoval(node, "") != nil) {
+	// A node of the fenced site can be admitted before any of its controllers returns. Unless it is up, its removal needs
+	// a survey, which only an operator's request can start.
+	isUpWithoutLayout := node.Role == topology.RoleStorage && r.Sessions.IsUp(r.Sessions.Get(node.ID)) && !r.State.IsAssigned(node.ID)
+	if record.DiskId != 0 && (!isUpWithoutLayout || r.checkStorageRemoval(node, "") != nil) {
 		return nil, ""
 	}
 	record.Node.State = uint32(topology.NodeRemoved)
