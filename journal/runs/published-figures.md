@@ -532,3 +532,7 @@ With `-shards 20000 -chains 48 -link-mbit 130 -outage 10s -catch-up 16s`, on 8 s
 | The log, cut 100 times while it appends, and creates and recycles segments | Every retained batch replays; 7,861 were acknowledged |
 | The engine and its log, cut during and right after the cleaner, and likewise for merges, until ten cuts have interrupted each | Every key has its flushed value, and no file is damaged |
 | 4 nodes, 6 controllers and an arbiter, all cut under load, three times in sync and three times in async | All 10,024 acknowledged writes are read back, and the replicas match. The last setting and the state IDs survive, and no process rebuilds |
+
+## The systemd units
+
+All four units were run with systemd 252, in one container, through restarts, kills, a promotion and a failback under load. That did not include a reboot.

@@ -33,4 +33,15 @@
 //
 // A rolled-back controller is exposed by a reachable controller or storage node that has seen the lost change. While it may
 // lack one, leases need every shard to be current in both sites.
+//
+// # Cold start
+//
+// When all storage nodes of the primary site were down together, or most of its controllers and half of its nodes, the
+// secondary site may have been promoted meanwhile. The controllers then admit no storage node until a majority of the
+// secondary storage nodes, on their original disks, reports no fence. Half of them suffice if all others answer and none
+// was ever removed. After their own restart they accept no operator action either. With a working link this takes well
+// under a second. Meanwhile the status is stale, unless a shard is serving.
+//
+// A confirmation by "dr confirm-no-promotion" covers the nodes that run or start within 10 s, until the site serves or a
+// running node stops.
 package admission

@@ -1,6 +1,3 @@
-// Package audit creates the events of the audit log, which `twinkv history` prints.
-//
-// An event is committed by the change that it describes.
 package audit
 
 import (

@@ -1,7 +1,3 @@
-// Package clusterstatus builds the status of the cluster from what the controller leader knows. It decides nothing.
-//
-// The result is a function of an Input, and never claims more safety than that shows (I13): only the loads of nodes
-// that are up count, and a shard that none of them serves is unavailable.
 package clusterstatus
 
 import (

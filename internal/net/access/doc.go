@@ -7,4 +7,20 @@
 //   - Each identity has its own budget of lines. Beyond that its events are merged, and none is dropped. So the size of the log
 //     depends only on the time and the number of identities, and no identity affects the lines of another.
 //   - No method waits for the log's output, except Log.Flush.
+//
+// # Lines of the access log
+//
+//   - scan. A line for: The pages of one prefix. An export is a scan with a snapshot.
+//   - backup, or the name of a gRPC method. A line for: The calls of an operator.
+//   - totals. A line for: The get_count and write_count of the identity in the last 10 s.
+//   - Any, with the outcome refused. A line for: Forbidden requests, with a reason. connect is a whole connection.
+//
+// Equal events of one second share a line. An identity may write 1,000 lines at once, and then one a second. Further events
+// are merged into one line for each operation every 10 s, so a flood adds about 50 MB a day and loses no count. A crash
+// loses the last 10 s.
+//
+// Nodes log the certificate of each recovery step, with the message "received a recovery step", and of each call that
+// copies or imports shards. Outside a recorded backup, restore or revert, those calls are in the audit log too, once in 10
+// minutes for each method, if a controller leader is reachable. To learn the revoked names, a starting node delays its
+// clients for up to 3 s, and asks the controller leader or, unless its machine has rebooted, its peers.
 package access

@@ -1,5 +1,3 @@
-// Package retention decides how much history and archive a storage node keeps, given its settings, its readers and its
-// free disk space. It does no I/O and reads no clock.
 package retention
 
 import (

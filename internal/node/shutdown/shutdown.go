@@ -1,10 +1,3 @@
-// Package shutdown decides when a storage node may exit after a request for a planned stop.
-//
-// Guarantees, unless a timeout of package timing expires:
-//   - The node keeps all its roles while a shard needs it for its majority.
-//   - It exits only when other nodes have its leaderships and votes. A third voter takes each vote of the primary site,
-//     so the shard tolerates the same faults as before.
-//   - It exits no earlier than its minimum duration, in which load balancers observe that it is not ready.
 package shutdown
 
 import (

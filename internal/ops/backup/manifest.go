@@ -1,8 +1,3 @@
-// Package backup copies the keys and request IDs of a running cluster into a directory, and from there into any cluster.
-//
-// A backup is one snapshot of all shards, which holds every write acknowledged before the backup started. An
-// incremental backup holds the changes since the snapshot of another backup. A directory with a manifest is complete and
-// durable. Restore checks every file that it needs before its first write. Revert returns keys to a snapshot in place.
 package backup
 
 import (

@@ -1,5 +1,3 @@
-// Package quarantine moves a stopped node's store aside, and deletes such stores, on an operator's request. It does
-// either only if the running cluster shows that no acknowledged write depends on the store.
 package quarantine
 
 import (

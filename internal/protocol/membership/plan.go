@@ -1,7 +1,3 @@
-// Package membership decides the next step that moves a shard's Raft group towards its layout.
-//
-// Learner swap, third voter, repair, drain, rejoin and switchover are all the result of one pure function.
-// Each step keeps a majority, and never lowers the number of voters that can answer.
 package membership
 
 import (

@@ -1,8 +1,3 @@
-// Package placement decides which nodes hold each shard. It is deterministic and performs no I/O.
-//
-// A copyset is a pair of primary nodes and a pair of secondary nodes. The nodes of a pair are in different
-// racks whenever the site has more than one. Each primary node of a copyset leads half of its shards, always
-// with the same secondary voter; in sites of the same shape, a node has one secondary voter for all its shards.
 package placement
 
 import (

@@ -1,5 +1,3 @@
-// Package dashboard serves the web page that shows whether the data is in both sites. The page is embedded,
-// loads nothing from other origins, inserts data only as text, and needs only the node that serves it.
 package dashboard
 
 import (

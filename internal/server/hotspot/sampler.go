@@ -1,7 +1,3 @@
-// Package hotspot estimates which shards and keys receive the most requests at one node.
-//
-// It keeps a uniform random sample of bounded size, and no state for each shard. A request that is not sampled costs
-// one random number. Samples hold users' keys, which must reach neither logs nor metrics.
 package hotspot
 
 import (
