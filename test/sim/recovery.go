@@ -21,8 +21,8 @@ import (
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/engine"
-	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // RecordDelay covers the exchange of a promotion's record between the controllers and the nodes.
@@ -164,7 +164,7 @@ func (c *Cluster) MakeRecoverOptions(deadNodes ...string) shardrecovery.RecoverO
 func (c *Cluster) MakeImportOptions() shardrecovery.ImportOptions {
 	options := shardrecovery.ImportOptions{
 		RecoverOptions: c.MakeRecoverOptions(),
-		SurveyReplica: func(node *topology.Node, shard base.ShardID) (*kv.SalvageSource, error) {
+		SurveyReplica: func(node *topology.Node, shard base.ShardID) (*replicamerge.Source, error) {
 			return salvage.SurveySource(SalvageNode{c.GetProcess(node.ID)}, shard)
 		},
 	}

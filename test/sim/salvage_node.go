@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 var errNodeStopped = errors.New("the node has stopped or does not answer")
@@ -51,9 +52,9 @@ func (n SalvageNode) ListDamagedShards() (shards []repair.DamagedShard, err erro
 	return shards, err
 }
 
-func (n SalvageNode) SurveyReplica(shard base.ShardID) (survey *kv.Survey, err error) {
+func (n SalvageNode) SurveyReplica(shard base.ShardID) (survey *replicamerge.Survey, err error) {
 	err = n.awaitCall(func(running *node.Node, done func(error)) {
-		running.GetRepairManager().SurveyReplica(shard, func(result *kv.Survey, err error) {
+		running.GetRepairManager().SurveyReplica(shard, func(result *replicamerge.Survey, err error) {
 			survey = result
 			done(err)
 		})
@@ -64,11 +65,11 @@ func (n SalvageNode) SurveyReplica(shard base.ShardID) (survey *kv.Survey, err e
 	return kv.DecodeSurvey(survey.Encode())
 }
 
-func (n SalvageNode) OpenReplica(shard base.ShardID) kv.ReplicaReader {
+func (n SalvageNode) OpenReplica(shard base.ShardID) replicamerge.ReplicaReader {
 	return salvageReplica{n, shard}
 }
 
-func (n SalvageNode) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (planID raft.EntryID, err error) {
+func (n SalvageNode) ProposeSalvage(shard base.ShardID, plan *replicamerge.Plan) (planID raft.EntryID, err error) {
 	err = n.awaitCall(func(running *node.Node, done func(error)) {
 		var refusal error
 		planID, refusal = running.GetRepairManager().ProposeSalvage(shard, plan)
@@ -87,7 +88,7 @@ func (n SalvageNode) StageSalvage(shard base.ShardID, patch *kv.SalvagePatch) er
 	})
 }
 
-// salvageReplica implements kv.ReplicaReader.
+// salvageReplica implements replicamerge.ReplicaReader.
 type salvageReplica struct {
 	SalvageNode
 	shard base.ShardID
@@ -99,17 +100,17 @@ func (r salvageReplica) readImage(read func(*kv.Image) error) error {
 	})
 }
 
-func (r salvageReplica) ReadExcerpt(ranges recordloss.Loss) (excerpt *kv.Excerpt, err error) {
+func (r salvageReplica) ReadExcerpt(ranges recordloss.Loss) (excerpt *replicamerge.Excerpt, err error) {
 	if err := r.readImage(func(image *kv.Image) (err error) {
 		excerpt, err = image.ReadExcerpt(ranges)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	return kv.DecodeExcerpt(excerpt.Encode())
+	return replicamerge.DecodeExcerpt(excerpt.Encode())
 }
 
-func (r salvageReplica) ListChangedKeys(lagging kv.LaggingState) (changed recordloss.Loss, err error) {
+func (r salvageReplica) ListChangedKeys(lagging replicamerge.LaggingState) (changed recordloss.Loss, err error) {
 	err = r.readImage(func(image *kv.Image) (err error) {
 		changed, err = image.ListChangedKeys(lagging)
 		return err

@@ -80,6 +80,9 @@ func MakeRecoveryTerm(recoveryNumber uint32) Term { return Term(recoveryNumber) 
 // GetRecoveryNumber returns the upper 32 bits of the term.
 func (t Term) GetRecoveryNumber() uint32 { return uint32(t >> 32) }
 
+// CountPromotions returns the number of promotions that precede t.
+func (t Term) CountPromotions() uint32 { return t.GetRecoveryNumber() / RecoveriesPerGeneration }
+
 // Version is the version of a key. Zero means that the key is absent.
 type Version uint64
 

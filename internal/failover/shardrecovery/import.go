@@ -15,7 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // ErrCopiesIncomplete reports shards that were not imported, because another replica may be ahead of the best store.
@@ -59,7 +59,7 @@ type ImportOptions struct {
 	// ConfirmLoss is the token of an UnconfirmedLossError, to import its shards without the listed records.
 	ConfirmLoss string
 	// SurveyReplica returns the replica of a running node as a source for a salvage, or nil if it has no data.
-	SurveyReplica func(*topology.Node, base.ShardID) (*kv.SalvageSource, error)
+	SurveyReplica func(*topology.Node, base.ShardID) (*replicamerge.Source, error)
 }
 
 // importPlan lists the shards whose best log is in a stopped store.

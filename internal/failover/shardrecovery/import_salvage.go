@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // ImportChunkSize is the data in one request of an import.
@@ -165,7 +166,7 @@ func (s *importSalvage) mergeCopies(copies *shardCopies) (*kv.MergedImage, error
 		}
 		stopped = append(stopped, replica)
 	}
-	var running []*kv.SalvageSource
+	var running []*replicamerge.Source
 	for _, node := range s.view.ListNodes() {
 		if !slices.Contains(copies.runningNodes, node.ID) {
 			continue

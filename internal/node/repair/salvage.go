@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // DamagedShard describes a damaged shard that this node leads.
@@ -71,7 +72,7 @@ func (m *Manager) checkSalvage(shard base.ShardID) error {
 }
 
 // ProposeSalvage appends a plan, which an operator has confirmed, to the log of shard. It returns the ID of that entry.
-func (m *Manager) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (raft.EntryID, error) {
+func (m *Manager) ProposeSalvage(shard base.ShardID, plan *replicamerge.Plan) (raft.EntryID, error) {
 	if err := m.checkSalvage(shard); err != nil {
 		return raft.EntryID{}, err
 	}
@@ -94,13 +95,13 @@ func (m *Manager) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (raft
 }
 
 // findSalvagePlan returns the last committed plan that the replica has not applied. Without one, its entry's ID is zero.
-func (d *Damage) findSalvagePlan() (kv.SalvagePlan, raft.EntryID) {
+func (d *Damage) findSalvagePlan() (replicamerge.Plan, raft.EntryID) {
 	for _, entry := range slices.Backward(d.group.GetUnappliedEntries(d.group.GetCommitIndex())) {
-		if plan, found := kv.FindSalvagePlan(&entry); found {
+		if plan, found := replicamerge.FindPlan(&entry); found {
 			return plan, entry.GetID()
 		}
 	}
-	return kv.SalvagePlan{}, raft.EntryID{}
+	return replicamerge.Plan{}, raft.EntryID{}
 }
 
 // StageSalvage makes the replica of shard execute its committed plan with patch. A restart forgets the patch.
@@ -113,7 +114,7 @@ func (m *Manager) StageSalvage(shard base.ShardID, patch *kv.SalvagePatch) error
 	case id != patch.GetPlanID() || plan.Replica != d.group.GetID():
 		return fmt.Errorf("entry=%v is not the last committed salvage plan of replica=%s", patch.GetPlanID(), d.group.GetID())
 	case patch.Base != d.group.GetAppliedMeta().EntryID:
-		return fmt.Errorf("%w: replica=%s", kv.ErrSurveyOutdated, d.group.GetID())
+		return fmt.Errorf("%w: replica=%s", replicamerge.ErrSurveyOutdated, d.group.GetID())
 	case !plan.Loss.Covers(patch.Loss):
 		return fmt.Errorf("the loss of shard=%d has grown since it was confirmed", shard)
 	}

@@ -9,11 +9,12 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // SurveyReplica reads the whole replica of shard, and passes its description to done. That is nil if the node has no
 // data of the shard.
-func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)) {
+func (m *Manager) SurveyReplica(shard base.ShardID, done func(*replicamerge.Survey, error)) {
 	r := m.host.FindReplica(shard)
 	if state, exists := m.store.GetShardState(shard); r == nil || !exists || state.Applied.IsLogOnly {
 		done(nil, nil)
@@ -49,7 +50,7 @@ func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)
 	}, m.stop)
 }
 
-// listSharingShards returns kv.Survey.SharingShards. For each of them, requestCopies keeps a range that a salvage of shard must discard.
+// listSharingShards returns replicamerge.Survey.SharingShards. For each of them, requestCopies keeps a range that a salvage of shard must discard.
 func (m *Manager) listSharingShards(shard base.ShardID, damagedRanges engine.RangeSet) (shards []base.ShardID) {
 	ranges := slices.DeleteFunc(slices.Clone(damagedRanges), func(keys engine.KeyRange) bool { return !kv.IsShardInRange(shard, keys) })
 	for _, other := range m.damagedShards {

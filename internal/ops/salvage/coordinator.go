@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 const (
@@ -30,19 +31,19 @@ var ErrLossGrown = errors.New("the loss has grown since it was listed")
 // Node has the salvage methods of node.Node, as blocking calls.
 type Node interface {
 	ListDamagedShards() ([]repair.DamagedShard, error)
-	SurveyReplica(base.ShardID) (*kv.Survey, error)
-	OpenReplica(base.ShardID) kv.ReplicaReader
-	ProposeSalvage(base.ShardID, *kv.SalvagePlan) (raft.EntryID, error)
+	SurveyReplica(base.ShardID) (*replicamerge.Survey, error)
+	OpenReplica(base.ShardID) replicamerge.ReplicaReader
+	ProposeSalvage(base.ShardID, *replicamerge.Plan) (raft.EntryID, error)
 	StageSalvage(base.ShardID, *kv.SalvagePatch) error
 }
 
 // SurveySource returns the replica of shard on node, or nil if it has no data.
-func SurveySource(node Node, shard base.ShardID) (*kv.SalvageSource, error) {
+func SurveySource(node Node, shard base.ShardID) (*replicamerge.Source, error) {
 	survey, err := node.SurveyReplica(shard)
 	if survey == nil || err != nil {
 		return nil, err
 	}
-	return &kv.SalvageSource{Survey: survey, ReplicaReader: node.OpenReplica(shard)}, nil
+	return &replicamerge.Source{Survey: survey, ReplicaReader: node.OpenReplica(shard)}, nil
 }
 
 // Coordinator runs salvages.
@@ -61,11 +62,11 @@ type Coordinator struct {
 type ShardLoss struct {
 	repair.DamagedShard
 	// Plan is valid unless Refusal is set.
-	Plan kv.SalvagePlan
-	// descendantTerms has the kv.SalvageSource.DescendantTerm for the applied entry of each replica. The plan may commit
+	Plan replicamerge.Plan
+	// descendantTerms has the replicamerge.Source.DescendantTerm for the applied entry of each replica. The plan may commit
 	// a forced configuration, after which the target cannot tell that by itself.
 	descendantTerms map[raft.EntryID]base.Term
-	// sharingShards is kv.Survey.SharingShards of Plan.Replica.
+	// sharingShards is replicamerge.Survey.SharingShards of Plan.Replica.
 	sharingShards []base.ShardID
 }
 
@@ -112,12 +113,12 @@ func RefuseBlockedShards(losses []ShardLoss) {
 // replica is a member with data.
 type replica struct {
 	repair.SalvageMember
-	kv.SalvageSource
+	replicamerge.Source
 }
 
-func listSources(replicas []*replica) (sources []*kv.SalvageSource) {
+func listSources(replicas []*replica) (sources []*replicamerge.Source) {
 	for _, r := range replicas {
-		sources = append(sources, &r.SalvageSource)
+		sources = append(sources, &r.Source)
 	}
 	return sources
 }
@@ -140,7 +141,7 @@ func (c *Coordinator) surveyReplicas(shard base.ShardID, members []repair.Salvag
 }
 
 // planSalvage also sets shard.descendantTerms and shard.sharingShards.
-func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err error) {
+func (c *Coordinator) planSalvage(shard *ShardLoss) (plan replicamerge.Plan, err error) {
 	replicas, err := c.surveyReplicas(shard.Shard, shard.Members)
 	if err != nil {
 		return plan, err
@@ -171,7 +172,7 @@ func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err er
 		shard.descendantTerms[r.GetApplied()] = target.FindDescendantTerm(r.GetApplied())
 		plan.Discardable = recordloss.Merge(plan.Discardable, r.DamagedRanges)
 	}
-	plan.Loss, err = kv.EstimateLoss(&target.SalvageSource, listSources(replicas))
+	plan.Loss, err = kv.EstimateLoss(&target.Source, listSources(replicas))
 	if size := len(plan.Encode()); size > command.MaxRequestSize {
 		return plan, fmt.Errorf("the list of lost records has %d bytes, and the limit is %d", size, command.MaxRequestSize)
 	}
@@ -241,7 +242,7 @@ func (c *Coordinator) stagePatch(loss *ShardLoss, planID raft.EntryID) error {
 	if target == nil {
 		return fmt.Errorf("replica=%s has no data", loss.Plan.Replica)
 	}
-	patch, err := kv.MergeReplicas(&target.SalvageSource, listSources(replicas), planID.Index)
+	patch, err := kv.MergeReplicas(&target.Source, listSources(replicas), planID.Index)
 	if err != nil {
 		return err
 	}

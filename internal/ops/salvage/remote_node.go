@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // patchPartSize is below the size limit of a request.
@@ -60,7 +61,7 @@ func (n RemoteNode) ListDamagedShards() (shards []repair.DamagedShard, err error
 }
 
 // SurveyReplica implements Node.
-func (n RemoteNode) SurveyReplica(shard base.ShardID) (*kv.Survey, error) {
+func (n RemoteNode) SurveyReplica(shard base.ShardID) (*replicamerge.Survey, error) {
 	data, err := joinParts(n.Client.SurveyReplica(n.Context, &adminpb.SurveyReplicaRequest{Shard: uint32(shard)}))
 	if err != nil || len(data) == 0 {
 		return nil, err
@@ -69,12 +70,12 @@ func (n RemoteNode) SurveyReplica(shard base.ShardID) (*kv.Survey, error) {
 }
 
 // OpenReplica implements Node.
-func (n RemoteNode) OpenReplica(shard base.ShardID) kv.ReplicaReader {
+func (n RemoteNode) OpenReplica(shard base.ShardID) replicamerge.ReplicaReader {
 	return remoteReplica{n, uint32(shard)}
 }
 
 // ProposeSalvage implements Node.
-func (n RemoteNode) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (raft.EntryID, error) {
+func (n RemoteNode) ProposeSalvage(shard base.ShardID, plan *replicamerge.Plan) (raft.EntryID, error) {
 	response, err := n.Client.ProposeSalvage(n.Context, &adminpb.ProposeSalvageRequest{Shard: uint32(shard), Plan: plan.Encode()})
 	return raft.EntryID{Index: base.LogIndex(response.GetIndex()), Term: base.Term(response.GetTerm())}, err
 }
@@ -97,15 +98,15 @@ type remoteReplica struct {
 	shard uint32
 }
 
-func (r remoteReplica) ReadExcerpt(ranges recordloss.Loss) (*kv.Excerpt, error) {
+func (r remoteReplica) ReadExcerpt(ranges recordloss.Loss) (*replicamerge.Excerpt, error) {
 	data, err := joinParts(r.Client.ReadExcerpt(r.Context, &adminpb.ReadExcerptRequest{Shard: r.shard, Ranges: ranges.Encode()}))
 	if err != nil {
 		return nil, err
 	}
-	return kv.DecodeExcerpt(data)
+	return replicamerge.DecodeExcerpt(data)
 }
 
-func (r remoteReplica) ListChangedKeys(lagging kv.LaggingState) (recordloss.Loss, error) {
+func (r remoteReplica) ListChangedKeys(lagging replicamerge.LaggingState) (recordloss.Loss, error) {
 	data, err := joinParts(r.Client.ListChangedKeys(r.Context, &adminpb.ListChangedKeysRequest{
 		Shard: r.shard, Index: uint64(lagging.Ancestor.Index), Term: uint64(lagging.Ancestor.Term), Epoch: uint64(lagging.Epoch),
 		CompleteIndex: uint64(lagging.Complete.Index), CompleteTerm: uint64(lagging.Complete.Term),

@@ -9,7 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server/adminpb"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // Surveyor reads the replicas of running nodes for an import, on one connection to each node.
@@ -25,7 +25,7 @@ func NewSurveyor(ctx context.Context, endpoints rpc.Endpoints) *Surveyor {
 }
 
 // SurveyReplica is SurveySource for the replica of shard on node.
-func (s *Surveyor) SurveyReplica(node *topology.Node, shard base.ShardID) (*kv.SalvageSource, error) {
+func (s *Surveyor) SurveyReplica(node *topology.Node, shard base.ShardID) (*replicamerge.Source, error) {
 	if s.connections[node.ID] == nil {
 		connection, err := DialNode(s.endpoints, node.Addresses.GRPC)
 		if err != nil {

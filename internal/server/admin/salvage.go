@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 const encodedPartSize = 1 << 20
@@ -81,9 +82,9 @@ func sendParts(stream partStream, data []byte) error {
 
 // SurveyReplica implements adminpb.SalvageServer.
 func (s *salvageService) SurveyReplica(request *adminpb.SurveyReplicaRequest, stream partStream) error {
-	var survey *kv.Survey
+	var survey *replicamerge.Survey
 	err := s.awaitNode(stream.Context(), func(done func(error)) {
-		s.admin.node.GetRepairManager().SurveyReplica(base.ShardID(request.Shard), func(result *kv.Survey, err error) {
+		s.admin.node.GetRepairManager().SurveyReplica(base.ShardID(request.Shard), func(result *replicamerge.Survey, err error) {
 			survey = result
 			done(err)
 		})
@@ -117,14 +118,14 @@ func (s *salvageService) ReadExcerpt(request *adminpb.ReadExcerptRequest, stream
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "ranges of shard=%d: %v", request.Shard, err)
 	}
-	return sendReplicaRead(s, request.Shard, stream, func(image *kv.Image) (*kv.Excerpt, error) {
+	return sendReplicaRead(s, request.Shard, stream, func(image *kv.Image) (*replicamerge.Excerpt, error) {
 		return image.ReadExcerpt(ranges)
 	})
 }
 
 // ListChangedKeys implements adminpb.SalvageServer.
 func (s *salvageService) ListChangedKeys(request *adminpb.ListChangedKeysRequest, stream partStream) error {
-	lagging := kv.LaggingState{
+	lagging := replicamerge.LaggingState{
 		Ancestor: raft.EntryID{Index: base.LogIndex(request.Index), Term: base.Term(request.Term)},
 		Epoch:    base.Epoch(request.Epoch),
 		Complete: raft.EntryID{Index: base.LogIndex(request.CompleteIndex), Term: base.Term(request.CompleteTerm)},
@@ -149,7 +150,7 @@ func (s *salvageService) ProposeSalvage(
 	if err := checkSalvageCaller(ctx); err != nil {
 		return nil, err
 	}
-	plan, err := kv.DecodeSalvagePlan(request.Plan)
+	plan, err := replicamerge.DecodePlan(request.Plan)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "plan of shard=%d: %v", request.Shard, err)
 	}

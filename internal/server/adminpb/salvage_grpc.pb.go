@@ -8,6 +8,7 @@ package adminpb
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -35,9 +36,9 @@ const (
 type SalvageClient interface {
 	// ListDamagedShards returns the damaged shards that the node leads.
 	ListDamagedShards(ctx context.Context, in *ListDamagedShardsRequest, opts ...grpc.CallOption) (*ListDamagedShardsResponse, error)
-	// SurveyReplica returns a kv.Survey, or nothing if the node has no data of the shard.
+	// SurveyReplica returns a replicamerge.Survey, or nothing if the node has no data of the shard.
 	SurveyReplica(ctx context.Context, in *SurveyReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
-	// ReadExcerpt returns a kv.Excerpt.
+	// ReadExcerpt returns a replicamerge.Excerpt.
 	ReadExcerpt(ctx context.Context, in *ReadExcerptRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
 	// ListChangedKeys returns a recordloss.Loss.
 	ListChangedKeys(ctx context.Context, in *ListChangedKeysRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
@@ -150,9 +151,9 @@ func (c *salvageClient) StageSalvage(ctx context.Context, in *StageSalvageReques
 type SalvageServer interface {
 	// ListDamagedShards returns the damaged shards that the node leads.
 	ListDamagedShards(context.Context, *ListDamagedShardsRequest) (*ListDamagedShardsResponse, error)
-	// SurveyReplica returns a kv.Survey, or nothing if the node has no data of the shard.
+	// SurveyReplica returns a replicamerge.Survey, or nothing if the node has no data of the shard.
 	SurveyReplica(*SurveyReplicaRequest, grpc.ServerStreamingServer[EncodedPart]) error
-	// ReadExcerpt returns a kv.Excerpt.
+	// ReadExcerpt returns a replicamerge.Excerpt.
 	ReadExcerpt(*ReadExcerptRequest, grpc.ServerStreamingServer[EncodedPart]) error
 	// ListChangedKeys returns a recordloss.Loss.
 	ListChangedKeys(*ListChangedKeysRequest, grpc.ServerStreamingServer[EncodedPart]) error

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -77,7 +78,7 @@ func TestSalvageLosesWritesThatDependOnLostCounter(t *testing.T) {
 	source := surveyStore(t, buildStore(t, newTestEngine(), Options{}, 0, nil), nil)
 	source.Unreadable = recordloss.Loss{recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, []byte("k")))}
 	source.Entries = []raft.Entry{makeWritesEntry(1, makeAddition(-1, 0), command.Write{Key: []byte("record")})}
-	loss, err := EstimateLoss(source, []*SalvageSource{source})
+	loss, err := EstimateLoss(source, []*replicamerge.Source{source})
 	require.NoError(t, err)
 	require.True(t, loss.ContainsKey([]byte("record")))
 }

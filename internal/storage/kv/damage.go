@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -145,7 +146,7 @@ func (s *Store) DiscardRange(keys engine.KeyRange) error {
 		if installer := handle.installer; installer != nil {
 			if overlapsKeyspace(keys, shard, installer.keyspace) {
 				installer.fault = FaultDiscarded
-				installer.discarded = slices.Concat(installer.discarded, handle.computeRangeLoss(installer.keyspace, keys))
+				installer.discarded = slices.Concat(installer.discarded, recordloss.ComputeRangeLoss(handle.Shard, installer.keyspace, keys))
 			}
 			batch.writes.Set(schema.AppendKeyspacePrefix(nil, schema.KindInstall, shard, installer.keyspace), nil, nil)
 		}
@@ -164,7 +165,7 @@ func (b *Batch) prepareDiscard(handle *shardHandle, keys engine.KeyRange) {
 	b.markChanged(handle)
 	if overlapsKeyspace(keys, handle.Shard, handle.keyspace) {
 		handle.Fault = FaultDiscarded
-		handle.discarded = slices.Concat(handle.discarded, handle.computeRangeLoss(handle.keyspace, keys))
+		handle.discarded = slices.Concat(handle.discarded, recordloss.ComputeRangeLoss(handle.Shard, handle.keyspace, keys))
 	}
 	if overlapsPrefix(keys, schema.AppendShardPrefix(nil, schema.KindArchive, handle.Shard)) {
 		b.discardArchive(handle)

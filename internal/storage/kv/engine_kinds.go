@@ -70,9 +70,6 @@ func makeHistoryExpiryTest(durable engine.Reader) func(key []byte) bool {
 	}
 }
 
-// storedItem is a key with its encoded value.
-type storedItem struct{ Key, Value []byte }
-
 // SetStoredRecord writes an encoded record. It tells writes which part of a user's value is the body.
 func SetStoredRecord(writes engine.Writer, key, value []byte) {
 	var body []byte

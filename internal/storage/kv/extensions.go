@@ -13,7 +13,7 @@ import (
 // hold them, so damage cannot remove them separately. Copies share the fields, which must therefore be immutable.
 type extensions struct {
 	jobs *staging.Table
-	// salvageIndex is that of the last SalvagePlan that was executed, or zero.
+	// salvageIndex is that of the last replicamerge.Plan that was executed, or zero.
 	salvageIndex base.LogIndex
 	// reapplyState is nil until a promotion or a command.Reapplication.
 	reapplyState *reapply.State

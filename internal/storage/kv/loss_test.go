@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -27,30 +28,30 @@ func TestRangeLossNamesOnlyRecordsOfItsKeyspace(t *testing.T) {
 		{makeKey("a"), []byte("s"), []string{`every key from "a" on`, "any request ID"}},
 		{schema.AppendKeyspacePrefix(nil, schema.KindData, 7, 1), []byte("e"), []string{}},
 	} {
-		loss := record.computeRangeLoss(0, engine.KeyRange{Start: test.start, End: test.end})
+		loss := recordloss.ComputeRangeLoss(record.Shard, 0, engine.KeyRange{Start: test.start, End: test.end})
 		require.Equal(t, test.expected, loss.DescribeRanges())
 	}
 }
 
 func FuzzDecodeSalvagePlan(f *testing.F) {
-	f.Add((&SalvagePlan{Replica: 5, Loss: recordloss.Loss{recordloss.MakeSingleKeyRange([]byte("dkey")), recordloss.MakeSingleKeyRange([]byte("r"))}}).Encode())
+	f.Add((&replicamerge.Plan{Replica: 5, Loss: recordloss.Loss{recordloss.MakeSingleKeyRange([]byte("dkey")), recordloss.MakeSingleKeyRange([]byte("r"))}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		plan, err := DecodeSalvagePlan(data)
+		plan, err := replicamerge.DecodePlan(data)
 		if err != nil {
 			return
 		}
-		decoded, err := DecodeSalvagePlan(plan.Encode())
+		decoded, err := replicamerge.DecodePlan(plan.Encode())
 		require.NoError(t, err)
 		require.Equal(t, plan.Loss.DescribeRanges(), decoded.Loss.DescribeRanges())
 	})
 }
 
 func FuzzDecodeSalvageMessages(f *testing.F) {
-	records := []storedItem{{Key: []byte("dkey"), Value: []byte("value")}}
-	f.Add((&Excerpt{records: records}).Encode())
+	records := []recordloss.Record{{Key: []byte("dkey"), Value: []byte("value")}}
+	f.Add((&replicamerge.Excerpt{Records: records}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, surveyErr := DecodeSurvey(data)
-		_, excerptErr := DecodeExcerpt(data)
+		_, excerptErr := replicamerge.DecodeExcerpt(data)
 		_, patchErr := DecodeSalvagePatch(data)
 		for _, err := range []error{surveyErr, excerptErr, patchErr} {
 			require.True(t, err == nil || errors.Is(err, codec.ErrMalformed), "%v", err)

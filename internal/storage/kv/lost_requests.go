@@ -68,7 +68,7 @@ func (s *Image) GetLostRequestsDuration() time.Duration {
 // computeLostRequests returns the lostRequests of the shard after p.
 func (p *SalvagePatch) computeLostRequests(windowSeconds uint32) lostRequests {
 	clock := p.result.clock
-	isRecorded := map[string]bool{} // merger.undecidedRequests have records that fail their retries.
+	isRecorded := map[string]bool{} // The requests with an unknown outcome have records that fail their retries.
 	for _, record := range p.records {
 		isRecorded[string(record.Key)] = true
 	}

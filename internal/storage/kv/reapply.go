@@ -17,9 +17,7 @@ func isReapplicationRecord(key []byte) bool {
 	return binary.BigEndian.Uint32(key) == schema.ReapplicationPeriod
 }
 
-func countPromotions(term base.Term) uint32 {
-	return term.GetRecoveryNumber() / base.RecoveriesPerGeneration
-}
+func countPromotions(term base.Term) uint32 { return term.CountPromotions() }
 
 // computeEndedGeneration returns the generation that the last promotion before term ended, or zero.
 func computeEndedGeneration(term base.Term) base.Generation {

@@ -7,7 +7,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/reapply"
-	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -28,12 +27,6 @@ func (s *reapplyShard) StoreWorkRecord(key, value []byte) {
 }
 
 func (s *reapplyShard) DeleteWorkRecord(key []byte) { s.batch.writes.Delete(s.handle.makeWorkKey(key)) }
-
-// listWorkItem returns the record of the work list that exported reads.
-func listWorkItem(exported *command.Reapplication) engine.KeyRange {
-	key := append([]byte{byte(schema.NamespaceWorkList)}, reapply.MakeItemKey(exported.GetID())...)
-	return recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindInternal, key))
-}
 
 // scanWorkList runs a command.QueryWorkList.
 func (p pastReader) scanWorkList(query *command.Query) (command.Page, error) {

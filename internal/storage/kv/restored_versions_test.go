@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // restoredTerm is the first term whose versions exceed those of four generations.
@@ -35,7 +36,7 @@ func TestRestoredShardDoesNotDescendFromDroppedEntry(t *testing.T) {
 	for index := len(shared); index < len(recovered); index++ {
 		recovered[index].Term = base.MakeRecoveryTerm(1) + restoredTerm - 2
 	}
-	changed, err := openTestImage(t, 1, recovered).ListChangedKeys(LaggingState{Ancestor: raft.EntryID{Term: restoredTerm, Index: 2}, Epoch: 1})
+	changed, err := openTestImage(t, 1, recovered).ListChangedKeys(replicamerge.LaggingState{Ancestor: raft.EntryID{Term: restoredTerm, Index: 2}, Epoch: 1})
 	require.NoError(t, err)
 	require.Equal(t, recordloss.AllUserKeys, changed)
 }

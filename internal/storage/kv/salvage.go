@@ -1,13 +1,11 @@
 package kv
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -19,52 +17,19 @@ const maxSalvageBatchSize = 4 << 20
 // ErrSalvageRefused reports a SalvagePatch that does not fit the replica or the plan. The shard is unchanged.
 var ErrSalvageRefused = errors.New("the salvage is refused")
 
-// SalvagePlan is an operator's confirmation that a shard may lose the records in Loss (journal/design/salvage.md).
-//
-// Every replica fails at the plan's log entry with ErrCorrupt, so their states hold still while MergeReplicas combines
-// them. Only Replica passes the entry, through SalvageShard, and the others continue from an image of its result.
-// Replicas therefore cannot diverge, whichever records they can still read.
-type SalvagePlan struct {
-	Replica base.ReplicaID
-	Loss    recordloss.Loss
-	// Discardable has the unreadable ranges of all replicas. Each of their records is in Loss or readable elsewhere.
-	Discardable recordloss.Loss
-}
-
-// Encode returns the data of a raft.EntrySalvage.
-func (p *SalvagePlan) Encode() []byte {
-	return p.Discardable.AppendTo(p.Loss.AppendTerminated(codec.AppendUint64(nil, p.Replica)))
-}
-
-// DecodeSalvagePlan decodes the result of Encode, or a plan of cluster version 2, which ends within Loss.
-func DecodeSalvagePlan(data []byte) (SalvagePlan, error) {
-	reader := codec.MakeReader(data)
-	plan := SalvagePlan{Replica: base.ReplicaID(reader.ReadUint64()), Loss: recordloss.Read(&reader), Discardable: recordloss.Read(&reader)}
-	return plan, reader.Finish()
-}
-
-// FindSalvagePlan returns the plan that entry holds, if any.
-func FindSalvagePlan(entry *raft.Entry) (plan SalvagePlan, found bool) {
-	if entry.Kind != raft.EntrySalvage {
-		return SalvagePlan{}, false
-	}
-	plan, err := DecodeSalvagePlan(entry.Data)
-	return plan, err == nil
-}
-
-// SalvagePatch takes one replica from the applied entry Base to the state after a SalvagePlan.
+// SalvagePatch takes one replica from the applied entry Base to the state after a replicamerge.Plan.
 type SalvagePatch struct {
 	Base raft.EntryID
 	Loss recordloss.Loss
 	// records are the new contents of replaced, which covers Loss. Their keys are like the bounds of a Loss.
 	replaced recordloss.Loss
-	records  []storedItem
+	records  []recordloss.Record
 	// unreadable is the part of replaced that the replica cannot read.
 	unreadable recordloss.Loss
 	result     shardRecord
 }
 
-// GetPlanID returns the ID of the entry that holds the SalvagePlan.
+// GetPlanID returns the ID of the entry that holds the replicamerge.Plan.
 func (p *SalvagePatch) GetPlanID() raft.EntryID { return p.result.Applied.EntryID }
 
 // Encode returns the input of DecodeSalvagePatch.
@@ -73,7 +38,7 @@ func (p *SalvagePatch) Encode() []byte {
 	for _, loss := range []recordloss.Loss{p.Loss, p.replaced, p.unreadable} {
 		buffer = loss.AppendTerminated(buffer)
 	}
-	return appendLossRecords(buffer, p.records)
+	return recordloss.AppendRecords(buffer, p.records)
 }
 
 // DecodeSalvagePatch returns a patch that aliases data.
@@ -83,7 +48,7 @@ func DecodeSalvagePatch(data []byte) (*SalvagePatch, error) {
 	var err error
 	patch.result, err = decodeShardRecord(0, reader.ReadBytes())
 	patch.Loss, patch.replaced, patch.unreadable = recordloss.Read(&reader), recordloss.Read(&reader), recordloss.Read(&reader)
-	patch.records = readLossRecords(&reader)
+	patch.records = recordloss.ReadRecords(&reader)
 	return patch, errors.Join(err, reader.Finish())
 }
 
@@ -110,7 +75,7 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 	} else if err != nil {
 		return err
 	}
-	var remaining []storedItem
+	var remaining []recordloss.Record
 	for _, record := range patch.records {
 		if !patch.unreadable.ContainsRecord(record.Key) {
 			remaining = append(remaining, record)
@@ -158,25 +123,6 @@ func (b *Batch) adoptSalvagedRecord(handle *shardHandle, result *shardRecord) {
 // GetSalvageIndex returns the index of the last salvage of shard, or zero. It is safe on any goroutine.
 func (s *Store) GetSalvageIndex(shard base.ShardID) base.LogIndex {
 	return s.getCommitted(shard).salvageIndex
-}
-
-// makeLossRewind returns the command.Rewind that stops the remembered request IDs from acknowledging a write to one of
-// lostKeys. Nobody knows which of those writes was the last, so a retry must not execute again either.
-func makeLossRewind(lostKeys recordloss.Loss, lastEpoch base.Epoch) *command.Rewind {
-	rewind := &command.Rewind{End: lastEpoch + 1, IsFinished: true, IsInexact: true}
-	for _, lost := range lostKeys {
-		rewind.Bounds = append(rewind.Bounds, lost.Start[1:])
-		if schema.Kind(lost.End[0]) == schema.KindData {
-			rewind.Bounds = append(rewind.Bounds, lost.End[1:])
-		}
-	}
-	// After a restore, the prefix applies until the bounds are imported; see command.ScopeRule.UnknownListIDs.
-	if bounds := rewind.Bounds; len(bounds)%2 == 0 {
-		for rewind.Prefix = bounds[0]; !bytes.HasPrefix(bounds[len(bounds)-1], rewind.Prefix); {
-			rewind.Prefix = rewind.Prefix[:len(rewind.Prefix)-1]
-		}
-	}
-	return rewind
 }
 
 // discardHistory makes every snapshot up to the applied entry unreadable. It would show a lost key as absent.

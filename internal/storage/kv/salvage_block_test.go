@@ -12,11 +12,12 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // The unreadable block has later values of the first and the last key, so its range is the whole shard.
 func TestSalvageKeepsKeysThatUnreadableBlockDoesNotHold(t *testing.T) {
-	for _, keyCount := range []int{maxExactLossCount / 2, 3 * maxExactLossCount} {
+	for _, keyCount := range []int{replicamerge.MaxExactLossCount / 2, 3 * replicamerge.MaxExactLossCount} {
 		var log []raft.Entry
 		addPut := func(keyIndex int, value string) {
 			log = append(log, makePut(base.LogIndex(len(log)+1), 0, "", fmt.Sprintf("%04d", keyIndex), []byte(value)))
@@ -44,12 +45,12 @@ func TestSalvageKeepsKeysThatUnreadableBlockDoesNotHold(t *testing.T) {
 		_, err = store.Query(0, scan)
 		require.ErrorIs(t, err, ErrCorrupt)
 
-		plan := raft.Entry{Index: base.LogIndex(len(log) + 1), Term: 1, Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()}
+		plan := raft.Entry{Index: base.LogIndex(len(log) + 1), Term: 1, Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()}
 		source := surveyStore(t, store, append(log, plan))
-		patch, err := MergeReplicas(source, []*SalvageSource{source}, plan.Index)
+		patch, err := MergeReplicas(source, []*replicamerge.Source{source}, plan.Index)
 		require.NoError(t, err)
 		require.True(t, patch.Loss.ContainsKey([]byte("0000")) && patch.Loss.ContainsKey(fmt.Appendf(nil, "%04d", keyCount-1)))
-		require.LessOrEqual(t, len(patch.Loss), maxExactLossCount)
+		require.LessOrEqual(t, len(patch.Loss), replicamerge.MaxExactLossCount)
 		require.NoError(t, store.DiscardRange(store.TakeDamage().Ranges[0]))
 		require.NoError(t, store.SalvageShard(0, patch))
 		page, err := store.Query(0, scan)

@@ -7,28 +7,19 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// LaggingState locates the state of a lagging replica in the history of another one.
-type LaggingState struct {
-	// Ancestor is the replica's applied entry, or a later entry that is known to descend from it.
-	Ancestor raft.EntryID
-	// Epoch is the first one that can list a write which the replica lacks.
-	Epoch base.Epoch
-	// The replica has all writes of the entries through Complete. The zero value makes all writes of Epoch count as changes.
-	Complete raft.EntryID
-}
-
-// makeLaggingState describes the replica of s.
-func (s *Survey) makeLaggingState() LaggingState {
-	state := LaggingState{Ancestor: s.GetApplied(), Epoch: s.record.Applied.Epoch}
-	if job, isRunning := s.record.jobs.FindRunningJob(); isRunning {
+// MakeLaggingState implements replicamerge.ShardRecord.
+func (r *surveyedRecord) MakeLaggingState() replicamerge.LaggingState {
+	state := replicamerge.LaggingState{Ancestor: r.GetApplied(), Epoch: r.Applied.Epoch}
+	if job, isRunning := r.jobs.FindRunningJob(); isRunning {
 		state.Epoch = job.Commit.Epoch // The remaining steps list their writes with the epoch and the version of the commit.
-	} else if s.record.removals.IsRunning() {
-		state.Epoch = s.record.RecoveredEpoch // The remaining steps list no writes, and the last drops the history through this epoch.
+	} else if r.removals.IsRunning() {
+		state.Epoch = r.RecoveredEpoch // The remaining steps list no writes, and the last drops the history through this epoch.
 	} else {
-		state.Complete = s.GetApplied()
+		state.Complete = r.GetApplied()
 	}
 	return state
 }
@@ -53,7 +44,7 @@ func (p *appliedPrefix) trackChange(c change) (isApplied bool) {
 
 // ListChangedKeys returns the keys that may differ between s and the replica with the state lagging. Those are all keys
 // unless the history of s is readable back to lagging.Epoch, and shows that s descends from lagging.Ancestor.
-func (s *Image) ListChangedKeys(lagging LaggingState) (recordloss.Loss, error) {
+func (s *Image) ListChangedKeys(lagging replicamerge.LaggingState) (recordloss.Loss, error) {
 	record, earlier, earlierEpoch := s.record, lagging.Ancestor, lagging.Epoch
 	// DiscardRange may have removed a part of the history, and the writes of epoch zero have none.
 	if record.Fault == FaultDiscarded || earlierEpoch < max(record.HistoryStart, 1) || earlier.Index > record.Applied.Index {

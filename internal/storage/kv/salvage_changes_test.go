@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // listChangesSince compares the replica that has applied all entries with one that has applied laggingCount of them.
@@ -21,7 +22,7 @@ func listChangesSince(t *testing.T, entries []raft.Entry, laggingCount int) reco
 	require.NoError(t, batch.Apply(0, entries, nil))
 	require.NoError(t, batch.Commit())
 	lagging := surveyStore(t, buildStore(t, newTestEngine(), Options{}, 0, entries[:laggingCount]), nil)
-	changed, err := surveyStore(t, current, nil).ListChangedKeys(lagging.makeLaggingState())
+	changed, err := surveyStore(t, current, nil).ListChangedKeys(lagging.Record.MakeLaggingState())
 	require.NoError(t, err)
 	return changed
 }
@@ -51,11 +52,11 @@ func TestChangedKeysIncludeRemainingWritesOfJob(t *testing.T) {
 }
 
 func TestLaggingStateDuringRemovalStartsAtItsEpoch(t *testing.T) {
-	var survey Survey
-	survey.record.Applied = raft.ImageMeta{EntryID: raft.EntryID{Term: 1, Index: 9}, Epoch: 7}
-	survey.record.RecoveredEpoch = 5
-	survey.record.removals.StartRemoval(command.Undo{Target: 3})
-	require.Equal(t, LaggingState{Ancestor: survey.GetApplied(), Epoch: 5}, survey.makeLaggingState())
+	var record surveyedRecord
+	record.Applied = raft.ImageMeta{EntryID: raft.EntryID{Term: 1, Index: 9}, Epoch: 7}
+	record.RecoveredEpoch = 5
+	record.removals.StartRemoval(command.Undo{Target: 3})
+	require.Equal(t, replicamerge.LaggingState{Ancestor: record.GetApplied(), Epoch: 5}, record.MakeLaggingState())
 }
 
 func TestAppliedPrefixExcludesUnprovenChanges(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 // The target cannot read a key, and the lagging replica cannot read the position that made the shard refuse a write of it.
@@ -27,7 +28,7 @@ func TestMergeExecutesNoHeldWrite(t *testing.T) {
 		createKey("held"),
 		encodeReapplication(&command.Reapplication{Legacy: &command.LegacyReapplication{HasVersion4: true, HoldAction: command.HoldRelease}, IsDryRun: true, ReapplicationRules: rules}),
 		createKey("acknowledged"),
-		new(SalvagePlan).Encode(),
+		new(replicamerge.Plan).Encode(),
 	} {
 		entries = append(entries, raft.Entry{Index: base.LogIndex(index + 1), Term: base.MakeRecoveryTerm(base.RecoveriesPerGeneration) + 1, Data: data})
 	}
@@ -44,7 +45,7 @@ func TestMergeExecutesNoHeldWrite(t *testing.T) {
 	lagging := buildDamagedStore(1, func(handle *shardHandle) []byte {
 		return handle.makeEngineKey(makePositionLossKey(1))
 	})
-	sources := []*SalvageSource{surveyStore(t, target, entries), surveyStore(t, lagging, entries)}
+	sources := []*replicamerge.Source{surveyStore(t, target, entries), surveyStore(t, lagging, entries)}
 	patch, err := MergeReplicas(sources[0], sources, entries[4].Index)
 	require.NoError(t, err)
 	require.True(t, patch.Loss.ContainsKey(key), "records=%q", patch.records)

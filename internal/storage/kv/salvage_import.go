@@ -11,10 +11,11 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// This file salvages a shard without a leader. No replica passes a SalvagePlan: the result is an image that replaces all
+// This file salvages a shard without a leader. No replica passes a replicamerge.Plan: the result is an image that replaces all
 // of them.
 
 // StoppedReplica is a replica in a Store whose changes stay in memory.
@@ -49,14 +50,14 @@ func (l *logSuffix) prependEntries(other logSuffix) {
 type MergedImage struct {
 	Loss   recordloss.Loss
 	header Image
-	target *SalvageSource
+	target *replicamerge.Source
 	patch  *SalvagePatch
 	opened []*Image
 }
 
 // MergeStoppedReplicas returns the state of shard after the whole log of stopped[0]. The other replicas supply the records
 // that it cannot read. Those in running must apply no entries until the caller has closed the result.
-func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running []*SalvageSource) (_ *MergedImage, err error) {
+func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running []*replicamerge.Source) (_ *MergedImage, err error) {
 	log := logSuffix{stopped[0].Previous, stopped[0].Entries}
 	state, _ := stopped[0].Store.GetShardState(shard)
 	unapplied, _ := log.findSuccessors(state.Applied.EntryID)
@@ -78,21 +79,21 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 		if err != nil {
 			return nil, errors.Join(err, merged.Close())
 		}
-		merged.opened, sources = append(merged.opened, image), append(sources, &SalvageSource{Survey: survey, ReplicaReader: image})
+		merged.opened, sources = append(merged.opened, image), append(sources, &replicamerge.Source{Survey: survey, ReplicaReader: image})
 	}
 	if err := merged.mergeSources(sources, &log); err != nil {
 		return nil, errors.Join(err, merged.Close())
 	}
-	record := merged.patch.result
+	record, windowSeconds := merged.patch.result, getSurveyedRecord(merged.target.Record).windowSeconds
 	record.Shard, record.Applied = shard, last
 	record.dropSnapshotsThrough(last.Epoch)
-	record.clock.lost = merged.patch.computeLostRequests(merged.target.windowSeconds)
-	merged.header, merged.Loss = Image{record: record, windowSeconds: merged.target.windowSeconds}, merged.patch.Loss
+	record.clock.lost = merged.patch.computeLostRequests(windowSeconds)
+	merged.header, merged.Loss = Image{record: record, windowSeconds: windowSeconds}, merged.patch.Loss
 	return merged, nil
 }
 
-func (m *MergedImage) mergeSources(sources []*SalvageSource, log *logSuffix) (err error) {
-	var linked, lagging []*SalvageSource
+func (m *MergedImage) mergeSources(sources []*replicamerge.Source, log *logSuffix) (err error) {
+	var linked, lagging []*replicamerge.Source
 	for _, source := range sources {
 		if entries, found := log.findSuccessors(source.GetApplied()); found {
 			source.Entries, linked = entries, append(linked, source)
@@ -100,14 +101,14 @@ func (m *MergedImage) mergeSources(sources []*SalvageSource, log *logSuffix) (er
 			source.Entries, lagging = nil, append(lagging, source)
 		}
 	}
-	m.target = slices.MaxFunc(linked, func(a, b *SalvageSource) int { return cmp.Compare(a.GetApplied().Index, b.GetApplied().Index) })
+	m.target = slices.MaxFunc(linked, func(a, b *replicamerge.Source) int { return cmp.Compare(a.GetApplied().Index, b.GetApplied().Index) })
 	m.patch, err = MergeReplicas(m.target, append(linked, lagging...), log.previous.Index+base.LogIndex(len(log.entries)))
 	return err
 }
 
 // openSource applies the entries that a merge cannot replay for the replica: those of a removal, which needs the
 // history, and those that precede log. It then reads the whole replica.
-func (r StoppedReplica) openSource(shard base.ShardID, log *logSuffix) (*Survey, *Image, error) {
+func (r StoppedReplica) openSource(shard base.ShardID, log *logSuffix) (*replicamerge.Survey, *Image, error) {
 	state, _ := r.Store.GetShardState(shard)
 	entries, isLinked := log.findSuccessors(state.Applied.EntryID)
 	isLastApplied := NeedsHistory
@@ -164,7 +165,7 @@ func (s *Store) locateDamagedRanges(shard base.ShardID) []engine.KeyRange {
 func (m *MergedImage) SendChunks(maxBytes int, send func(chunk []byte, isFirst, isLast bool) error) error {
 	var chunkCount uint64
 	chunk := m.header.beginChunk(nil)
-	addRecords := func(records []storedItem) error {
+	addRecords := func(records []recordloss.Record) error {
 		for _, record := range records {
 			if chunk = schema.AppendChunkRecord(chunk, schema.Kind(record.Key[0]), record.Key[1:], record.Value); len(chunk) < maxBytes {
 				continue
@@ -178,7 +179,7 @@ func (m *MergedImage) SendChunks(maxBytes int, send func(chunk []byte, isFirst, 
 		}
 		return nil
 	}
-	if err := m.target.visitRecords(recordloss.AllRecords.Subtract(m.patch.replaced), addRecords); err != nil {
+	if err := m.target.VisitRecords(recordloss.AllRecords.Subtract(m.patch.replaced), addRecords); err != nil {
 		return fmt.Errorf("shard=%d: %w", m.header.record.Shard, err)
 	}
 	if err := addRecords(m.patch.records); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -23,7 +24,7 @@ const mergeKeyCount, mergeEntryCount = 12, 60
 func makeMergeKey(index int) []byte { return []byte{'k', byte('a' + index)} }
 
 // surveyStore describes shard 0 of store, whose log is entries.
-func surveyStore(t *testing.T, store *Store, entries []raft.Entry) *SalvageSource {
+func surveyStore(t *testing.T, store *Store, entries []raft.Entry) *replicamerge.Source {
 	image, err := store.OpenImage(0)
 	require.NoError(t, err)
 	survey := store.MakeSurvey(0, image.GetMeta())
@@ -33,7 +34,7 @@ func surveyStore(t *testing.T, store *Store, entries []raft.Entry) *SalvageSourc
 	survey.Unreadable, err = store.FindUnreadableRecords(0, store.TakeDamage().Ranges)
 	require.NoError(t, err)
 	survey.Expiring = store.FindExpiringKeys(0, survey.Unreadable)
-	return &SalvageSource{Survey: survey, ReplicaReader: image}
+	return &replicamerge.Source{Survey: survey, ReplicaReader: image}
 }
 
 // mergeScenario has a random log that ends with a plan, and the intact store that has applied the rest.
@@ -118,7 +119,7 @@ func drawMergeScenario(t *testing.T, seed uint64) *mergeScenario {
 		}
 	}
 	s.entries = append(s.entries,
-		raft.Entry{Index: mergeEntryCount + 1, Term: s.term, Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
+		raft.Entry{Index: mergeEntryCount + 1, Term: s.term, Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()})
 	return s
 }
 
@@ -152,7 +153,7 @@ func (s *mergeScenario) checkResult(salvaged *Store, loss recordloss.Loss, targe
 			// With tombstones, a reconcile would take the key for one that no client has written since the promotion.
 			tombstones, err := surveyStore(s.t, salvaged, nil).ReadExcerpt(recordloss.AllTombstones)
 			require.NoError(s.t, err)
-			require.Empty(s.t, tombstones.records)
+			require.Empty(s.t, tombstones.Records)
 		} else {
 			require.Equal(s.t, s.getItems(s.intact, key), s.getItems(salvaged, key), "key=%s", key)
 		}
@@ -181,7 +182,7 @@ func TestMergeLosesOnlyWhatNoReplicaCanRead(t *testing.T) {
 		s := drawMergeScenario(t, seed)
 		targetCount := mergeEntryCount - s.random.IntN(2)*s.random.IntN(mergeEntryCount/2)
 		stores := []*Store{s.buildDamagedStore(targetCount)}
-		sources := []*SalvageSource{surveyStore(t, stores[0], s.entries)}
+		sources := []*replicamerge.Source{surveyStore(t, stores[0], s.entries)}
 		for range 3 {
 			store, entries := s.buildDamagedStore(targetCount-s.random.IntN(3)*s.random.IntN(15)), s.entries
 			if !s.hasAllOutcomes && s.random.IntN(3) == 0 {
@@ -197,7 +198,7 @@ func TestMergeLosesOnlyWhatNoReplicaCanRead(t *testing.T) {
 
 		for index := range mergeKeyCount {
 			key := makeMergeKey(index)
-			hasCurrentValue := slices.ContainsFunc(sources, func(source *SalvageSource) bool {
+			hasCurrentValue := slices.ContainsFunc(sources, func(source *replicamerge.Source) bool {
 				_, err := source.ReplicaReader.(*Image).Query(&command.Query{Kind: command.QueryGet, Key: key})
 				return err == nil && int(source.GetApplied().Index) >= s.lastWrites[string(key)]
 			})
@@ -236,7 +237,7 @@ func TestRestoreContinuesAfterSalvage(t *testing.T) {
 	entries := []raft.Entry{
 		{Data: command.AppendRestoration(nil, []command.RequestRecord{rewind})},
 		{Data: command.AppendRestoration(nil, []command.RequestRecord{request})},
-		{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()},
+		{Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()},
 		{Data: command.AppendRestoration(nil, []command.RequestRecord{request})},
 	}
 	for index := range entries {
@@ -245,7 +246,7 @@ func TestRestoreContinuesAfterSalvage(t *testing.T) {
 	store := buildStore(t, newTestEngine(), Options{}, 0, entries[:2])
 	source := surveyStore(t, store, entries)
 	source.Unreadable = recordloss.AllUserKeys
-	patch, err := MergeReplicas(source, []*SalvageSource{source}, 3)
+	patch, err := MergeReplicas(source, []*replicamerge.Source{source}, 3)
 	require.NoError(t, err)
 	require.NoError(t, store.SalvageShard(0, patch))
 	results := make([]command.Result, 1)

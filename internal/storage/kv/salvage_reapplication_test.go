@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -29,7 +30,7 @@ func salvageAfterPromotions(t *testing.T, promotionCount uint32, lostPrefix []by
 	for _, next := range exported {
 		log = append(log, raft.Entry{Data: encodeReapplication(next)})
 	}
-	log = append(log, raft.Entry{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
+	log = append(log, raft.Entry{Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()})
 	for index := range log {
 		log[index].Index = base.LogIndex(index + 1)
 		log[index].Term = base.MakeRecoveryTerm(min(uint32(index+1), promotionCount)*base.RecoveriesPerGeneration) + 1
@@ -40,7 +41,7 @@ func salvageAfterPromotions(t *testing.T, promotionCount uint32, lostPrefix []by
 	damaged := recordloss.MakePrefixRange(new(shardRecord).makeEngineKey(lostPrefix))
 	device.DamageRange(damaged)
 	source := surveyStore(t, shard.store, log)
-	patch, err := MergeReplicas(source, []*SalvageSource{source}, base.LogIndex(len(log)))
+	patch, err := MergeReplicas(source, []*replicamerge.Source{source}, base.LogIndex(len(log)))
 	require.NoError(t, err)
 	require.NotEmpty(t, patch.Loss)
 	require.NoError(t, shard.store.DiscardRange(damaged))
@@ -127,7 +128,7 @@ func TestSalvageKeepsKeysOfDryRun(t *testing.T) {
 	put := makeVersion4Reapplication(1, "put", command.ReapplicationRules{})
 	log := []raft.Entry{{Data: command.AppendVersion3PromotionMarker(nil)}, {Data: encodeReapplication(put)}}
 	put.IsDryRun = true
-	log = append(log, raft.Entry{Data: encodeReapplication(put)}, raft.Entry{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()})
+	log = append(log, raft.Entry{Data: encodeReapplication(put)}, raft.Entry{Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()})
 	for index := range log {
 		log[index].Index, log[index].Term = base.LogIndex(index+1), base.MakeRecoveryTerm(base.RecoveriesPerGeneration)+1
 	}
@@ -135,7 +136,7 @@ func TestSalvageKeepsKeysOfDryRun(t *testing.T) {
 	store := buildStore(t, device.GetEngine(), Options{}, 0, log[:2])
 	device.DamageRange(recordloss.MakePrefixRange(new(shardRecord).makeEngineKey(makePositionLossKey(1))))
 	source := surveyStore(t, store, log)
-	patch, err := MergeReplicas(source, []*SalvageSource{source}, base.LogIndex(len(log)))
+	patch, err := MergeReplicas(source, []*replicamerge.Source{source}, base.LogIndex(len(log)))
 	require.NoError(t, err)
 	require.NotEmpty(t, patch.Loss)
 	require.Empty(t, patch.Loss.Intersect(recordloss.AllUserKeys))

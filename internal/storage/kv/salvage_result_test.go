@@ -14,15 +14,16 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // salvageRange returns the restarted result of a salvage of replicas that have applied appliedCounts entries of log, and
 // cannot read damaged. The first of them is the target.
 func salvageRange(t *testing.T, clusterVersion version.Version, log []raft.Entry, damaged engine.KeyRange, appliedCounts ...int) (*Store, recordloss.Loss) {
-	plan := raft.Entry{Index: base.LogIndex(len(log) + 1), Term: 1, Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()}
+	plan := raft.Entry{Index: base.LogIndex(len(log) + 1), Term: 1, Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()}
 	var stores []*Store
-	var sources []*SalvageSource
+	var sources []*replicamerge.Source
 	for _, count := range appliedCounts {
 		device := enginetest.NewOpenDisk(ListEngineKinds())
 		store := buildStore(t, device.GetEngine(), Options{}, 0, log[:count])

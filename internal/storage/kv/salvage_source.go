@@ -11,18 +11,19 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // This file has what a salvage reads from each replica.
 
-// maxExcerptSize ends an Excerpt, with the record that reaches it.
+// maxExcerptSize ends an replicamerge.Excerpt, with the record that reaches it.
 const maxExcerptSize = 4 << 20
 
 // ComputeRangeLoss returns the records of shard that DiscardRange(keys) would remove. It does no I/O.
 func (s *Store) ComputeRangeLoss(shard base.ShardID, keys engine.KeyRange) recordloss.Loss {
 	record := s.getCommitted(shard)
-	return record.computeRangeLoss(record.keyspace, keys)
+	return recordloss.ComputeRangeLoss(record.Shard, record.keyspace, keys)
 }
 
 // FindUnreadableRecords reads the whole shard, except for damagedRanges, which are those of Damage. It is safe on any
@@ -34,7 +35,7 @@ func (s *Store) FindUnreadableRecords(shard base.ShardID, damagedRanges []engine
 	}
 	loss := slices.Clone(record.discarded)
 	for _, damaged := range damagedRanges {
-		loss = append(loss, record.computeRangeLoss(record.keyspace, damaged)...)
+		loss = append(loss, recordloss.ComputeRangeLoss(record.Shard, record.keyspace, damaged)...)
 	}
 	for _, kind := range recordloss.Kinds {
 		prefix := schema.AppendKeyspacePrefix(nil, kind, shard, record.keyspace)
@@ -59,7 +60,7 @@ func (s *Store) FindReadableRecords(shard base.ShardID, damagedRanges []engine.K
 	defer view.Close()
 	var value []byte
 	for _, damaged := range damagedRanges {
-		for _, lost := range record.computeRangeLoss(record.keyspace, damaged) {
+		for _, lost := range recordloss.ComputeRangeLoss(record.Shard, record.keyspace, damaged) {
 			keys, err := s.engine.ListIntactKeys(record.makeEngineRange(lost))
 			if err != nil {
 				return nil, fmt.Errorf("shard=%d has damage whose keys are not located yet: %w", shard, err)
@@ -97,151 +98,55 @@ func (s *Store) FindExpiringKeys(shard base.ShardID, searched recordloss.Loss) (
 	return recordloss.Merge(expiring)
 }
 
-// Survey describes one replica of a shard.
-type Survey struct {
-	Unreadable recordloss.Loss
-	// DamagedRanges is the part of Unreadable that DiscardRange has yet to remove.
-	DamagedRanges recordloss.Loss
-	// Readable is the result of FindReadableRecords, a part of DamagedRanges.
-	Readable recordloss.Loss
-	// Expiring is the result of FindExpiringKeys for Unreadable.
-	Expiring recordloss.Loss
-	// SharingShards are the other shards of the node that still need their records in an unreadable range of this replica.
-	SharingShards []base.ShardID
-	// IsStopped is set if the replica applies no entries.
-	IsStopped bool
-	// Entries are the log after the applied entry, committed or not.
-	Entries       []raft.Entry
-	record        shardRecord
+// surveyedRecord implements replicamerge.ShardRecord.
+type surveyedRecord struct {
+	shardRecord
 	windowSeconds uint32
 }
 
-// MakeSurvey returns a Survey of shard, whose owner has passed the entries through applied to a Batch. The owner fills
-// in the exported fields. It does no I/O.
-func (s *Store) MakeSurvey(shard base.ShardID, applied raft.ImageMeta) *Survey {
-	survey := &Survey{record: s.getCommitted(shard), windowSeconds: s.windowSeconds}
-	survey.record.Applied = applied
-	return survey
+// getSurveyedRecord requires a result of MakeSurvey or DecodeSurvey.
+func getSurveyedRecord(record replicamerge.ShardRecord) *surveyedRecord {
+	return record.(*surveyedRecord)
 }
 
-// GetApplied returns the entry that precedes s.Entries.
-func (s *Survey) GetApplied() raft.EntryID { return s.record.Applied.EntryID }
+func (r *surveyedRecord) GetApplied() raft.EntryID { return r.Applied.EntryID }
 
-// HasEntry reports whether id is the applied entry or one of s.Entries.
-func (s *Survey) HasEntry(id raft.EntryID) bool {
-	return s.GetApplied() == id || slices.ContainsFunc(s.Entries, func(entry raft.Entry) bool { return entry.GetID() == id })
+func (r *surveyedRecord) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendBytes(buffer, r.appendTo(nil)), r.windowSeconds)
 }
 
-// FindDescendantTerm returns the last term of the log if the applied state is known to descend from earlier, which another
-// replica has applied, and otherwise zero. Only ListChangedKeys can tell that once a forced recovery lies between the two.
-func (s *Survey) FindDescendantTerm(earlier raft.EntryID) base.Term {
-	applied := s.GetApplied()
-	switch {
-	case earlier.Index > applied.Index || earlier.Term.GetRecoveryNumber() != applied.Term.GetRecoveryNumber():
-		return 0
-	case len(s.Entries) > 0:
-		return s.Entries[len(s.Entries)-1].Term
-	default:
-		return applied.Term
-	}
-}
-
-// Encode returns the input of DecodeSurvey.
-func (s *Survey) Encode() []byte {
-	buffer := codec.AppendUvarint(codec.AppendBytes(nil, s.record.appendTo(nil)), s.windowSeconds)
-	buffer = s.Unreadable.AppendTerminated(codec.AppendBool(buffer, s.IsStopped))
-	buffer = raft.AppendEntries(s.Readable.AppendTerminated(s.DamagedRanges.AppendTerminated(buffer)), s.Entries)
-	if len(s.SharingShards) == 0 {
-		return s.Expiring.AppendTo(buffer)
-	}
-	buffer = s.Expiring.AppendTerminated(buffer)
-	for _, shard := range s.SharingShards {
-		buffer = codec.AppendUvarint(buffer, shard)
-	}
-	return buffer
-}
-
-// DecodeSurvey returns a Survey that aliases data.
-func DecodeSurvey(data []byte) (*Survey, error) {
+// DecodeSurvey returns a replicamerge.Survey that aliases data.
+func DecodeSurvey(data []byte) (*replicamerge.Survey, error) {
 	reader := codec.MakeReader(data)
 	record, err := decodeShardRecord(0, reader.ReadBytes())
-	survey := &Survey{record: record, windowSeconds: uint32(reader.ReadUvarint()), IsStopped: reader.ReadBool()}
-	survey.Unreadable, survey.DamagedRanges, survey.Readable = recordloss.Read(&reader), recordloss.Read(&reader), recordloss.Read(&reader)
-	survey.Entries, survey.Expiring = raft.ReadEntries(&reader, nil), recordloss.Read(&reader)
-	for reader.GetRemaining() > 0 {
-		survey.SharingShards = append(survey.SharingShards, base.ShardID(reader.ReadUvarint()))
-	}
+	survey := replicamerge.ReadSurvey(&reader, &surveyedRecord{record, uint32(reader.ReadUvarint())})
 	return survey, errors.Join(err, reader.Finish())
 }
 
-// Excerpt holds the first records that a replica has in some ranges.
-type Excerpt struct {
-	Applied raft.EntryID
-	// The keys of records are like the bounds of a Loss.
-	records []storedItem
-	hasMore bool
-}
-
-// Encode returns the input of DecodeExcerpt.
-func (e *Excerpt) Encode() []byte {
-	return appendLossRecords(codec.AppendBool(raft.AppendEntryID(nil, e.Applied), e.hasMore), e.records)
-}
-
-// DecodeExcerpt returns an Excerpt that aliases data.
-func DecodeExcerpt(data []byte) (*Excerpt, error) {
-	reader := codec.MakeReader(data)
-	excerpt := &Excerpt{Applied: raft.ReadEntryID(&reader), hasMore: reader.ReadBool(), records: readLossRecords(&reader)}
-	return excerpt, reader.Finish()
-}
-
-func appendLossRecords(buffer []byte, records []storedItem) []byte {
-	for _, record := range records {
-		buffer = codec.AppendBytes(codec.AppendBytes(buffer, record.Key), record.Value)
-	}
-	return buffer
-}
-
-// readLossRecords reads the rest of reader.
-func readLossRecords(reader *codec.Reader) (records []storedItem) {
-	for reader.GetRemaining() > 0 {
-		record := storedItem{Key: reader.ReadBytes(), Value: reader.ReadBytes()}
-		if len(record.Key) == 0 || !slices.Contains(recordloss.Kinds[:], schema.Kind(record.Key[0])) {
-			reader.Fail()
-		}
-		records = append(records, record)
-	}
-	return records
+// MakeSurvey returns a replicamerge.Survey of shard, whose owner has passed the entries through applied to a Batch. The owner fills
+// in the other fields. It does no I/O.
+func (s *Store) MakeSurvey(shard base.ShardID, applied raft.ImageMeta) *replicamerge.Survey {
+	record := &surveyedRecord{s.getCommitted(shard), s.windowSeconds}
+	record.Applied = applied
+	return &replicamerge.Survey{Record: record}
 }
 
 // ReadExcerpt reads the records in ranges, even if the shard has a Fault. It returns ErrCorrupt if one is unreadable.
-func (s *Image) ReadExcerpt(ranges recordloss.Loss) (*Excerpt, error) {
+func (s *Image) ReadExcerpt(ranges recordloss.Loss) (*replicamerge.Excerpt, error) {
 	if len(ranges.Intersect(recordloss.Merge(s.record.discarded))) > 0 {
 		return nil, s.record.checkFault()
 	}
-	excerpt, size := &Excerpt{Applied: s.record.Applied.EntryID}, 0
+	excerpt, size := &replicamerge.Excerpt{Applied: s.record.Applied.EntryID}, 0
 	addRecord := func(key, value []byte) bool {
-		excerpt.records = append(excerpt.records, storedItem{Key: recordloss.FindKey(key), Value: bytes.Clone(value)})
+		excerpt.Records = append(excerpt.Records, recordloss.Record{Key: recordloss.FindKey(key), Value: bytes.Clone(value)})
 		size += len(key) + len(value)
-		excerpt.hasMore = size >= maxExcerptSize
-		return !excerpt.hasMore
+		excerpt.HasMore = size >= maxExcerptSize
+		return !excerpt.HasMore
 	}
-	for ; len(ranges) > 0 && !excerpt.hasMore; ranges = ranges[1:] {
-		if err := visitRange(s.view, s.record.makeEngineRange(ranges[0]), addRecord); err != nil {
+	for ; len(ranges) > 0 && !excerpt.HasMore; ranges = ranges[1:] {
+		if err := engine.VisitRange(s.view, s.record.makeEngineRange(ranges[0]), addRecord); err != nil {
 			return nil, err
 		}
 	}
 	return excerpt, nil
-}
-
-// visitRange is engine.ScanValues, except that it uses Get for a range that single keys have formed.
-func visitRange(reader engine.Reader, keys engine.KeyRange, visit func(key, value []byte) bool) error {
-	if suffix, hasPrefix := bytes.CutPrefix(keys.End, keys.Start); !hasPrefix || len(bytes.Trim(suffix, "\x00")) > 0 {
-		return engine.ScanValues(reader, keys.Start, keys.End, func(key, value []byte) (bool, error) { return visit(key, value), nil })
-	}
-	for key := keys.Start; len(key) < len(keys.End); key = engine.MakeSuccessor(key) {
-		if value, found, err := reader.Get(key, nil); err != nil || found && !visit(key, value) {
-			return err
-		}
-	}
-	return nil
 }

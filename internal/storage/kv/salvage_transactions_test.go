@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/replicamerge"
 )
 
 const unwrittenPrefix = "the write of an unfinished transaction, restore, revert or apply to "
@@ -77,8 +78,8 @@ func TestSalvageTakesNoKeyThatUnknownStepMayHaveWritten(t *testing.T) {
 	f.writeKey("", "b", "10")
 	laggingCount := len(f.log)
 	f.applyStep(makeCommit(f.prepareWrites(makeDebit("a", 3), makeCredit("b", 3))))
-	plan := raft.Entry{Index: f.log[len(f.log)-1].Index + 1, Term: 1, Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()}
-	surveyReplica := func(count int, damagedKey string) *SalvageSource {
+	plan := raft.Entry{Index: f.log[len(f.log)-1].Index + 1, Term: 1, Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()}
+	surveyReplica := func(count int, damagedKey string) *replicamerge.Source {
 		device := enginetest.NewOpenDisk(ListEngineKinds())
 		store := buildStore(t, device.GetEngine(), Options{}, 0, f.log[:count])
 		device.DamageRange(makeKeyDamage(damagedKey))
@@ -86,7 +87,7 @@ func TestSalvageTakesNoKeyThatUnknownStepMayHaveWritten(t *testing.T) {
 	}
 	for damagedKey, expected := range map[string][]string{"b": {`key "a"`}, "unused": {}} {
 		target := surveyReplica(len(f.log), "a")
-		patch, err := MergeReplicas(target, []*SalvageSource{target, surveyReplica(laggingCount, damagedKey)}, plan.Index)
+		patch, err := MergeReplicas(target, []*replicamerge.Source{target, surveyReplica(laggingCount, damagedKey)}, plan.Index)
 		require.NoError(t, err)
 		require.Equal(t, expected, patch.Loss.DescribeRanges())
 	}

@@ -1,4 +1,4 @@
-package kv
+package replicamerge
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -18,16 +19,9 @@ import (
 //   - Any other job that has not ended is rejected with command.StatusProgressLost. If some replica may have installed a
 //     part of it, the Loss lists the keys that it has not written. Those keep their values.
 
-func (m *merger) listJobRecords(id command.JobID) recordloss.Loss {
-	return recordloss.Loss{
-		recordloss.MakePrefixRange(recordloss.FindKey(m.handle.makeJobPrefix(schema.NamespaceJobPart, id))),
-		recordloss.MakePrefixRange(recordloss.FindKey(m.handle.makeJobPrefix(schema.NamespaceJobScratch, id))),
-	}
-}
-
 // listExecutedJobs returns the IDs of the running or prepared job, and of those that entries commit or prepare.
-func (m *merger) listExecutedJobs(entries []raft.Entry) (ids []command.JobID) {
-	if job, isLocking := m.handle.jobs.FindLockingJob(); isLocking {
+func (m *Merger) listExecutedJobs(entries []raft.Entry) (ids []command.JobID) {
+	if job, isLocking := m.shard.GetJobs().FindLockingJob(); isLocking {
 		ids = append(ids, job.ID)
 	}
 	var decoded command.Command
@@ -41,10 +35,10 @@ func (m *merger) listExecutedJobs(entries []raft.Entry) (ids []command.JobID) {
 }
 
 // listJobInputs returns the records of listExecutedJobs, and the records that their known parts may read.
-func (m *merger) listJobInputs(entries []raft.Entry) (inputs recordloss.Loss, _ error) {
+func (m *Merger) listJobInputs(entries []raft.Entry) (inputs recordloss.Loss, _ error) {
 	for _, id := range m.listExecutedJobs(entries) {
-		inputs = append(append(inputs, recordloss.AllRequests...), m.listJobRecords(id)...)
-		if job, isBegun := m.handle.jobs.FindJob(id); isBegun {
+		inputs = append(append(inputs, recordloss.AllRequests...), m.shard.ListJobRecords(id)...)
+		if job, isBegun := m.shard.GetJobs().FindJob(id); isBegun {
 			keys, err := m.listRemainingKeys(&job)
 			if err != nil {
 				return nil, err
@@ -86,14 +80,14 @@ func listStagedKeys(c *command.JobCommand) recordloss.Loss {
 }
 
 // listRemainingKeys covers the parts that job has yet to install.
-func (m *merger) listRemainingKeys(job *staging.Job) (keys partKeys, _ error) {
+func (m *Merger) listRemainingKeys(job *staging.Job) (keys partKeys, _ error) {
 	first := 0
 	if job.Phase == staging.PhaseInstalling {
 		first = job.Cursor
 	}
 	for index := first; index < job.PartCount; index++ {
-		part, found, err := m.state.Get(m.handle.makePartKey(job.ID, index), nil)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
+		part, found, err := m.state.Get(m.shard.MakePartKey(job.ID, index), nil)
+		if err != nil && !errors.Is(err, engine.ErrCorrupt) {
 			return partKeys{}, err
 		}
 		keys.addPart(job.Kind, part)
@@ -103,7 +97,7 @@ func (m *merger) listRemainingKeys(job *staging.Job) (keys partKeys, _ error) {
 }
 
 // abandonJob ends a job that other replicas may have installed. isPending says that the target has not.
-func (m *merger) abandonJob(job staging.Job, isPending bool) error {
+func (m *Merger) abandonJob(job staging.Job, isPending bool) error {
 	keys, err := m.listRemainingKeys(&job)
 	if err != nil {
 		return err
@@ -111,9 +105,9 @@ func (m *merger) abandonJob(job staging.Job, isPending bool) error {
 	if keys.isIncomplete {
 		keys.written = recordloss.Loss{recordloss.MakePrefixRange(recordloss.MakeKey(schema.KindData, []byte(job.Prefix)))}
 	}
-	m.rejectJob(job)
+	m.shard.RejectJob(job)
 	if !isPending {
-		m.state.markWritten(slices.Concat(keys.written, recordloss.AllRequests, m.listJobRecords(job.ID)), false)
+		m.state.markWritten(slices.Concat(keys.written, recordloss.AllRequests, m.shard.ListJobRecords(job.ID)), false)
 		return nil
 	}
 	m.state.isDiverged, m.omissions = true, append(m.omissions, markUnwritten(recordloss.Merge(keys.written))...)
@@ -128,9 +122,9 @@ func (m *merger) abandonJob(job staging.Job, isPending bool) error {
 	return nil
 }
 
-// markUnwritten returns the recordloss.KindUnwritten ranges for keys. One range replaces more than maxExactLossCount.
+// markUnwritten returns the recordloss.KindUnwritten ranges for keys. One range replaces more than MaxExactLossCount.
 func markUnwritten(keys recordloss.Loss) (marked recordloss.Loss) {
-	if len(keys) > maxExactLossCount {
+	if len(keys) > MaxExactLossCount {
 		keys = recordloss.Loss{{Start: keys[0].Start, End: keys[len(keys)-1].End}}
 	}
 	for _, next := range keys {
@@ -140,20 +134,14 @@ func markUnwritten(keys recordloss.Loss) (marked recordloss.Loss) {
 	return marked
 }
 
-func (m *merger) rejectJob(job staging.Job) {
-	m.batch.deleteJob(m.handle, &job)
-	job.Phase, job.Result, job.State = staging.PhaseRejected, command.Result{Status: command.StatusProgressLost}, ""
-	m.handle.jobs = m.handle.jobs.PutJob(job)
-}
-
 // endUnfinishedWork follows the last entry.
-func (m *merger) endUnfinishedWork() error {
-	for _, job := range m.handle.jobs.ListJobs() {
+func (m *Merger) endUnfinishedWork() error {
+	for _, job := range m.shard.GetJobs().ListJobs() {
 		switch job.Phase {
 		case staging.PhaseStaging, staging.PhaseValidating: // The keys that it has compared may be lost.
-			m.rejectJob(job)
+			m.shard.RejectJob(job)
 		case staging.PhasePrepared, staging.PhaseInstalling:
-			if len(recordloss.Merge(m.listJobRecords(job.ID)).Intersect(m.state.unknown)) == 0 {
+			if len(recordloss.Merge(m.shard.ListJobRecords(job.ID)).Intersect(m.state.unknown)) == 0 {
 				continue
 			}
 			if err := m.abandonJob(job, true); err != nil {
@@ -162,19 +150,19 @@ func (m *merger) endUnfinishedWork() error {
 		default:
 		}
 	}
-	if removals := &m.handle.removals; removals.IsRunning() {
-		m.abandonRemoval(removals.Target, m.handle.Applied.Epoch)
+	if removals := m.shard.GetRemovals(); removals.IsRunning() {
+		m.abandonRemoval(removals.Target, m.shard.GetApplied().Epoch)
 	}
 	defer m.state.foldChanges()
-	return m.batch.Commit()
+	return m.shard.Commit()
 }
 
 // replayAbandonment follows an earlier plan with loss. A replica that has executed it evaluates the later commands without
 // the work that endUnfinishedWork ends.
-func (m *merger) replayAbandonment(loss recordloss.Loss, isPending bool) (err error) {
+func (m *Merger) replayAbandonment(loss recordloss.Loss, isPending bool) (err error) {
 	omissions, isDiverged := m.omissions, m.state.isDiverged
 	isUnwritten := func(keys engine.KeyRange) bool { return schema.Kind(keys.Start[0]) == recordloss.KindUnwritten }
-	if job, isLocking := m.handle.jobs.FindLockingJob(); isLocking && slices.ContainsFunc(loss, isUnwritten) {
+	if job, isLocking := m.shard.GetJobs().FindLockingJob(); isLocking && slices.ContainsFunc(loss, isUnwritten) {
 		err = m.abandonJob(job, isPending)
 	}
 	m.state.foldChanges()
@@ -183,4 +171,11 @@ func (m *merger) replayAbandonment(loss recordloss.Loss, isPending bool) (err er
 		m.omissions, m.state.isDiverged = omissions, isDiverged
 	}
 	return err
+}
+
+// markInterruptedJob takes a command.JobReapplication that a salvage ends between two of its installations.
+func (m *Merger) markInterruptedJob(job *staging.Job) {
+	if header, err := command.DecodeReapplication([]byte(job.Descriptor)); err == nil && job.Result.Status == command.StatusApplied {
+		m.shard.UpdateReapplyState(func(state *reapply.State) { state.MarkInterrupted(header.Generation, header.Version) })
+	}
 }

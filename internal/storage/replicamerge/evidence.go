@@ -1,4 +1,4 @@
-package kv
+package replicamerge
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// A merger may lack an input of a command that a later replica has applied. The records of that replica usually tell the
+// A Merger may lack an input of a command that a later replica has applied. The records of that replica usually tell the
 // outcome, so that the earlier values stay valid, or the log supplies the new ones.
 
 // commandEvidence evaluates the records that a replica has after the command of a client.
@@ -21,12 +21,12 @@ type commandEvidence struct {
 }
 
 // findPerformedWrites returns what the command in entry has written, with the sums of its additions.
-func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command) (_ []command.Write, isProven bool, _ error) {
+func (m *Merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command) (_ []command.Write, isProven bool, _ error) {
 	evidence := commandEvidence{decoded, base.ComputeVersion(entry.Term, entry.Index)}
 	writtenKeys, _ := listAccesses(decoded)
 	var slots recordloss.Loss
 	if len(decoded.RequestID) > 0 {
-		slots = m.listRequestSlots(decoded.RequestID)
+		slots = m.shard.ListRequestSlots(decoded.RequestID)
 	}
 	ranges := recordloss.Merge(writtenKeys, listConditionKeys(decoded), slots)
 	for _, source := range m.linked {
@@ -40,18 +40,17 @@ func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command
 		var results []command.Result
 		for _, record := range records {
 			if schema.Kind(record.Key[0]) == schema.KindRequest {
-				stored, err := decodeRequestRecord(record.Value)
+				result, err := m.shard.DecodeResult(record.Value)
 				if err != nil {
 					return nil, false, err
 				}
-				results = append(results, stored.result)
+				results = append(results, result)
 			} else if writes, isProven := evidence.evaluateKey(record); isProven {
 				return writes, true, nil
 			}
 		}
 		// An execution records its result in the period of the entry, which source must still have.
-		hasAllResults := source.record.clock.period-m.handle.clock.period < periodCount &&
-			len(slots.Intersect(source.unusable)) == 0
+		hasAllResults := m.shard.IsPeriodRemembered(source.Record) && len(slots.Intersect(source.unusable)) == 0
 		if writes, isProven := evidence.evaluateResults(results, hasAllResults); isProven {
 			return writes, true, nil
 		}
@@ -59,7 +58,7 @@ func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command
 	return nil, false, nil
 }
 
-func (e commandEvidence) evaluateKey(record storedItem) (_ []command.Write, isProven bool) {
+func (e commandEvidence) evaluateKey(record recordloss.Record) (_ []command.Write, isProven bool) {
 	key := record.Key[1:]
 	value, err := schema.DecodeValue(nil, record.Value)
 	if err != nil || value.Version > e.version {
@@ -101,7 +100,7 @@ func (e commandEvidence) replaceAdditions(sums []int64) (_ []command.Write, isCo
 
 // hasReversal reports whether an entry after the index first, through last, may have brought back a record with
 // an older version or removed a request ID. The later state then proves nothing about the entry at first.
-func (m *merger) hasReversal(first, last base.LogIndex) bool {
+func (m *Merger) hasReversal(first, last base.LogIndex) bool {
 	return slices.ContainsFunc(m.reversalIndexes, func(index base.LogIndex) bool { return first < index && index <= last })
 }
 
@@ -119,19 +118,19 @@ func listReversalIndexes(entries []raft.Entry) (indexes []base.LogIndex) {
 
 // performProvenWrites performs the result of findPerformedWrites for decoded. The result of an addition lacks the expiry
 // that it has inherited, so it returns the counters for which that is unknown.
-func (m *merger) performProvenWrites(decoded *command.Command, writes []command.Write, version base.Version) (unknown recordloss.Loss, _ error) {
+func (m *Merger) performProvenWrites(decoded *command.Command, writes []command.Write, version base.Version) (unknown recordloss.Loss, _ error) {
 	for index := range writes {
 		write := &writes[index]
 		written := recordloss.Loss{recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, write.Key))}
-		expiry := m.handle.clock.expiry.computeDeadline(write.Expiry, decoded.Stamp)
+		expiry := m.shard.ComputeDeadline(write.Expiry, decoded.Stamp)
 		if decoded.Writes[index].Add == nil || write.Expiry.IsSet() {
 			unknown = unknown.Subtract(written)
-		} else if previous, err := m.batch.readHeader(m.handle, write.Key); err == nil {
+		} else if previous, err := m.shard.ReadHeader(write.Key); err == nil {
 			expiry = previous.Expiry
 		} else if m.mayHaveDeadline(write.Key) {
 			unknown, m.mayExpire[string(write.Key)] = recordloss.Merge(unknown, written), true
 		}
-		if err := m.batch.writeKeyWithHeader(m.handle, write, schema.Value{Version: version, Expiry: expiry}); err != nil {
+		if err := m.shard.WriteKey(write, schema.Value{Version: version, Expiry: expiry}); err != nil {
 			return nil, err
 		}
 	}
@@ -139,10 +138,10 @@ func (m *merger) performProvenWrites(decoded *command.Command, writes []command.
 }
 
 // mayHaveDeadline is false if key, whose record is unknown, is certainly permanent or absent.
-func (m *merger) mayHaveDeadline(key []byte) bool {
-	engineKey := m.handle.appendDataKey(nil, key)
+func (m *Merger) mayHaveDeadline(key []byte) bool {
+	engineKey := recordloss.MakeEngineKey(0, 0, recordloss.MakeKey(schema.KindData, key))
 	record, _ := m.state.Engine.GetRecord(engineKey, nil) // An engine without files fails no read.
 	outdated, _ := schema.DecodeHeader(engineKey, record)
 	return outdated.Expiry.Deadline != 0 || m.mayExpire[string(key)] ||
-		slices.ContainsFunc(m.linked, func(source *SalvageSource) bool { return source.Expiring.ContainsKey(key) })
+		slices.ContainsFunc(m.linked, func(source *Source) bool { return source.Expiring.ContainsKey(key) })
 }

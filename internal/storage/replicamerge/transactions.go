@@ -1,4 +1,4 @@
-package kv
+package replicamerge
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
@@ -22,7 +23,7 @@ var transactionRecords = recordloss.Loss{
 	recordloss.MakePrefixRange(recordloss.MakeKey(schema.KindInternal, []byte{byte(schema.NamespaceTransaction)})),
 }
 
-// stepReplay is the state of a merger for entries with steps.
+// stepReplay is the state of a Merger for entries with steps.
 type stepReplay struct {
 	// keysByAttempt has the keys of the prepares that were not applied.
 	keysByAttempt map[transaction.AttemptID]partKeys
@@ -40,7 +41,7 @@ func hasSteps(entry raft.Entry) bool {
 }
 
 // listStepInputs returns the records that the steps in decoded may read. It needs the records of the intents.
-func (m *merger) listStepInputs(decoded *command.Command) (recordloss.Loss, error) {
+func (m *Merger) listStepInputs(decoded *command.Command) (recordloss.Loss, error) {
 	if len(decoded.Steps) == 0 {
 		return nil, nil
 	}
@@ -49,7 +50,7 @@ func (m *merger) listStepInputs(decoded *command.Command) (recordloss.Loss, erro
 }
 
 // listStepKeys returns the keys of the parts that decoded prepares or commits.
-func (m *merger) listStepKeys(decoded *command.Command) (keys partKeys, _ error) {
+func (m *Merger) listStepKeys(decoded *command.Command) (keys partKeys, _ error) {
 	steps, err := transaction.DecodeSteps(decoded.Steps, nil)
 	for index := 0; err == nil && index < len(steps); index++ {
 		var next partKeys
@@ -64,18 +65,18 @@ func (m *merger) listStepKeys(decoded *command.Command) (keys partKeys, _ error)
 	return keys, err
 }
 
-func (m *merger) listIntentKeys(attempt transaction.AttemptID) (partKeys, error) {
+func (m *Merger) listIntentKeys(attempt transaction.AttemptID) (partKeys, error) {
 	if keys, isKnown := m.steps.keysByAttempt[attempt]; isKnown {
 		return keys, nil
 	}
-	key := m.handle.appendTransactionKey(nil, transaction.AppendRecordKey(nil, transaction.RecordIntent, attempt))
+	key := m.shard.MakeIntentKey(attempt)
 	value, found, err := m.state.Engine.Get(key, nil) // An outdated intent has the same keys.
 	if err != nil {
 		return partKeys{}, err
 	}
 	if !found {
 		_, _, err := m.state.Get(key, nil)
-		return partKeys{isIncomplete: errors.Is(err, ErrCorrupt)}, nil
+		return partKeys{isIncomplete: errors.Is(err, engine.ErrCorrupt)}, nil
 	}
 	intent, err := transaction.DecodeIntent(attempt, value)
 	if err != nil {
@@ -85,7 +86,7 @@ func (m *merger) listIntentKeys(attempt transaction.AttemptID) (partKeys, error)
 }
 
 // skipDependentCommand skips decoded if it may depend on a skipped entry.
-func (m *merger) skipDependentCommand(decoded *command.Command) (isSkipped bool, _ error) {
+func (m *Merger) skipDependentCommand(decoded *command.Command) (isSkipped bool, _ error) {
 	if len(m.steps.skippedKeys) == 0 {
 		return false, nil
 	}
@@ -101,13 +102,13 @@ func (m *merger) skipDependentCommand(decoded *command.Command) (isSkipped bool,
 	return true, nil
 }
 
-func (m *merger) skipKeys(keys partKeys) {
+func (m *Merger) skipKeys(keys partKeys) {
 	m.steps.skippedKeys = recordloss.Merge(m.steps.skippedKeys, keys.written, keys.read)
 	m.omissions = append(m.omissions, markUnwritten(recordloss.Merge(keys.written))...)
 }
 
 // resolveRefusedSteps follows an entry with steps that was not applied. isPending says that the target has not applied it either.
-func (m *merger) resolveRefusedSteps(decoded *command.Command, isPending bool) error {
+func (m *Merger) resolveRefusedSteps(decoded *command.Command, isPending bool) error {
 	keys, err := m.listStepKeys(decoded)
 	if err != nil {
 		return err
@@ -127,19 +128,6 @@ func (m *merger) resolveRefusedSteps(decoded *command.Command, isPending bool) e
 	}
 	m.state.lacksTombstones = true
 	m.state.markWritten(slices.Concat(keys.written, transactionRecords, recordloss.AllRequests), false)
-	// Each later command must then look for locks, and fail.
-	m.handle.transactionSummary.IsUsed, m.handle.transactionSummary.IntentCount = true, 1
+	m.shard.AssumeIntent() // Each later command must then look for locks, and fail.
 	return err
-}
-
-// summarizeTransactions follows the deletion of the unknown records.
-func (m *merger) summarizeTransactions() error {
-	if m.handle.transactions = nil; !m.handle.transactionSummary.IsUsed {
-		return nil
-	}
-	if _, err := m.handle.loadTransactions(m.state); err != nil {
-		return err
-	}
-	m.handle.updateTransactionSummary()
-	return nil
 }

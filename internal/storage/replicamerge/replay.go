@@ -1,15 +1,15 @@
-package kv
+package replicamerge
 
 import (
 	"bytes"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -56,22 +56,10 @@ func listConditionKeys(decoded *command.Command) (keys recordloss.Loss) {
 	return keys
 }
 
-// listRequestSlots returns the ranges of the records of requestID in the remembered periods.
-func (m *merger) listRequestSlots(requestID []byte) (slots recordloss.Loss) {
-	for distance := range uint32(periodCount) {
-		period := m.handle.clock.period - distance
-		slots = append(slots, recordloss.MakeSingleKeyRange(recordloss.MakeRequestKey(period, makeSlotID(requestID, 0))), engine.KeyRange{
-			Start: recordloss.MakeRequestKey(period, makeSlotID(requestID, 1)),
-			End:   recordloss.MakeRequestKey(period, makeSlotID(requestID, math.MaxUint32)),
-		})
-	}
-	return recordloss.Merge(slots)
-}
-
 // listInputs returns the existing records that entries may read. An omission would only enlarge the loss.
-func (m *merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
-	inputs := append(m.listRequestSlots(nil), recordloss.MakePrefixRange(recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil)))
-	if m.handle.transactionSummary.IsUsed {
+func (m *Merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
+	inputs := append(m.shard.ListRequestSlots(nil), recordloss.MakePrefixRange(recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil)))
+	if m.shard.UsesTransactions() {
 		inputs = append(inputs, transactionRecords...)
 	}
 	var decoded command.Command
@@ -105,22 +93,14 @@ func (m *merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
 	return recordloss.Merge(inputs, jobInputs), err
 }
 
-// disableFilters makes each lookup of a request ID read the partialState.
-func (m *merger) disableFilters() {
-	for distance := range m.handle.filters {
-		m.handle.filters[distance].release(&m.batch.store.filterBudget)
-	}
-}
-
-func (m *merger) replayEntries(entries []raft.Entry) error {
+func (m *Merger) replayEntries(entries []raft.Entry) error {
 	for index := range entries {
 		isApplied, err := m.replayEntry(&entries[index])
-		if err = errors.Join(err, m.batch.Commit()); err != nil {
+		if err = errors.Join(err, m.shard.Commit()); err != nil {
 			return err
 		}
 		if !isApplied {
-			m.handle.Fault, m.handle.transactions = FaultNone, nil
-			m.handle.Applied.Advance(&entries[index])
+			m.shard.SkipEntry(&entries[index])
 		}
 	}
 	if m.state.lacksTombstones {
@@ -133,9 +113,9 @@ func (m *merger) replayEntries(entries []raft.Entry) error {
 
 // replayEntry applies entry, or else makes all that it may have written unknown. Another replica may have applied and
 // acknowledged such a command with either outcome.
-func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
+func (m *Merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 	isPending := entry.Index > m.target.GetApplied().Index
-	if plan, found := FindSalvagePlan(entry); found {
+	if plan, found := FindPlan(entry); found {
 		if isPending && entry.Index > m.lastCommandIndex {
 			return false, nil // Nothing depends on its execution. A key that was overwritten since its listing stays.
 		}
@@ -143,7 +123,7 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 		m.state.lacksTombstones = true
 		m.state.markWritten(plan.Loss.Intersect(recordloss.AllRecords), false)
 		if !isPending {
-			m.state.markWritten(m.listRequestSlots(nil), false) // The result of makeLossRewind.
+			m.state.markWritten(m.shard.ListRequestSlots(nil), false) // The result of makeLossRewind.
 		}
 		if !isPending && !recordloss.AllRecords.Covers(plan.Loss) { // It may have abandoned a removal or a job.
 			m.state.markWritten(m.listPossibleRecords(), false)
@@ -156,28 +136,27 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 			return false, err
 		}
 	}
-	if decoded.UndoTo != 0 && decoded.UndoTo != m.handle.undoneTo {
+	if decoded.UndoTo != 0 && decoded.UndoTo != m.shard.GetUndoneTo() {
 		m.skipUndoEntry(entry, decoded.UndoTo, isPending)
 		return false, nil
 	}
-	if decoded.RemovalStep != nil && m.handle.removals.IsRunning() {
+	if decoded.RemovalStep != nil && m.shard.GetRemovals().IsRunning() {
 		m.skipRemovalStep(entry, decoded.RemovalStep, isPending)
 		return false, nil
 	}
 	if isSkipped, err := m.skipDependentCommand(&decoded); isSkipped || err != nil {
 		return false, err
 	}
-	m.disableFilters()
 	m.state.needsTombstones = decoded.Reapplication != nil
 	m.state.isJobCommand = decoded.Job != nil
 	var job staging.Job
 	if decoded.Job != nil {
-		job, _ = m.handle.jobs.FindJob(decoded.Job.ID)
+		job, _ = m.shard.GetJobs().FindJob(decoded.Job.ID)
 		m.state.needsTombstones = job.Kind == command.JobReapplication
 	}
 	// A held write has an unknown outcome, so it may execute here, unless the target or a later result depends on its absence.
 	m.state.ignoresHold = isPending && entry.Index > m.lastReleaseIndex
-	if err := m.batch.Apply(0, []raft.Entry{*entry}, nil); !errors.Is(err, ErrCorrupt) {
+	if err := m.shard.ApplyEntry(entry); !errors.Is(err, engine.ErrCorrupt) {
 		return true, err
 	}
 	if decoded.Job != nil {
@@ -190,7 +169,7 @@ func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 }
 
 // resolveRefusedCommand performs the writes that a later replica proves, and makes all other outputs unknown.
-func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Command) error {
+func (m *Merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Command) error {
 	m.state.lacksTombstones = true
 	outputs, requestIDs := listAccesses(decoded)
 	if len(decoded.Writes) > 0 {
@@ -215,7 +194,7 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 		}
 	}
 	for _, requestID := range requestIDs {
-		slot := recordloss.MakeSingleKeyRange(recordloss.MakeRequestKey(m.handle.clock.period, makeSlotID(requestID, 0)))
+		slot := recordloss.MakeSingleKeyRange(m.shard.MakeFirstSlotKey(requestID))
 		outputs = append(outputs, slot)
 		if len(decoded.RequestID) > 0 {
 			m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{
@@ -230,4 +209,22 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 	}
 	m.state.markWritten(outputs, false)
 	return nil
+}
+
+// listWorkItem returns the record of the work list that exported reads.
+func listWorkItem(exported *command.Reapplication) engine.KeyRange {
+	key := append([]byte{byte(schema.NamespaceWorkList)}, reapply.MakeItemKey(exported.GetID())...)
+	return recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindInternal, key))
+}
+
+// markUndecidedCommand takes a command that a salvage could not evaluate. Its records of schema.ReapplicationPeriod may exist on
+// another replica.
+func (m *Merger) markUndecidedCommand(decoded *command.Command) {
+	m.shard.UpdateReapplyState(func(state *reapply.State) {
+		if exported := decoded.Reapplication; exported != nil && !exported.IsDryRun {
+			state.MarkUndecided(exported.Generation)
+		} else if decoded.IsSupersededRange() {
+			state.MarkStored(base.Generation(decoded.Imports[0].Fingerprint), reapply.ShardRecords)
+		}
+	})
 }

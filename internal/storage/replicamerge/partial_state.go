@@ -1,4 +1,4 @@
-package kv
+package replicamerge
 
 import (
 	"bytes"
@@ -11,12 +11,12 @@ import (
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-var errUnknownRecord = fmt.Errorf("%w: no replica has supplied the record", ErrCorrupt)
+var errUnknownRecord = fmt.Errorf("%w: no replica has supplied the record", engine.ErrCorrupt)
 
-// partialState is an engine.Engine in memory with the known records of shard 0 in keyspace 0. The read of any other record
-// fails with ErrCorrupt, and a write makes a record known. A Batch on it therefore gives a command its true outcome, or
+// PartialState is an engine.Engine in memory with the known records of shard 0 in keyspace 0. The read of any other record
+// fails with engine.ErrCorrupt, and a write makes a record known. A kv.Batch on it therefore gives a command its true outcome, or
 // refuses it.
-type partialState struct {
+type PartialState struct {
 	engine.Engine
 	// unknown and written are valid after foldChanges.
 	unknown, written recordloss.Loss
@@ -33,8 +33,13 @@ type partialState struct {
 	isJobCommand bool
 }
 
+// NewPartialState returns a state in which all records are known. empty must be an engine without files.
+func NewPartialState(empty engine.Engine) *PartialState {
+	return &PartialState{Engine: empty, isKnownByKey: map[string]bool{}}
+}
+
 // MarkPossibleKeys implements engine.Engine.
-func (s *partialState) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
+func (s *PartialState) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
 	s.Engine.MarkPossibleKeys(keys, isPossible)
 	for index := range keys {
 		isPossible[index] = isPossible[index] || s.isJobCommand
@@ -42,14 +47,14 @@ func (s *partialState) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
 }
 
 // CollectRecords implements engine.Engine.
-func (s *partialState) CollectRecords(keys [][]byte, records *engine.ChangeList) {
+func (s *PartialState) CollectRecords(keys [][]byte, records *engine.ChangeList) {
 	if !s.isJobCommand {
 		s.Engine.CollectRecords(keys, records)
 	}
 }
 
 // Get implements engine.Reader.
-func (s *partialState) Get(key, buffer []byte) ([]byte, bool, error) {
+func (s *PartialState) Get(key, buffer []byte) ([]byte, bool, error) {
 	record, err := s.GetRecord(key, nil)
 	if !record.Exists() {
 		return buffer, false, err
@@ -58,7 +63,7 @@ func (s *partialState) Get(key, buffer []byte) ([]byte, bool, error) {
 }
 
 // GetRecord implements engine.Reader.
-func (s *partialState) GetRecord(key, buffer []byte) (engine.Record, error) {
+func (s *PartialState) GetRecord(key, buffer []byte) (engine.Record, error) {
 	lossKey := recordloss.FindKey(key)
 	isKnown, isChanged := s.isKnownByKey[string(lossKey)]
 	isUnknown := s.isDiverged || !isKnown && (isChanged || s.unknown.ContainsRecord(lossKey))
@@ -79,7 +84,7 @@ func (s *partialState) GetRecord(key, buffer []byte) (engine.Record, error) {
 }
 
 // ScanRecords implements engine.Reader.
-func (s *partialState) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
+func (s *PartialState) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
 	s.foldChanges()
 	if s.isDiverged || len(computeScratchLoss(start, end).Intersect(s.unknown)) > 0 {
 		return errUnknownRecord
@@ -88,16 +93,16 @@ func (s *partialState) ScanRecords(start, end []byte, visit func(engine.Cursor) 
 }
 
 func computeScratchLoss(start, end []byte) recordloss.Loss {
-	return new(shardRecord).computeRangeLoss(0, engine.KeyRange{Start: start, End: end})
+	return recordloss.ComputeRangeLoss(0, 0, engine.KeyRange{Start: start, End: end})
 }
 
 // NewWriteBatch implements engine.Engine.
-func (s *partialState) NewWriteBatch() engine.WriteBatch {
+func (s *PartialState) NewWriteBatch() engine.WriteBatch {
 	return partialBatch{s.Engine.NewWriteBatch(), s}
 }
 
 // markWritten records that a command has written changed, or with !isKnown, that it may have.
-func (s *partialState) markWritten(changed recordloss.Loss, isKnown bool) {
+func (s *PartialState) markWritten(changed recordloss.Loss, isKnown bool) {
 	var ranges recordloss.Loss
 	for _, keys := range changed {
 		if recordloss.IsSingleKey(keys) {
@@ -112,7 +117,7 @@ func (s *partialState) markWritten(changed recordloss.Loss, isKnown bool) {
 	}
 }
 
-func (s *partialState) foldChanges() {
+func (s *PartialState) foldChanges() {
 	rangesByKnown := map[bool]recordloss.Loss{}
 	for _, key := range slices.Sorted(maps.Keys(s.isKnownByKey)) {
 		isKnown := s.isKnownByKey[key]
@@ -124,7 +129,7 @@ func (s *partialState) foldChanges() {
 	}
 }
 
-func (s *partialState) foldRanges(changed recordloss.Loss, isKnown bool) {
+func (s *PartialState) foldRanges(changed recordloss.Loss, isKnown bool) {
 	s.written = recordloss.Merge(s.written, changed)
 	if isKnown {
 		s.unknown = s.unknown.Subtract(changed)
@@ -134,37 +139,37 @@ func (s *partialState) foldRanges(changed recordloss.Loss, isKnown bool) {
 }
 
 // loadRecords makes ranges known, with records as their contents. It must follow foldChanges.
-func (s *partialState) loadRecords(ranges recordloss.Loss, records []storedItem) error {
+func (s *PartialState) loadRecords(ranges recordloss.Loss, records []recordloss.Record) error {
 	outdated, err := s.listRecords(ranges)
 	if err != nil {
 		return err
 	}
 	writes := s.Engine.NewWriteBatch()
 	for _, record := range outdated {
-		writes.Delete(new(shardRecord).makeEngineKey(record.Key))
+		writes.Delete(recordloss.MakeEngineKey(0, 0, record.Key))
 	}
 	for _, record := range records {
-		writes.Set(new(shardRecord).makeEngineKey(record.Key), record.Value, nil)
+		writes.Set(recordloss.MakeEngineKey(0, 0, record.Key), record.Value, nil)
 	}
 	s.unknown = s.unknown.Subtract(ranges)
 	return writes.Commit()
 }
 
 // listRecords includes the outdated values of unknown records.
-func (s *partialState) listRecords(ranges recordloss.Loss) (records []storedItem, err error) {
+func (s *PartialState) listRecords(ranges recordloss.Loss) (records []recordloss.Record, err error) {
 	for ; len(ranges) > 0 && err == nil; ranges = ranges[1:] {
-		err = visitRange(s.Engine, new(shardRecord).makeEngineRange(ranges[0]), func(key, value []byte) bool {
-			records = append(records, storedItem{Key: recordloss.FindKey(key), Value: bytes.Clone(value)})
+		err = engine.VisitRange(s.Engine, recordloss.MakeEngineRange(0, 0, ranges[0]), func(key, value []byte) bool {
+			records = append(records, recordloss.Record{Key: recordloss.FindKey(key), Value: bytes.Clone(value)})
 			return true
 		})
 	}
 	return records, err
 }
 
-// partialBatch tells its partialState about each change.
+// partialBatch tells its PartialState about each change.
 type partialBatch struct {
 	engine.WriteBatch
-	state *partialState
+	state *PartialState
 }
 
 func (b partialBatch) markKnown(key []byte) {
