@@ -30,6 +30,9 @@ const (
 	// only a part of it. Nothing was written now. A retry is decided once an unfinished restore or revert has finished.
 	// It also means that a salvage has lost the records of a range of request IDs that includes this one.
 	CodePartlyReverted Code = "partly_reverted"
+	// CodePartlyApplied means that the transaction was applied before, and that a promotion with --consistent=false, a forced
+	// recovery or an import has kept it in only some of its shards. Nothing was written now. `twinkv dr audit` lists its parts.
+	CodePartlyApplied Code = "partly_applied"
 	// CodeRecoveryTokenChanged means that [Transaction.IfRecoveryToken] is outdated, that the shard does not know the request
 	// ID, and that nothing was written. [Error.RecoveryToken] has the new token.
 	CodeRecoveryTokenChanged Code = "recovery_token_changed"

@@ -303,6 +303,10 @@ func convertRejection(response *command.Response) *Error {
 	} else if result.Status == command.StatusPartlyReverted {
 		failure = newError(CodePartlyReverted, "the write may have been sent before, and a restore, a revert or a salvage may have removed its result or a part of it")
 		failure.Outcome = OutcomeUnknown
+	} else if result.Status == command.StatusPartlyApplied {
+		failure = newError(CodePartlyApplied, "a recovery has kept an earlier execution of the transaction in only some of its shards; "+
+			"read its keys or run `twinkv dr audit`, and complete or reverse it with a new request ID")
+		failure.Outcome = OutcomeUnknown
 	}
 	failure.StateID, failure.Replayed = uint64(response.StateID), response.Result.Replayed
 	failure.IsRejection, failure.BothSites, failure.RecoveryToken = true, response.BothSites, uint64(response.RecoveryToken)

@@ -17,7 +17,6 @@ import (
 // runBothSitesPayments stores a debit and a credit for each random payment until ctx ends, and adds the acknowledged keys to
 // returnedKeys. It repeats each step with its request ID, so a replay must wait for both sites too.
 func (f *fixture) runBothSitesPayments(ctx context.Context, random *rand.Rand, isAtomic bool, returnedKeys *sync.Map) {
-	var lastToken uint64
 	for store := f.store.WithBothSites(); ctx.Err() == nil; {
 		order, id := random.Perm(len(f.accounts)), fmt.Sprint(random.Uint64())
 		debit, credit := client.Write{Key: makeKey(f.accounts[order[0]], "debit/"+id)}, client.Write{Key: makeKey(f.accounts[order[1]], "credit/"+id)}
@@ -27,17 +26,16 @@ func (f *fixture) runBothSitesPayments(ctx context.Context, random *rand.Rand, i
 		}
 		for len(steps) > 0 && ctx.Err() == nil {
 			attemptContext, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-			result, err := store.Commit(attemptContext, &client.Transaction{RequestID: steps[0][0].Key, Writes: steps[0]})
-			if cancel(); err != nil {
+			_, err := store.Commit(attemptContext, &client.Transaction{RequestID: steps[0][0].Key, Writes: steps[0]})
+			if cancel(); client.GetCode(err) == client.CodePartlyApplied { // The promotion has split it before any answer.
+				break
+			} else if err != nil {
 				continue
 			}
-			// A plain promotion can split a transaction that it found unanswered, and its home then replays the result.
-			if mayBePartial := isAtomic && result.Replayed && result.RecoveryToken != lastToken; !mayBePartial {
-				for _, write := range steps[0] {
-					returnedKeys.Store(string(write.Key), true)
-				}
+			for _, write := range steps[0] {
+				returnedKeys.Store(string(write.Key), true)
 			}
-			steps, lastToken = steps[1:], result.RecoveryToken
+			steps = steps[1:]
 		}
 	}
 }

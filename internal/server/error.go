@@ -31,6 +31,7 @@ var statusesByCode = map[client.Code]struct {
 	client.CodeRecoveryTokenChanged: {http.StatusPreconditionFailed, codes.FailedPrecondition},
 	client.CodeOverflow:             {http.StatusConflict, codes.FailedPrecondition},
 	client.CodeNotInteger:           {http.StatusConflict, codes.FailedPrecondition},
+	client.CodePartlyApplied:        {http.StatusConflict, codes.Aborted},
 	client.CodePartlyReverted:       {http.StatusConflict, codes.Aborted},
 	client.CodeRequestIDReused:      {http.StatusUnprocessableEntity, codes.AlreadyExists},
 	client.CodeInvalid:              {http.StatusBadRequest, codes.InvalidArgument},

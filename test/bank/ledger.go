@@ -92,6 +92,7 @@ const (
 	OutcomeOK              Outcome = "ok"
 	OutcomeConditionFailed Outcome = "condition_failed"
 	OutcomeOutOfBounds     Outcome = "out_of_bounds"
+	OutcomePartlyApplied   Outcome = "partly_applied"
 )
 
 // Call is one attempt of Transaction or, if that is nil, a get of Key or a scan of the account with the prefix Key.

@@ -13,6 +13,7 @@ var (
 	ErrOutcomeChanged  = errors.New("a request ID has two outcomes")
 	ErrPartial         = errors.New("a transaction is applied in part")
 	ErrRepeated        = errors.New("a transaction is applied more than once")
+	ErrSplitAnswer     = errors.New("an answer misreports whether its transaction is applied in part")
 	ErrNotConserved    = errors.New("the total is not zero")
 	ErrOutOfBounds     = errors.New("a counter is outside its bounds")
 	ErrLost            = errors.New("a protected transaction is absent")
@@ -67,9 +68,29 @@ func (l *Ledger) CheckCalls() error {
 	return nil
 }
 
-// IsBroken reports whether a Recovery has split or repeated a transaction. The later calls are not checked.
+// IsBroken reports whether a Recovery has split or repeated a transaction. Only CheckSplitRetries checks later calls.
 func (l *Ledger) IsBroken() bool {
 	return slices.ContainsFunc(l.Segments, func(s *Segment) bool { return len(l.ListBroken(s.Values)) > 0 })
+}
+
+// CheckSplitRetries verifies that no retry has repeated a part of a transaction that the Recovery of s has split, and that
+// OutcomePartlyApplied is the answer to exactly those transactions.
+func (s *Segment) CheckSplitRetries() error {
+	broken := s.ledger.ListBroken(s.Values)
+	for _, t := range s.ledger.Transactions {
+		for _, key := range t.ListReceiptKeys() {
+			if parseCounter(s.Values[key]) > 1 {
+				return fmt.Errorf("%w: key=%s has value=%q: %s", ErrRepeated, key, s.Values[key], t)
+			}
+		}
+		isSplit := slices.Contains(broken, t)
+		for _, call := range s.collectRequest(t).answers {
+			if isSplit != (call.Outcome == OutcomePartlyApplied) {
+				return fmt.Errorf("%w: isSplit=%t: %s", ErrSplitAnswer, isSplit, call)
+			}
+		}
+	}
+	return nil
 }
 
 // FindSegment returns the last Segment that starts at or before at.

@@ -245,6 +245,7 @@ func (r *bankRequest) submitCall(target *Process, done func(*command.Response)) 
 
 var bankOutcomes = map[command.Status]bank.Outcome{
 	command.StatusApplied: bank.OutcomeOK, command.StatusConditionFailed: bank.OutcomeConditionFailed, command.StatusOutOfBounds: bank.OutcomeOutOfBounds,
+	command.StatusPartlyApplied: bank.OutcomePartlyApplied,
 }
 
 func (r *bankRequest) recordAnswer(call *bank.Call, response *command.Response) {

@@ -17,6 +17,9 @@ import (
 // snapshotReadTimeout is how long a Bank tries to read a snapshot from random nodes.
 const snapshotReadTimeout = 5 * time.Second
 
+// splitRetryTimeout is how long a Bank repeats a transaction that a recovery has split.
+const splitRetryTimeout = 3 * time.Second
+
 // RequireValid fails the simulation if err, the result of a check of ledger after operation, is not nil.
 func (b *Bank) RequireValid(ledger *bank.Ledger, operation string, err error) {
 	if err != nil {
@@ -169,8 +172,29 @@ func (b *Bank) startSegments(operation string, startedAt time.Duration, firstSta
 		recovery.ReadEnd = c.now
 		b.RequireValid(ledger, operation, checkLedger(ledger, recovery))
 		c.Counts["bank: transaction broken by "+operation] += len(ledger.ListBroken(recovery.Values))
+		if ledger.IsBroken() {
+			b.retrySplitTransactions(operation, ledger)
+		}
 	}
 	b.isPaused, b.generation, b.firstStateID = false, c.Generation, firstStateID
+}
+
+// retrySplitTransactions follows the recovery that has broken ledger. A retry gets no result while writes are held.
+func (b *Bank) retrySplitTransactions(operation string, ledger *bank.Ledger) {
+	c, segment := b.cluster, ledger.GetSegment()
+	deadline, retryable := c.now+splitRetryTimeout, ledger.ListRetryable(c.now+splitRetryTimeout)
+	var retries []*bankRequest
+	for _, t := range ledger.ListBroken(segment.Values) {
+		if slices.Contains(retryable, t) {
+			retry := b.newRequest(ledger, t, "", func() bool { return c.now < deadline })
+			retries = append(retries, retry)
+			retry.sendAttempt()
+		}
+	}
+	c.WaitUntil("the retries of split transactions", convergenceTimeout, func() bool {
+		return c.now >= deadline || !slices.ContainsFunc(retries, func(r *bankRequest) bool { return r.answered == nil })
+	})
+	b.RequireValid(ledger, "the retries after "+operation, segment.CheckSplitRetries())
 }
 
 // CheckPromotion verifies I2, I8 and I15 for transactions across tags, and that none is split unless the report admits it. hasImportedShard

@@ -160,6 +160,9 @@ const (
 	// StatusKeyLocked means that a transaction across shards has locked a key or the request ID. The entry had no effect, and
 	// the leader appends it again. No Response to a client has this status.
 	StatusKeyLocked Status = 65
+	// StatusPartlyApplied means that a recovery has kept an earlier execution of a multi-tag transaction in only some of its
+	// shards, and nothing was written now. Clients receive this value, so it is fixed.
+	StatusPartlyApplied Status = 66
 )
 
 // Result is what applying a Command returns.
@@ -170,6 +173,8 @@ type Result struct {
 	// HasAbortedAttempt is set in the rejection of a multi-tag transaction if an earlier attempt may have had all votes. A
 	// promotion could drop the abort, and commit that attempt.
 	HasAbortedAttempt bool
+	// IsImported is set in the replay of a multi-tag transaction if a restore has stored its result. No client receives it.
+	IsImported bool
 	// FailedCondition is the index of the first Condition that did not hold, or of the Write whose Addition failed.
 	FailedCondition int
 	// Version is that of the written keys, or the current version of the failed Condition's key.

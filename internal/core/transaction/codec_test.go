@@ -35,6 +35,7 @@ func listTestSteps() []Step {
 		{Kind: StepResolve, Attempt: testAttempt, Outcome: OutcomeAbort},
 		{Kind: StepFence, Attempt: testAttempt},
 		{Kind: StepForget, Attempt: testAttempt},
+		{Kind: StepInspect, Attempt: testAttempt, Inspection: &Inspection{Fingerprint: 6, FirstKey: []byte("key"), IsCommitted: true, VoteVersion: 9}},
 	}
 }
 

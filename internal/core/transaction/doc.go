@@ -9,6 +9,7 @@
 //	StepResolve  other shards write or drop their Intent
 //	StepForget   any shard    deletes the Decision or the VoteRecord
 //	StepFence    other shards return their vote to a new leader of the home, or refuse the attempt forever
+//	StepInspect  other shards compare their Receipt with a result of the home, after a recovery
 //
 // One log entry has any number of steps, of any attempts (AppendStep). All formats exist from version.V5 on.
 //

@@ -22,6 +22,8 @@ const (
 	// RecordAbort is followed by a period of the request IDs and an ID that has had an aborted attempt. It expires with that
 	// period, an undo may keep it, and no Table has it.
 	RecordAbort
+	// RecordReceipt is followed by such a period and the fingerprint of a command. It expires with that period, and no Table has it.
+	RecordReceipt
 )
 
 // AppendRecordKey appends the key of a RecordIntent, a RecordDecision or a RecordVote.
@@ -249,6 +251,7 @@ type Summary struct {
 	LastCommitEpoch base.Epoch
 	// LastAbortPeriod is the last period with a RecordAbort, or zero.
 	LastAbortPeriod uint32
+	ReceiptPeriods  ReceiptPeriods
 }
 
 // HasIntentInSnapshot reports whether an Intent precedes the snapshot with epoch, so that its outcome decides what the snapshot
@@ -260,13 +263,21 @@ func (s *Summary) HasIntentInSnapshot(epoch base.Epoch) bool {
 // AppendTo appends the encoding of a Summary with IsUsed.
 func (s *Summary) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, s.IntentCount), s.OldestIntentEpoch)
-	return codec.AppendUvarint(codec.AppendUvarint(buffer, s.LastCommitEpoch), s.LastAbortPeriod)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, s.LastCommitEpoch), s.LastAbortPeriod)
+	for _, element := range s.ReceiptPeriods {
+		buffer = codec.AppendUvarint(buffer, element)
+	}
+	return buffer
 }
 
 // ReadSummary is the inverse of Summary.AppendTo.
 func ReadSummary(reader *codec.Reader) Summary {
-	return Summary{
+	summary := Summary{
 		IsUsed: true, IntentCount: int(reader.ReadBounded(1 << 31)), OldestIntentEpoch: base.ReadEpoch(reader),
 		LastCommitEpoch: base.ReadEpoch(reader), LastAbortPeriod: uint32(reader.ReadUvarint()),
 	}
+	for index := range summary.ReceiptPeriods {
+		summary.ReceiptPeriods[index] = uint32(reader.ReadUvarint())
+	}
+	return summary
 }

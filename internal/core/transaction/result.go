@@ -25,6 +25,10 @@ const (
 	StatusWritesHeld
 	// StatusAnswered means that a StepPrepare or a StepDecide has the result for the client.
 	StatusAnswered
+	// StatusSplit means that the shard of a StepInspect has its part although the home has none, or the reverse.
+	StatusSplit
+	// StatusUnresolved means that the result of a StepInspect depends on an Intent, so the step must be repeated.
+	StatusUnresolved
 )
 
 // Vote names the entry that stored an Intent.

@@ -21,6 +21,8 @@ const (
 	// StepFence returns the vote of its attempt. Without one, the shard refuses every later StepPrepare of that home up to the
 	// attempt's term.
 	StepFence
+	// StepInspect has an Inspection, and changes nothing. Its attempt has no other step.
+	StepInspect
 )
 
 // Outcome is the end of an attempt.
@@ -49,6 +51,8 @@ type Step struct {
 	Version base.Version
 	// Rejection is set with OutcomeReject.
 	Rejection *Rejection
+	// Inspection is set in a StepInspect.
+	Inspection *Inspection
 }
 
 // Prepare is the request for one shard's vote.
@@ -56,8 +60,9 @@ type Prepare struct {
 	Priority Priority
 	// Part is Part.Data.
 	Part []byte
-	// Fingerprint is that of the client's whole command, and Participants are the other shards. Only the home has both.
-	Fingerprint  uint64
+	// Fingerprint is that of the client's whole command. The other shards have it only if that has a request ID.
+	Fingerprint uint64
+	// Participants are the other shards. Only the home has them.
 	Participants []base.ShardID
 	// Reapplication is empty unless the attempt executes an exported transaction again. Package reapply defines it.
 	Reapplication []byte
@@ -99,6 +104,8 @@ func (s *Step) AppendTo(buffer []byte) []byte {
 		return s.Prepare.appendTo(buffer)
 	case StepDecide, StepResolve:
 		return s.appendOutcome(buffer)
+	case StepInspect:
+		return s.Inspection.appendTo(buffer)
 	default:
 		return buffer
 	}
@@ -128,6 +135,8 @@ func (s *Step) ReadFrom(reader *codec.Reader) {
 		s.Prepare = readPrepare(reader)
 	case StepDecide, StepResolve:
 		s.readOutcome(reader)
+	case StepInspect:
+		s.Inspection = readInspection(reader)
 	case StepForget, StepFence:
 	default:
 		reader.Fail()

@@ -61,6 +61,16 @@ func (t *Table) FindRequestHolder(requestID []byte) *Intent {
 	return t.intentsByRequest.findValue(hashBytes(requestID), func(intent *Intent) bool { return bytes.Equal(intent.RequestID, requestID) })
 }
 
+// HasIntentWithFingerprint visits all intents.
+func (t *Table) HasIntentWithFingerprint(fingerprint uint64) bool {
+	for intent := range t.intents.iterateValues {
+		if intent.Fingerprint == fingerprint {
+			return true
+		}
+	}
+	return false
+}
+
 // IsFenced reports whether a StepFence refuses attempt.
 func (t *Table) IsFenced(attempt AttemptID) bool {
 	term, hasFence := t.fenceTerms[attempt.Home]

@@ -26,6 +26,8 @@ type pendingWrite struct {
 	data []byte
 	// hasSteps is set for an entry of the shard's transactionLeadership, which has no responder and is no load.
 	hasSteps bool
+	// needsConfirmation is set for the command.ReplayOnly of a multi-tag transaction, until the coordinator has its result.
+	needsConfirmation bool
 	// result is set once the entry is applied.
 	result command.Result
 }
@@ -209,6 +211,7 @@ func (r *replica) acceptWrite(w responsegate.Waiter, request *command.Request) c
 	}
 	r.observeJobProposal(request.Command, index)
 	write := pendingWrite{Waiter: w, index: index, data: data, size: len(request.Command), requireBothSites: request.RequireBothSites}
+	write.needsConfirmation = request.IsMultiTag
 	if !r.sendsToRemoteVoter() {
 		write.exemptSize = write.size
 	}

@@ -101,6 +101,10 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 		p.releaseWrite(&a.write)
 		return
 	}
+	if a.write.needsConfirmation {
+		a.leader.confirmReplay(a)
+		return
+	}
 	write, response := &a.write, p.makeResponse(command.CodeOK)
 	response.Result = write.result
 	response.BothSites = write.requireBothSites || p.isInSync()

@@ -89,6 +89,10 @@ func (h *transactionHost) GetShardCount() int              { return len(h.partit
 func (h *transactionHost) GetMaxWriteStall() time.Duration { return h.partition.settings.MaxWriteStall }
 func (h *transactionHost) MustHold(epoch base.Epoch) bool  { return h.partition.gate.MustHold(epoch) }
 
+func (h *transactionHost) HasRecovery() bool {
+	return h.partition.tokenGate.GetToken() > recoverytoken.First
+}
+
 // readClocks reads the wall clock once for each input.
 func (h *transactionHost) readClocks() {
 	if p := h.partition; h.clocksReadAt != p.now {

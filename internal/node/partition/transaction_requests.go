@@ -42,6 +42,17 @@ func (r *replica) acceptTransaction(w responsegate.Waiter, request *command.Requ
 	return command.CodeOK
 }
 
+// confirmReplay passes the home's answer to a transaction with an outdated token to the coordinator.
+func (r *replica) confirmReplay(a *acknowledgment) {
+	if r.leadership == nil || r.leadership.term != a.exposed.Term {
+		r.failWrite(&a.write, command.CodeLeadershipLost)
+		return
+	}
+	call := &transactionCall{home: r.getTransactions(), write: a.write}
+	call.write.needsConfirmation = false
+	r.partition.transactions.coordinator.ConfirmResult(call.home, command.DecodeReplayOnly(a.write.data).Command, a.write.result, a.exposed.Epoch, call)
+}
+
 // acceptCall counts write as load.
 func (r *replica) acceptCall(write pendingWrite) *transactionCall {
 	if !r.sendsToRemoteVoter() {

@@ -35,8 +35,9 @@ type attempt struct {
 	failure command.Code
 	// firstParts are the indexes of the parts that the next attempt prepares before the others.
 	firstParts []int
-	// checkedResult is set with stepCopyCheck.
+	// checkedResult is set with stepCopyCheck and transaction.StepInspect. inspections is then parallel to parts.
 	checkedResult *checkedResult
+	inspections   []transaction.Inspection
 
 	// nextIndex is that of the first part that sendBurst has not visited.
 	nextIndex        int

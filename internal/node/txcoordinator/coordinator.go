@@ -16,6 +16,8 @@ type Host interface {
 	GetWallTime() time.Time
 	GetShardCount() int
 	GetMaxWriteStall() time.Duration
+	// HasRecovery reports whether the node knows of a promotion, a forced recovery or an import of any shard.
+	HasRecovery() bool
 }
 
 // Home is one term of one shard, whose records are loaded. Two values are equal if they stand for the same leadership.
@@ -122,6 +124,8 @@ func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
 		a.handleRefusal(p, from, reply.Code)
 	case a.stepKind == stepCopyCheck:
 		a.handleCopyCheck(p)
+	case a.stepKind == transaction.StepInspect:
+		a.handleInspection(p, reply.Status)
 	case a.stepKind == transaction.StepDecide:
 		a.handleDecide(reply)
 	case a.stepKind == transaction.StepResolve:

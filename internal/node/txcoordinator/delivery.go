@@ -125,6 +125,7 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 		if r.reappliedParts != nil {
 			step.Prepare.Reapplication = r.reappliedParts[index].Header
 		}
+		step.Prepare.Fingerprint = r.receiptFingerprint
 		if step.Prepare.Priority, step.Prepare.Part = r.priority, r.parts[index].Data; index == 0 {
 			step.Prepare.Fingerprint, step.Prepare.Participants = r.fingerprint, make([]base.ShardID, len(a.parts)-1)
 			for i := range step.Prepare.Participants {
@@ -133,6 +134,8 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 		}
 	case a.stepKind == stepCopyCheck:
 		message.Kind = txmessage.KindCopyCheck
+	case a.stepKind == transaction.StepInspect:
+		step.Inspection = &a.inspections[index]
 	case a.stepKind == transaction.StepFence:
 	case a.outcome == transaction.OutcomeCommit && index == 0:
 		step.Outcome, step.CommitEpoch, step.Votes = a.outcome, a.commitEpoch, a.votes
@@ -220,7 +223,7 @@ func (a *attempt) scheduleRetry(p *part, retryAt env.Instant) {
 func (a *attempt) checkAttempt(now env.Instant) {
 	switch r := a.request; {
 	case a.isEnded:
-	case a.home.HasEnded(), a.stepKind == stepCopyCheck && !r.expireCalls():
+	case a.home.HasEnded(), a.checkedResult != nil && !r.expireCalls():
 		if a.endAttempt(); r != nil {
 			r.endRequest(command.CodeLeadershipLost)
 		}

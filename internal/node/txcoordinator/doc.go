@@ -5,6 +5,7 @@
 //	attempt.go   the votes, the decide and the resolves of one attempt
 //	attempt_table.go  finds the attempts, and selects those that the timers check
 //	delivery.go  sends the steps, and repeats those that may be lost
+//	inspection.go  compares a replay or a rejection with the receipts of the other shards
 //	copy_check.go  delays a result that requires both sites
 //	outages.go   sends one probe at a time to a shard without a leader
 //	recovery.go  the attempts of earlier leaders, and the queries of participants
@@ -17,5 +18,6 @@
 //   - An attempt is aborted only if it blocks an older request, blocks any request while it lacks a vote for a timeout that
 //     doubles, or outlives its calls. The next attempt keeps its priority, so no request starves.
 //   - Outside sync, a call that requires both sites gets no result until the primary site holds the committed entries of each other shard.
+//   - A call whose transaction a recovery has kept in only some shards gets no result but command.StatusPartlyApplied.
 //   - A call fails with a known outcome only if no log can have all votes for it.
 package txcoordinator

@@ -28,7 +28,9 @@ type request struct {
 	// key is that in Coordinator.requests.
 	key         uint64
 	fingerprint uint64
-	priority    transaction.Priority
+	// receiptFingerprint is that of the client's command, also in a reapplication. It is zero without a request ID.
+	receiptFingerprint uint64
+	priority           transaction.Priority
 	// data is the client's command, and parts are its parts. An inherited request has neither until a retry joins it.
 	data  []byte
 	parts []transaction.Part
@@ -69,6 +71,9 @@ func (c *Coordinator) StartCall(home Home, submitted *command.Request, call Call
 	}
 	if r.data == nil {
 		r.data, r.parts = data, transaction.Split(&c.decoded, c.host.GetShardCount())
+		if len(r.requestID) > 0 {
+			r.receiptFingerprint = fingerprint
+		}
 		if submitted.Claim.IsCondition {
 			r.requiredToken = submitted.Claim.Token
 		}
@@ -83,7 +88,8 @@ func (c *Coordinator) StartCall(home Home, submitted *command.Request, call Call
 // StartReapplication executes an exported transaction of home again. Its rejection is not stored, and its Version is the
 // shard of the part that its index refers to.
 func (c *Coordinator) StartReapplication(home Home, parts []command.ReappliedPart, call Call) {
-	if command.DecodeCommand(parts[0].Data, &c.decoded) != nil {
+	header, err := command.DecodeReapplication(parts[0].Header)
+	if err != nil || command.DecodeCommand(parts[0].Data, &c.decoded) != nil {
 		call.Fail(command.CodeInvalid)
 		return
 	}
@@ -92,6 +98,9 @@ func (c *Coordinator) StartReapplication(home Home, parts []command.ReappliedPar
 		return
 	}
 	r := c.addRequest(home, c.decoded.RequestID, 0, c.exchange.AllocatePriority(c.host.GetWallTime()))
+	if len(header.Requests) > 0 {
+		r.receiptFingerprint = header.Requests[0].Fingerprint
+	}
 	for _, part := range parts {
 		r.parts = append(r.parts, transaction.Part{Shard: part.Shard, Data: part.Data})
 	}
@@ -148,11 +157,8 @@ func (r *request) acknowledgeCalls(result command.Result, epoch base.Epoch) {
 	r.calls = nil
 	for _, call := range calls {
 		result.Replayed = result.Replayed || r.isAnswered && result.Status != command.StatusRequestIDReused
-		if r.isAnswered = true; len(r.parts) > 1 && call.NeedsPrimaryCopies() {
-			r.startCopyCheck(call, checkedResult{result, epoch})
-		} else {
-			call.Acknowledge(result, epoch)
-		}
+		r.isAnswered = true
+		r.confirmResult(call, checkedResult{result, epoch})
 	}
 }
 

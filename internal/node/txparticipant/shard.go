@@ -111,7 +111,7 @@ func (s *Shard) ReceiveMessage(from base.NodeID, message *txmessage.Message) {
 		r.step, r.requester, r.isWide = *step, from, message.IsWide
 		s.acceptPrepare(r)
 		return
-	case step.Outcome != transaction.OutcomeCommit:
+	case step.Kind != transaction.StepInspect && step.Outcome != transaction.OutcomeCommit:
 		pending := s.findPrepare(step.Attempt)
 		if pending != nil {
 			s.cancelPrepare(pending)
@@ -121,7 +121,7 @@ func (s *Shard) ReceiveMessage(from base.NodeID, message *txmessage.Message) {
 	}
 	r := s.participant.allocateRequest()
 	r.step, r.requester = *step, from
-	if s.queueRequest(r); step.Kind != transaction.StepFence {
+	if s.queueRequest(r); step.Kind == transaction.StepDecide || step.Kind == transaction.StepResolve {
 		s.observeEndingIntent(step.Attempt)
 	}
 }

@@ -89,6 +89,9 @@ func (m *Machine) loadInputs(index int) error {
 		return nil
 	case candidate != nil:
 		return m.loadPrepareInputs(candidate)
+	case step.Kind == transaction.StepInspect:
+		_, err := m.inspectPart(step)
+		return err
 	case step.Outcome == transaction.OutcomeReject:
 		_, _, err := m.findResult(step.Rejection.RequestID, step.Rejection.Fingerprint, nil)
 		if err == nil {
@@ -106,7 +109,7 @@ func (m *Machine) loadInputs(index int) error {
 	return nil
 }
 
-func (m *Machine) applyStep(index int, result *transaction.StepResult) error {
+func (m *Machine) applyStep(index int, result *transaction.StepResult) (err error) {
 	switch step := &m.steps[index]; step.Kind {
 	case transaction.StepPrepare:
 		return m.applyPrepare(index, result)
@@ -116,6 +119,8 @@ func (m *Machine) applyStep(index int, result *transaction.StepResult) error {
 		return m.applyResolve(index, result)
 	case transaction.StepFence:
 		m.applyFence(step.Attempt, result)
+	case transaction.StepInspect:
+		result.Status, err = m.inspectPart(step)
 	case transaction.StepForget:
 		if decision := m.table.FindDecision(step.Attempt); decision != nil {
 			m.shard.DeleteRecord(m.makeKey(transaction.RecordDecision, step.Attempt), decision)
@@ -124,7 +129,7 @@ func (m *Machine) applyStep(index int, result *transaction.StepResult) error {
 			m.shard.DeleteRecord(m.makeKey(transaction.RecordVote, step.Attempt), record)
 		}
 	}
-	return nil
+	return err
 }
 
 func (m *Machine) applyFence(attempt transaction.AttemptID, result *transaction.StepResult) {
@@ -170,6 +175,7 @@ func (m *Machine) findResult(requestID []byte, fingerprint uint64, writes []comm
 func CompleteResult(shard Shard, requestID []byte, stored command.Result) (result command.Result, err error) {
 	if result = stored; result.Status == command.StatusApplied {
 		result.Version = 0 // It is that of only the home's keys.
+		result.IsImported, err = shard.IsResultImported(requestID)
 	} else if result.Replayed {
 		result.HasAbortedAttempt, err = shard.HasAbortedAttempt(requestID)
 	}

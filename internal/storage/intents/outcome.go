@@ -93,6 +93,9 @@ func (m *Machine) storeRejection(rejection *transaction.Rejection, result *trans
 		}
 	}
 	result.Status, result.Result = transaction.StatusAnswered, rejection.Result
+	if rejection.Result.Status == command.StatusPartlyApplied { // The receipt gives that answer for as long as it holds.
+		return nil
+	}
 	result.Result.HasAbortedAttempt = hasAbortedAttempt
 	m.request = Request{ID: requestID, Fingerprint: rejection.Fingerprint}
 	return m.shard.StoreResult(&m.request, rejection.Result, m.entry.Epoch)

@@ -90,7 +90,8 @@ func (m *Machine) checkRequest(candidate *transaction.Intent, result *transactio
 	return m.findOutcome(candidate, result)
 }
 
-// findOutcome leaves result unchanged unless the transaction of candidate has a result, or is an exported one with a conflict.
+// findOutcome leaves result unchanged unless the transaction of candidate has a result or an earlier part, or is an exported one
+// with a conflict.
 func (m *Machine) findOutcome(candidate *transaction.Intent, result *transaction.StepResult) error {
 	if len(candidate.Reapplication) > 0 {
 		checked, err := m.shard.CheckReapplication(candidate)
@@ -103,6 +104,9 @@ func (m *Machine) findOutcome(candidate *transaction.Intent, result *transaction
 			result.Status, result.Result = transaction.StatusRejected, checked
 		}
 		return err
+	}
+	if len(candidate.RequestID) == 0 {
+		return m.checkEarlierPart(candidate, result)
 	}
 	stored, found, err := m.findResult(candidate.RequestID, candidate.Fingerprint, candidate.Writes)
 	if found {

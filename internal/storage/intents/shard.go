@@ -26,10 +26,17 @@ type Shard interface {
 	// MarkAborted remembers, for as long as a result, that requestID has had an attempt which a promotion could commit.
 	MarkAborted(requestID []byte)
 	HasAbortedAttempt(requestID []byte) (bool, error)
+	// IsResultImported reports whether a restore has stored the last success of requestID.
+	IsResultImported(requestID []byte) (bool, error)
+	// FindReceipt returns the newest receipt for fingerprint with a HomeRecoveryNumber below recoveryLimit. It omits each one whose
+	// write of firstKey a restore or a revert has removed.
+	FindReceipt(fingerprint uint64, firstKey []byte, recoveryLimit uint32) (_ transaction.Receipt, isFound bool, _ error)
+	// GetRecoveryVersion returns the first version after the shard's last recovery, or zero without one.
+	GetRecoveryVersion() base.Version
 
 	// LoadPart performs the reads of WritePart and StoreResult.
 	LoadPart(intent *transaction.Intent) error
-	// WritePart performs the writes of commit.Intent. It writes nothing if a salvage has dropped a counter, and an addition
+	// WritePart performs the writes of commit.Intent, and stores its receipt. It writes nothing if a salvage has dropped a counter, and an addition
 	// therefore fails.
 	WritePart(commit *transaction.Commit) (isWritten bool, err error)
 
@@ -54,6 +61,7 @@ type Request struct {
 
 // Entry describes the log entry that has the steps.
 type Entry struct {
+	Shard   base.ShardID
 	Data    []byte
 	Index   base.LogIndex
 	Version base.Version

@@ -136,6 +136,7 @@ func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 		schema.DeletePrefix(b.writes, schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, clock.period-oldest))
 	}
 	b.expireAbortRecords(handle, clock.period-oldest)
+	b.expireReceipts(handle, clock.period-oldest)
 	handle.filters[oldest].release(&b.store.filterBudget)
 	copy(handle.filters[1:], handle.filters[:])
 	copy(clock.recordCounts[1:], clock.recordCounts[:])

@@ -37,6 +37,13 @@ func (s *transactionShard) CheckReapplication(candidate *transaction.Intent) (re
 		result, err = transaction.CheckPart(part)
 		return err
 	})
+	if err != nil || result.Status != command.StatusApplicable {
+		return result, err
+	}
+	isWritten, err := s.hasLaterReceipt(candidate, part.Generation)
+	if isWritten {
+		result.Status = command.StatusPartsMissing
+	}
 	return result, err
 }
 

@@ -10,11 +10,12 @@ import (
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// An undo returns the intents, decisions and vote records of a shard to their state at its target, and the new leaders finish
+// An undo returns the intents, decisions, vote records and receipts of a shard to their state at its target, and the new leaders finish
 // them. An intent that has aborted since is not restored: its attempt can then only abort again.
 
 // transactionUndo plans the part of a removal that concerns transactions across shards.
 type transactionUndo struct {
+	image  *Image
 	target base.Epoch
 	// newerRecords are the keys of the records from target on whose deletion is not planned yet.
 	newerRecords [][]byte
@@ -24,7 +25,7 @@ type transactionUndo struct {
 }
 
 func makeTransactionUndo(image *Image, target base.Epoch) (transactionUndo, error) {
-	u := transactionUndo{target: target, commits: makeCommitScanner(image.view, &image.record, target), lateRequests: map[string]base.Epoch{}}
+	u := transactionUndo{image: image, target: target, commits: makeCommitScanner(image.view, &image.record, target), lateRequests: map[string]base.Epoch{}}
 	table, err := image.record.readTransactions(image.view)
 	if err != nil {
 		return u, err
@@ -63,6 +64,9 @@ func (u *transactionUndo) extendStep(step *command.RemovalStep, remainingSize *i
 		if err != nil {
 			return err
 		}
+		if err := u.addReceiptDeletion(step, restored.commit); err != nil {
+			return err
+		}
 		if restored.epoch >= u.target {
 			continue
 		}
@@ -72,6 +76,18 @@ func (u *transactionUndo) extendStep(step *command.RemovalStep, remainingSize *i
 		}
 	}
 	return nil
+}
+
+// addReceiptDeletion takes a removed commit, or nil.
+func (u *transactionUndo) addReceiptDeletion(step *command.RemovalStep, commit *transaction.Commit) error {
+	if commit == nil {
+		return nil
+	}
+	key, err := u.image.findReceiptKey(commit)
+	if key != nil {
+		step.DeletedTransactionRecords = append(step.DeletedTransactionRecords, key)
+	}
+	return err
 }
 
 // removesRequest must follow the last call of extendStep. slotID follows the period in the key of record.

@@ -123,6 +123,16 @@ func (s *transactionShard) HasAbortedAttempt(requestID []byte) (bool, error) {
 	return false, nil
 }
 
+func (s *transactionShard) IsResultImported(requestID []byte) (isImported bool, _ error) {
+	records, _, err := s.batch.listSlots(s.handle, requestID)
+	for _, record := range records {
+		if record.Result.Status == command.StatusApplied {
+			isImported = record.IsImported
+		}
+	}
+	return isImported, err
+}
+
 func (s *transactionShard) LoadPart(intent *transaction.Intent) error {
 	b, handle := s.batch, s.handle
 	if len(intent.Part) > maxQuickPartSize { // The size of the entry does not show that it takes long.
@@ -185,6 +195,7 @@ func (s *transactionShard) WritePart(commit *transaction.Commit) (isWritten bool
 		return false, err
 	}
 	handle.transactionSummary.LastCommitEpoch = max(handle.transactionSummary.LastCommitEpoch, commit.CommitEpoch)
+	s.storeReceipt(commit)
 	return true, s.batch.recordCommit(handle, commit)
 }
 

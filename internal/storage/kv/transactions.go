@@ -96,7 +96,7 @@ func (b *Batch) applySteps(handle *shardHandle, version base.Version) (command.R
 		}
 	}
 	entry := intents.Entry{
-		Data: b.entry.Data, Index: b.entry.Index, Version: version, Epoch: b.epoch,
+		Shard: handle.Shard, Data: b.entry.Data, Index: b.entry.Index, Version: version, Epoch: b.epoch,
 		Stamp: b.command.Stamp, ExpiryTime: handle.clock.expiry.now, AreWritesHeld: isHeld,
 	}
 	var results []transaction.StepResult
@@ -202,11 +202,12 @@ func (b *Batch) expireAbortRecords(handle *shardHandle, period uint32) {
 	}
 }
 
-// replaceTransactionRecord serves an undo. It gives an intent, a decision or a vote record the stored value, or deletes it if
+// replaceTransactionRecord serves an undo. It gives an intent, a decision, a vote record or a receipt the stored value, or deletes it if
 // that is empty. key follows the namespace. The table must be loaded. An error matches ErrCorrupt, and changes nothing.
 func (b *Batch) replaceTransactionRecord(handle *shardHandle, key, value []byte) error {
 	b.key = handle.appendTransactionKey(b.key[:0], key)
-	if handle.transactions.ReplaceRecord(key, value) != nil {
+	isReceipt := bytes.HasPrefix(key, []byte{byte(transaction.RecordReceipt)})
+	if !isReceipt && handle.transactions.ReplaceRecord(key, value) != nil {
 		return schema.MakeRecordError(b.key)
 	}
 	if len(value) == 0 {

@@ -27,6 +27,9 @@ func (c *checker) checkTransfers() {
 			}
 		}
 		c.reportLedgerError(PromiseSerializable, history, history.CheckCalls())
+		for _, segment := range history.Segments {
+			c.reportLedgerError(PromiseWholeTransfers, history, segment.CheckSplitRetries())
+		}
 		if final := findReadBack(history); !history.IsBroken() {
 			c.reportLedgerError(PromiseWholeTransfers, history, checkReadBack(history, final))
 		}

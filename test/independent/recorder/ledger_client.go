@@ -193,6 +193,7 @@ func convertFailure(err error) bank.Answer {
 	failure := setFailure(&record.Call{}, err)
 	answer := bank.Answer{Outcome: bank.Outcome(failure.Code), StateID: failure.StateID, FailedIndex: failure.FailedCondition}
 	switch {
+	case failure.Code == client.CodePartlyApplied:
 	case failure.Outcome != client.OutcomeNotApplied:
 		return bank.Answer{}
 	case failure.Code == client.CodeOutOfBounds:
