@@ -160,7 +160,7 @@ type lockedExpiration struct {
 
 func (r expiryReplica) QueueForLockedKey(key []byte, propose func()) {
 	if t := r.leadership.transactions; t != nil && t.GetTable() != nil && t.GetTable().FindLocks(key) != nil {
-		t.QueueWrite(&lockedExpiration{r.partition, key, r.partition.now.Add(expirationWaitTimeout), propose})
+		t.QueueExpiration(&lockedExpiration{r.partition, key, r.partition.now.Add(expirationWaitTimeout), propose})
 	}
 }
 

@@ -48,7 +48,7 @@ type request struct {
 	isWide bool
 	// isPending is set for a prepare that is neither answered nor canceled.
 	isPending, isCanceled bool
-	// isListed is set once the request has been in Shard.waiters or Shard.withheld, which may still refer to it.
+	// isListed is set once the request has been in Shard.waiters, Shard.withheld or a wait, which may still refer to it.
 	isListed bool
 	// wait is nil unless the request is in Shard.waiters.
 	wait *wait

@@ -44,6 +44,8 @@ type wait struct {
 	isUncertain bool
 	// isGranted is set while a request with an exclusive lock is proposed again. It keeps younger requests from overtaking it meanwhile.
 	isGranted bool
+	// predecessor, unless it is nil, is a prepare whose entry must be applied first.
+	predecessor *request
 }
 
 // age orders requests. The home breaks ties between the clocks of different nodes.
@@ -74,7 +76,27 @@ func listLocks(data []byte) []transaction.Lock {
 }
 
 // QueueWrite proposes write again once its keys have no intent.
-func (s *Shard) QueueWrite(write Write) {
+func (s *Shard) QueueWrite(write Write) { s.addWriteWaiter(write) }
+
+// QueueExpiration is QueueWrite for a write that is not queued again if it meets a lock. So it also waits for the prepares that
+// are proposed and not applied, which may lock its keys.
+func (s *Shard) QueueExpiration(write Write) {
+	w := s.addWriteWaiter(write)
+	for _, r := range slices.Backward(slices.Concat(slices.Concat(s.proposedEntries...), s.queue)) {
+		if r.isPending {
+			w.predecessor, r.isListed = r, true
+			return
+		}
+	}
+}
+
+// awaitsPredecessor is false once the predecessor has a result, which may make it a waiter or withhold its vote.
+func (w *wait) awaitsPredecessor() bool {
+	r := w.predecessor
+	return r != nil && r.isPending && r.intent == nil && (r.wait == nil || r.wait.isGranted)
+}
+
+func (s *Shard) addWriteWaiter(write Write) *wait {
 	locks := listLocks(write.GetCommand())
 	for index := range locks {
 		locks[index].IsShared = false
@@ -82,6 +104,7 @@ func (s *Shard) QueueWrite(write Write) {
 	p, r := s.participant, &request{write: write}
 	s.addWaiter(r, age{p.exchange.AllocatePriority(p.host.GetWallTime()), s.id}, locks)
 	s.classifyConflict(r.wait)
+	return r.wait
 }
 
 // queueBehindWaiters adds a new prepare to the queue if a waiter has one of its keys, and reports whether it did. Otherwise a
@@ -172,7 +195,8 @@ func (s *Shard) grantWaiters() {
 		if w == nil {
 			continue
 		}
-		if !w.isGranted && w.retryAt <= now && !slices.ContainsFunc(w.locks, func(lock transaction.Lock) bool { return w.isBlockedBy(s.getClaim(lock.Key), &lock) }) {
+		isReady := !w.isGranted && w.retryAt <= now && !w.awaitsPredecessor()
+		if isReady && !slices.ContainsFunc(w.locks, func(lock transaction.Lock) bool { return w.isBlockedBy(s.getClaim(lock.Key), &lock) }) {
 			w.isGranted = true
 			if s.queueRequest(r); r.write != nil { // It takes no lock, and precedes the younger waiters in the log.
 				s.removeWaiter(r)
