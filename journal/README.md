@@ -137,6 +137,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Write-ahead log](design/write-ahead-log.md)
 - [The write buffer as the memtable](design/write-buffer.md)
 - [The write path](design/write-path.md)
+- [A shorter manual](design/manual.md)
 
 ## Runs and reviews
 
@@ -151,6 +152,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [What delays writes in an outage on two cores](runs/outage-latency.md)
 - [Published figures, with their commits](runs/published-figures.md)
 - [Review of the recovery fixes](runs/recovery-review.md)
+- [Every change of cluster versions 2 to 5](runs/release-details.md)
 - [Eight seeds of 33ddf2a](runs/seed-sweeps-liveness.md)
 - [Safety failures in the sweeps of cluster version 3](runs/seed-sweeps-safety.md)
 - [What the sweeps of new seeds found](runs/seed-sweeps.md)

@@ -3,33 +3,6 @@
 // With a rate, the load is open loop: operation n is due at n/rate, whatever happened to earlier
 // operations, and its latency counts from that time. Every operation that starts ends up in the Report.
 //
-// # Workload files
-//
-// A workload file, with the defaults:
-//
-//	value_size = 700            # 8 to 1,048,576 bytes
-//	max_value_size = 0          # unless 0, sizes vary from value_size to this; most are small
-//	compressible = false        # true: one quarter random bytes, three quarters repeated text
-//	account_count = 1_000_000
-//	zipf_exponent = 1.01        # above 1, or 0 for uniform accounts
-//	require_both_sites = false
-//	max_payment_id = 0          # unless 0, payment IDs start again at 1 after this one
-//	update_delay_ms = 3000      # least age of a record at its compare-and-swap
-//	retained_record_count = 0   # records that deletes leave in the store
-//	ttl_ms = 0                  # unless 0, the time to live of records
-//	operations_per_shard = 0    # unless 0, the run ends after this many operations times the shard count
-//	[[operation]]               # at least one
-//	kind = "put"                # get, put, delete, put-if-absent, compare-and-swap, transaction, add or transfer
-//	keys = "payments"           # payments, accounts, records, hot-key, shards, balance or positions
-//	weight = 70
-//
-// With payments, a put takes the next ID, a delete the oldest and a get a random one. shards takes one key in each shard in
-// turn. records have random IDs: a put takes a new one, a get any existing one, and a compare-and-swap the oldest that a
-// put-if-absent created, or a new one if none is old enough. A delete takes the oldest, or acts as a compare-and-swap while
-// at most retained_record_count exist. In a workload with such deletes, a compare-and-swap also deletes an excess record
-// before it would create one. A transaction needs accounts, and a compare-and-swap accounts or records. An add needs
-// balance, which only a get may also use.
-//
 // # Fields of the result
 //
 //   - writes_per_second, reads_per_second: Acknowledged writes and answered gets. A transaction is one write.
@@ -95,4 +68,13 @@
 //
 // The result then has transfers, with opening_total and closing_total, and settlements, with p50_ms, max_ms and
 // error_count.
+//
+// # Keys of a workload file
+//
+// With payments, a put takes the next ID, a delete the oldest and a get a random one. shards takes one key in each shard in
+// turn. records have random IDs: a put takes a new one, a get any existing one, and a compare-and-swap the oldest that a
+// put-if-absent created, or a new one if none is old enough. A delete takes the oldest, or acts as a compare-and-swap while
+// at most retained_record_count exist. In a workload with such deletes, a compare-and-swap also deletes an excess record
+// before it would create one. A transaction needs accounts, and a compare-and-swap accounts or records. An add needs
+// balance, which only a get may also use.
 package workload

@@ -17,4 +17,38 @@
 //   - Only a confirmation of data loss lets a fence or a promotion leave a shard without a replica (coverage.go).
 //     Such a shard never becomes empty. It is unavailable until it is imported from a stopped store.
 //   - It also takes that confirmation to proceed without a replaced store that may be ahead of a shard's best log (earlier_stores.go).
+//
+// # The verdict and the new generation
+//
+// The verdict is no-data-loss only if all of these hold:
+//
+//  1. The last state that any surviving node persisted is sync.
+//  2. The evidence rules out the async state that would follow it.
+//  3. Every secondary member that can have voted answered with a current disk, and each shard's retained log holds that
+//     state's recovery marker. Leaders suspend a learner that is unreachable for 2 s, and it then does not count.
+//  4. Each shard's committed writes are on a surviving replica without known damage.
+//
+// During a switchover, conditions 1 and 2 apply to the lost site alone, if every surviving storage node answered with a
+// current disk. The evidence must then be a stop time, or a fence on every node of the lost site.
+//
+//   - 4, sync. The primary may have reached: 5. Usually named: None, or 5. First state of the new generation: 8.
+//   - 5, async. The primary may have reached: 5. Usually named: 5. First state of the new generation: 8.
+//   - 6, sync-recover. The primary may have reached: 8. Usually named: 5, 6 and 8. First state of the new generation: 11.
+//
+// The new generation starts at an async ID that the old primary cannot have used. If most disks are dead or may be old, and
+// the fence has not stopped every primary storage node, it skips 99 more IDs, and a further 999,999 in a cluster's first
+// 100 such promotions.
+//
+//  1. "dr fence" stops the generation on every storage node that it reaches, and stores the confirmation on a majority of
+//     the secondary ones.
+//  2. For each shard, "dr promote" chooses the surviving log with the highest (last term, last index) among those with the
+//     highest committed entry.
+//  3. A majority of the secondary storage nodes agrees on that plan by Paxos. Every later run completes the same plan.
+//  4. Each chosen replica makes itself and the second survivor the voters, in a new term. The site's controllers start a
+//     new group from the plan.
+//
+// A stop time proves something up to about 3.5 s after the last contact, less the clock offset. An outdated async or
+// sync-recover ID, as an idle client has, is accepted as evidence unless a client contradicts it, but proves nothing. A
+// false report of a client can cause possible-data-loss, but never no-data-loss, and never prevents a promotion with
+// --no-evidence. --confirm-disks-intact does not cover a disk that is known to be rolled back.
 package promotion

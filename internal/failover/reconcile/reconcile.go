@@ -1,13 +1,3 @@
-// Package reconcile lists the writes that a promotion dropped, from the stores of stopped nodes, and puts them back.
-// It also reads whole shards from such stores for an import.
-//
-// For each shard, the export follows the best log among the stores, from the last entry that the promoted log shares
-// with it. If the stores include a member of every majority of the shard's voters, that log has every acknowledged write
-// that the shard lost. It may also have writes that were never acknowledged. No store is modified.
-//
-// One store may not suffice: a rebuilt replica lacks the older entries, a log-only voter lacks the keys that decide
-// what its entries wrote, and any record may be damaged. A store whose applied state cannot be opened counts as
-// log-only. task.go combines the stores.
 package reconcile
 
 import (

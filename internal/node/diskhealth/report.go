@@ -1,5 +1,3 @@
-// Package diskhealth describes the disk of a storage node to its peers and operators, and decides which writes and how
-// much catch-up the free space of the cluster admits. It does no I/O and reads no clock.
 package diskhealth
 
 import (

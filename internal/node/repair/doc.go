@@ -45,4 +45,7 @@
 // replica that is furthest behind, and replays the log in memory. At each other replica's applied index it takes the
 // records that are still unknown. It sends the result to the replica that is furthest ahead, which alone passes the entry.
 // The others are repaired from that one.
+//
+// If no copy starts for 15 s and every key and request ID is readable, the replica drops its unreadable history or archive
+// instead. Without its history, it cannot serve earlier snapshots.
 package repair

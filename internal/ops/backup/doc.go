@@ -4,32 +4,6 @@
 // incremental backup holds the changes since the snapshot of another backup. A directory with a manifest is complete and
 // durable. Restore checks every file that it needs before its first write. Revert returns keys to a snapshot in place.
 //
-// # Files
-//
-// format_version is 3. It is 4 if a snapshot has part of a transaction, 5 with partial_rewinds (a restore or a revert in
-// only some shards), 6 if encrypted, and 7 with has_multi_tag_commit. A program refuses later versions, and restores
-// earlier ones.
-//
-//   - manifest.json: format_version, cluster_id, generation, start and end time, snapshot, base_snapshot, the
-//     earlier_snapshots between those two, totals and a checksum. For each shard: its versions, content, counts, sizes and
-//     the sha256 of its file.
-//   - shard-NNNNNN.zst: A Zstandard stream of twinkv.backup.Item messages (backup.proto): the keys in order, then the
-//     request IDs and the records of recent restores and reverts, each preceded by its length as a varint. A shard with
-//     neither has no file. In an encrypted backup, the name ends with .age.
-//
-// manifest.json is written last, after all files are durable. ## Incremental backups
-//
-//   - Within history_retention. The nodes read: Changed keys and recent request IDs. The backup holds: Each changed key at
-//     each snapshot. Restorable times: Every second in between.
-//   - Older. The nodes read: Everything. The backup holds: Changed values, and the names of other keys. Restorable times:
-//     The two snapshots.
-//   - Unknown to every reachable node. The nodes read: Everything. The backup holds: Everything. Restorable times: The two
-//     snapshots.
-//
-// The second case also applies to shards after low disk space, a salvage or a forced recovery; scanned_shard_count counts
-// them. A node knows the last 4,096 backups that started while it was up. Nodes read blocks of about 4 KiB, so a few
-// scattered changes cost many times their size.
-//
 // # Restores and reverts
 //
 //   - staged: shards store the data where no reader sees it. Clients: Unaffected. If the command dies: Shards delete the

@@ -17,4 +17,32 @@
 //   - Only a release deletes stored writes. It follows their reapplication, or the acceptance of their loss.
 //
 // A salvage drops the history, and so abandons a running removal. Writes that were stored completely remain stored.
+//
+// # Transactions in the export
+//
+// A conflict stops only the later transactions that build on its keys. Expirations are omitted.
+//
+//   - It has an addition, or apply or a resolution has executed it. Exported: By itself, with its deltas, bounds and
+//     request ID.
+//   - Any other. Exported: Together with those of its epoch, normally a second, that wrote a common key or a key of its
+//     conditions. The shard has only the last value of each key.
+//   - A restore, a revert or a large transaction that apply has executed. Exported: Together with the adjacent ones of the
+//     second kind in its epoch.
+//   - It precedes cluster version 4, and may be part of a revert whose request IDs have expired. Exported: Together with
+//     all later ones up to the upgrade, as merged.
+//
+// # Large shards
+//
+// A shard is large if its removed writes exceed 8 MiB, where each key and each request ID counts for 256 bytes more.
+// Reading it first would delay all other shards, so "dr promote" then writes the export after the shards serve. The report
+// lists it in removal.large_shards. Only the dry run counts all of its keys, and finds unknown damage in advance. A replica
+// with known damage is read completely before anything is promoted.
+//
+// The export needs about 1.4 times the size of the removed values, up to 6 times for text with control characters, plus 250
+// bytes for each write. The command waits for --shard-timeout for a replica that has completed the removal, and "dr
+// promote" for 10 minutes.
+//
+// The report lists each shard's removed_versions. Writes in its removed_version_gaps never reached the promoted log. Before
+// the rejoin, "dr promote" also recreates a missing removal.export_path. The stored writes keep their disk space, and a
+// rejoin copies them.
 package removal
