@@ -13,9 +13,9 @@
 //
 // A request must arrive within 10 s. A node closes these connections:
 //
-//   - Go client. If a write to it blocks for: 10 s. If it is idle for: 163 s.
-//   - HTTP. If a write to it blocks for: 10 s. If it is idle for: 2 minutes.
-//   - gRPC. If a write to it blocks for: 40 s. It may leave at most 64 MiB unread.
+//   - that of a Go client, if a write to it blocks for 10 s, or if it is idle for 163 s;
+//   - an HTTP connection, if a write to it blocks for 10 s, or if it is idle for 2 minutes;
+//   - a gRPC connection, if a write to it blocks for 40 s. It may leave at most 64 MiB unread.
 //
 // Clients get half of a node's descriptor limit, and at most 32,768 connections. At that limit, a new connection replaces
 // an idle one, or waits.

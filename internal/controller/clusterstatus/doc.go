@@ -9,13 +9,13 @@
 //
 //   - The mode is not sync.
 //   - Shards are blocked, or have no leader with a majority.
-//   - Replicas are unreachable, behind or catching up. Condition: Also learners, and the new replicas of a move.
-//   - Nodes or controllers are not up. Condition: No report for 750 ms, not admitted yet, or a stalled disk or network.
-//   - Both replicas of a shard in one site share a rack. Condition: A repair found no node in another rack. The replicas
-//     move apart once one is added.
-//   - The secondary site is slow. Condition: Its p99 round trip over about 8 s, its median round trip or its median disk
-//     sync exceeds twice the primary's by 15 ms.
-//   - The controllers admit no node. Condition: After a cold start, or a fence.
+//   - Replicas are unreachable, behind or catching up: also learners, and the new replicas of a move.
+//   - Nodes or controllers are not up: no report for 750 ms, not admitted yet, or a stalled disk or network.
+//   - Both replicas of a shard in one site share a rack: a repair found no node in another rack. The replicas move apart
+//     once one is added.
+//   - The secondary site is slow: its p99 round trip over about 8 s, its median round trip or its median disk sync exceeds
+//     twice the primary's by 15 ms.
+//   - The controllers admit no node: after a cold start, or a fence.
 //
 // # Readiness for a promotion
 //

@@ -7,11 +7,11 @@
 // Each storage node stores a control copy: the mode state, the admitted disks, the table of stores and the record of
 // missing writes. Any process can ask any other what it knows.
 //
-//   - A node that has paused for 2.8 s, before it serves again. It needs: One answer from the controller leader or from a
-//     serving node that has not paused, or a majority of each site. Stores that were retired together cannot vouch for each
+//   - A node that has paused for 2.8 s serves again after one answer from the controller leader or from a serving node that
+//     has not paused, or after those of a majority of each site. Stores that were retired together cannot vouch for each
 //     other.
-//   - A restarted node that hears no leader. It needs: A verified disk, and a majority of each site that knows of no fence,
+//   - A restarted node that hears no leader needs a verified disk, and a majority of each site that knows of no fence,
 //     retirement or leader. It takes their newest topology.
-//   - A controller in "dr recover-controllers". It needs: The newest version of each part. Its group has the next recovery
+//   - A controller in "dr recover-controllers" takes the newest version of each part. Its group has the next recovery
 //     number in its terms, so nodes and controllers reject the earlier group.
 package statequery

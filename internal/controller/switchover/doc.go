@@ -20,15 +20,15 @@
 //
 // # Failures during a switchover
 //
-//   - 1. Every process exchanges a large packet with the other site. The primary site's nodes get leases too, so either
-//     site can be promoted. After 20 s without progress: It is canceled. If the link or a site fails: It is canceled, and
-//     the cluster goes to async.
-//   - 2. The controllers' voters and leader move. After 20 s without progress: It is reversed. If the link or a site fails:
-//     It is reversed if the old site still has the controllers' majority. Otherwise all writes fail.
-//   - 3. Each shard makes its learner a voter, hands over its leadership, and makes one old voter the learner. After 20 s
-//     without progress: The status names the cause, and it goes on waiting. If the link or a site fails: Shards that have
-//     not moved fail their requests.
-//   - 4. The new primary site's nodes stop holding leases.
+//  1. Every process exchanges a large packet with the other site. The primary site's nodes get leases too, so either site
+//     can be promoted. After 20 s without progress, the switchover is canceled. If the link or a site fails, it is canceled
+//     too, and the cluster goes to async.
+//  2. The controllers' voters and leader move. After 20 s without progress, the step is reversed. If the link or a site
+//     fails, it is reversed if the old site still has the controllers' majority. Otherwise all writes fail.
+//  3. Each shard makes its learner a voter, hands over its leadership, and makes one old voter the learner. After 20 s
+//     without progress, the status names the cause. If the link or a site fails, the shards that have not moved fail their
+//     requests.
+//  4. The new primary site's nodes stop holding leases.
 //
 // The command fails after 30 s without progress, and "twinkv history" has the reason for a cancellation. The switchover
 // itself continues after the failure of a node or of the controller leader. A slow node delays its end by 10 s, and gets

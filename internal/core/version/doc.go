@@ -17,24 +17,23 @@
 //
 // # Formats
 //
-//   - Log manifest and segments. Version: 2 for a storage node, whose released segments hold values; 1 for a controller.
-//     Defined in: internal/storage/wal.
-//   - A storage node's log records. Version: The cluster version. Defined in: internal/storage/raftlog.
-//   - A controller's log records. Version: The cluster version. Defined in: internal/controller/consensus/storage.go.
-//   - Kinds of log entries. Version: The cluster version. Below 3, a verification or a salvage is encoded as a no-op with
-//     data. Defined in: internal/protocol/raft/entry_kind.go.
-//   - Commands in log entries. Version: 1. Defined in: internal/core/command.
-//   - Applied state and image chunks. Version: 2; reads 1. Defined in: internal/storage/schema, internal/storage/kv.
-//   - The engine's manifest, tables and value files. Version: 1. The archive has list records from cluster version 5 on.
-//     Defined in: internal/storage/engine.
-//   - The Pebble database of cluster versions 1 and 2. Version: Read only; a node converts it at its first start. Defined
-//     in: internal/storage/legacy.
-//   - Backups. Version: 3 to 7; restores 1 and 2. Defined in: internal/ops/backup.
-//   - History files of bench. Version: 1. Defined in: internal/dev/history.
-//   - Frames between servers. Version: The cluster version. Defined in: internal/core/wire.
-//   - Catch-up messages. Version: 1. Defined in: internal/node/catchup.
-//   - Preface and handshake between servers. Version: 2. Defined in: internal/net/transport.
-//   - The Go client's preface and stream. Version: 1. Defined in: internal/net/transport, internal/net/stream.
+// The formats have these versions. Paths are below internal/.
+//
+//   - The log's manifest and segments (storage/wal) have version 2 on a storage node, whose released segments hold values,
+//     and 1 on a controller.
+//   - The log records of nodes (storage/raftlog) and controllers (controller/consensus), and the frames between servers
+//     (core/wire), follow the cluster version.
+//   - So do the kinds of log entries (protocol/raft). Below version 3, a verification or a salvage is encoded as a no-op
+//     with data.
+//   - The commands in log entries (core/command) and the catch-up messages (node/catchup) have version 1.
+//   - The applied state and image chunks (storage/schema, storage/kv) have version 2, and version 1 is still read.
+//   - The engine's manifest, tables and value files (storage/engine) have version 1. The archive has list records from
+//     cluster version 5 on.
+//   - The Pebble database of cluster versions 1 and 2 (storage/legacy) is only read. A node converts it at its first start.
+//   - Backups (ops/backup) have versions 3 to 7, and versions 1 and 2 are still restored.
+//   - The history files of bench (dev/history) have version 1.
+//   - The preface and handshake between servers (net/transport) have version 2. The Go client's preface and stream
+//     (net/stream) have version 1.
 //
 // A storage node's log records include its identity, its lease and a promotion's plan. test/e2e/upgrade lists the fixtures
 // of each release with their generator. storage/offline/testdata has a storage node, a controller and a backup of the first

@@ -9,16 +9,14 @@
 // Blocking work runs on task queues: one each for the write-ahead log, its segments, flushes, catch-up data, history, large
 // commands and scans, four for gets, and two per apply worker.
 //
-// Waking a thread costs more than most inputs, so at moderate load one goroutine does nearly everything. Each iteration
-// reads the sockets that have input (internal/net/poller), delivers the inputs, advances the machine, and writes the
-// responses without blocking.
+// At moderate load the loop does nearly everything, within these limits:
 //
-//   - Reading a connection, with or without TLS. On the loop: As a coroutine. On another goroutine: After 64 KiB at once,
-//     beyond 64 connections, or when the reader must wait for a slow client.
-//   - Responses. On the loop: Up to 8 KiB each for 64 connections. On another goroutine: The rest.
-//   - Applies and gets. On the loop: Up to 16 entries in a task and 32 gets in a tick, for 300 µs. On another goroutine:
-//     The rest, and a task from the moment that it would wait for the disk.
-//   - Log writes. On another goroutine: Always, so that a hung disk stops no heartbeat.
+//   - It reads connections as coroutines, with or without TLS (net/poller). Another goroutine takes over after 64 KiB at
+//     once, beyond 64 connections, or when the reader must wait for a slow client.
+//   - It writes responses of up to 8 KiB each for 64 connections.
+//   - It runs apply tasks of up to 16 entries, and 32 gets in a tick, for 300 µs. A task moves to another goroutine from
+//     the moment that it would wait for the disk.
+//   - It never writes the log, so that a hung disk stops no heartbeat.
 //
 // A client connection with less than one read for eight writes does not wake the loop. It is read when the next round
 // starts, which delays its reads by up to 5 ms and its writes not at all. During a long iteration, a standby goroutine

@@ -11,8 +11,8 @@
 // is a fault of one disk, and about one in seven is an operator error. It ends with the loss of the primary site and a
 // promotion, and half of the schedules then rejoin that site.
 //
-// overload pins the servers to half of the cores, and offers three times their measured peak. read-flood compares with the
-// peak of reads alone.
+// The scenario "overload" pins the servers to half of the cores, and offers three times their measured peak. The scenario
+// "read-flood" compares with the peak of reads alone.
 //
 // # The result of a catch-up scenario
 //

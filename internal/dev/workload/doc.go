@@ -12,7 +12,7 @@
 //     steady state from about 3.
 //   - max_expiry_delay_ms: With "--interface go", the longest time from a key's expires_at to a get that still found it.
 //     Gets read the records of the last two ttls.
-//   - write_p99_ms_by_minute: The same for each minute after the warmup.
+//   - write_p99_ms_by_minute: The write p99 for each minute after the warmup.
 //   - max_stall_ms, longest_stalls: The longest time from a write's scheduled start to its answer or, if it failed, to the
 //     next answer to a write of the same shard.
 //   - sync_fraction, both_sites_fraction, writes_by_state_id: The state IDs of the acknowledgments.
@@ -30,26 +30,25 @@
 //
 // # Built-in workloads
 //
-//   - reference. Load: 70% new payment records with sequential IDs, 30% updates of 1,000,000 skewed accounts. The hottest
-//     gets 2% of all writes.
-//   - reference-bounded. Load: The same, but the payment IDs start again after 3,000,000. For long runs on a small disk.
-//   - payment-lifecycle. Load: Records with random IDs and 100 to 4,096 bytes (mean 670): a put-if-absent, and a
-//     compare-and-swap 3 s later. 5% of the operations read an old record.
-//   - payment-retention. Load: payment-lifecycle, plus deletes of the oldest records beyond 1,000,000. In the steady state,
-//     a third of the writes are deletes.
-//   - payment-expiry. Load: payment-lifecycle with a ttl of 20 s on every write.
-//   - unique-records. Load: Only new payment records.
-//   - hot-accounts. Load: Only updates of 10,000 skewed accounts.
-//   - heavy-deletes. Load: 55% new records, 45% deletes of the oldest.
-//   - read-mostly. Load: 90% gets.
-//   - put-if-absent. Load: New records, each on the condition that it is absent.
-//   - transactions. Load: Three keys atomically: debit, credit, and an outbox record that must be absent.
-//   - transfers. Load: Transfers between 700 accounts of different tags.
-//   - conditional-debits. Load: Every write adds to one balance with min 0. 63 of 64 are debits, and a few of those are
-//     refused.
-//   - hot-key. Load: 20% of all writes on one key.
-//   - every-shard. Load: One write to every shard, then the run ends.
-//   - mixed. Load: Every kind of operation on 2,000 contended accounts. Use it to look for wrong answers.
+//   - reference: 70% new payment records with sequential IDs, 30% updates of 1,000,000 skewed accounts. The hottest gets 2%
+//     of all writes.
+//   - reference-bounded: The same, but the payment IDs start again after 3,000,000. For long runs on a small disk.
+//   - payment-lifecycle: Records with random IDs and 100 to 4,096 bytes (mean 670): a put-if-absent, and a compare-and-swap
+//     3 s later. 5% of the operations read an old record.
+//   - payment-retention: payment-lifecycle, plus deletes of the oldest records beyond 1,000,000. In the steady state, a
+//     third of the writes are deletes.
+//   - payment-expiry: payment-lifecycle with a ttl of 20 s on every write.
+//   - unique-records: Only new payment records.
+//   - hot-accounts: Only updates of 10,000 skewed accounts.
+//   - heavy-deletes: 55% new records, 45% deletes of the oldest.
+//   - read-mostly: 90% gets.
+//   - put-if-absent: New records, each on the condition that it is absent.
+//   - transactions: Three keys atomically: debit, credit, and an outbox record that must be absent.
+//   - transfers: Transfers between 700 accounts of different tags.
+//   - conditional-debits: Every write adds to one balance with min 0. 63 of 64 are debits, and a few of those are refused.
+//   - hot-key: 20% of all writes on one key.
+//   - every-shard: One write to every shard, then the run ends.
+//   - mixed: Every kind of operation on 2,000 contended accounts. Use it to look for wrong answers.
 //
 // # Options
 //

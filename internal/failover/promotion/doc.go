@@ -31,13 +31,18 @@
 // During a switchover, conditions 1 and 2 apply to the lost site alone, if every surviving storage node answered with a
 // current disk. The evidence must then be a stop time, or a fence on every node of the lost site.
 //
-//   - 4, sync. The primary may have reached: 5. Usually named: None, or 5. First state of the new generation: 8.
-//   - 5, async. The primary may have reached: 5. Usually named: 5. First state of the new generation: 8.
-//   - 6, sync-recover. The primary may have reached: 8. Usually named: 5, 6 and 8. First state of the new generation: 11.
+// The last state on the survivors bounds what the primary site may have reached. For example:
+//
+//   - After state 4 (sync), it may have reached 5. The report names no state, or 5, and the new generation starts at 8.
+//   - After state 5 (async), it reached no later one. The report names 5, and the new generation starts at 8.
+//   - After state 6 (sync-recover), it may have reached 8. The report usually names 5, 6 and 8, and the new generation
+//     starts at 11.
 //
 // The new generation starts at an async ID that the old primary cannot have used. If most disks are dead or may be old, and
 // the fence has not stopped every primary storage node, it skips 99 more IDs, and a further 999,999 in a cluster's first
 // 100 such promotions.
+//
+// A promotion takes these steps:
 //
 //  1. "dr fence" stops the generation on every storage node that it reaches, and stores the confirmation on a majority of
 //     the secondary ones.

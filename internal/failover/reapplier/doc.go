@@ -3,6 +3,8 @@
 //
 // # Transactions across shards
 //
+// The parts of such a transaction are joined, and executed again like the transaction of a client.
+//
 //   - Its keys get new versions, and so do the later exported writes of those keys.
 //   - Transactions keep their order where it can affect a bound or a value. The others run concurrently.
 //   - An addition follows the expiry of its counter. It starts from zero if the old site had expired the value, and writes
@@ -16,19 +18,23 @@
 //
 // # Conflict reasons
 //
-//   - changed. Action: Compare the values. --apply takes the dropped one. Reason: key_changed: written or deleted since.
-//     key_in_condition: a client's transaction has relied on it since. key_restored: a restore or revert has decided it
-//     since. key_diverged: it has a version that the export warned of. restore_dropped: see below.
-//   - out_of_bounds. Action: Fund the counter and --apply, or --discard. Reason: An addition would exceed its bounds.
-//   - retried. Action: --discard, unless the client relies on the first result. Reason: request_repeated: a retry was
-//     rejected, or is one of several requests in the transaction.
-//   - uncertain. Action: Look the transaction up in the application. Reason: possibly_deleted, possibly_rejected: the shard
-//     has had a salvage, or over 100,000 deletes or rejected writes. unproven, writes_not_held: see Export. parts_missing:
-//     see above. progress_lost: after a salvage or an import, an earlier run may have applied it.
-//   - dependent. Action: Decide as for the earlier conflict of the key. Reason: earlier_conflict.
-//   - postponed. Action: Export or apply again. Only apply lists these. Reason: shard_unavailable: the shard has not
-//     resumed. export_outdated: "dr recover" or "dr import" has shortened its log since the export. later_promotion: see
-//     below.
+// Each conflict has a kind, for which docs/operating/reconcile.md gives the action, and one of these reasons:
+//
+//   - key_changed: the key was written or deleted since the promotion.
+//   - key_in_condition: a client's transaction has relied on the key since.
+//   - key_restored: a restore or a revert has decided the key since.
+//   - key_diverged: the key has a version that the export warned of.
+//   - restore_dropped: the transaction is a dropped restore, or follows one that raised the versions of the shard.
+//   - request_repeated: a retry was rejected, or is one of several requests in the transaction.
+//   - possibly_deleted, possibly_rejected: the shard has had a salvage, or over 100,000 deletes or rejected writes.
+//   - unproven: the disks do not show that the transaction committed, or that it is complete.
+//   - writes_not_held: the export had no history, so it can be applied only while writes are held.
+//   - parts_missing: the files of the run lack a part of a transaction across shards.
+//   - progress_lost: after a salvage or an import, an earlier run may have applied the transaction.
+//   - earlier_conflict: an earlier transaction of the key has a conflict.
+//   - shard_unavailable: the shard has not resumed.
+//   - export_outdated: "dr recover" or "dr import" has shortened the shard's log since the export.
+//   - later_promotion: the export of a later promotion, whose report lists the shard, must be applied first.
 //
 // # Limits
 //
@@ -42,17 +48,16 @@
 //
 // # Exports of earlier cluster versions
 //
-//   - Up to 4: a promotion. apply: Adds no addition to a changed counter. Run it again to put earlier conflicts on the work
-//     list.
-//   - Up to 4: a run that was interrupted within a large transaction or a revert. apply: Completes it. Until then the shard
-//     shows the first parts and refuses writes, and "dr resume-writes" needs "--confirm-data-loss CLUSTER_NAME". If the
-//     rest has a conflict, that is progress_lost.
-//   - Up to 4: a revert of several transactions. apply: Puts them back as one, with the transactions between them, if one
-//     run has them all. An unfinished revert is restore_dropped.
-//   - Up to 3: transactions without their conditions. apply: Refuses to start without held writes, or after the export of a
-//     later promotion. Export the disks again, or pass --ignore-missing-conditions to check only the written keys.
-//   - Up to 3: a promotion. apply: Finds no key_in_condition, and lists a required value that has expired as
-//     possibly_deleted. Once all its disks are replaced its report is gone, and apply finds no export_outdated.
-//   - Up to 3: a second promotion. apply: Lists the transactions of a shard that the last report omits as earlier_export,
-//     once the earlier export has reached that shard. No client was acknowledged for them.
+//   - After a promotion of version 4 or earlier, no addition is added to a changed counter.
+//   - A run of those versions that was interrupted within a large transaction or a revert is completed. Until then the
+//     shard shows the first parts and refuses writes, and "dr resume-writes" needs --confirm-data-loss. If the rest has a
+//     conflict, that is progress_lost.
+//   - A revert of those versions has several transactions. They are put back as one, with the transactions between them, if
+//     one run has them all. An unfinished revert is restore_dropped.
+//   - An export of version 3 or earlier lacks conditions. It is refused without held writes, or after the export of a later
+//     promotion. --ignore-missing-conditions checks only the written keys.
+//   - After a promotion of version 3 or earlier, there is no key_in_condition, and a required value that has expired is
+//     possibly_deleted. Once all its disks are replaced, its report is gone, and there is no export_outdated.
+//   - After a second promotion of those versions, the transactions of a shard that the last report omits are
+//     earlier_export, once the earlier export has reached that shard. No client was acknowledged for them.
 package reapplier

@@ -11,27 +11,23 @@
 //
 // # What the disks yield
 //
-//   - The dropped log entries, also on a third voter, and a replica that can execute them. The export has: Each
-//     transaction, in order.
-//   - Such entries in the write-ahead log of a store whose applied state does not open. The export has: The same, for the
-//     entries since its last checkpoint. The store still counts as unreadable, and a shard as incomplete if that log shows
-//     later entries than any disk supplies.
-//   - Only the keys and their history, because replicas were rebuilt or the archive was full. The export has: If there are
-//     additions, transactions across shards or a revert, the transactions in the history. Otherwise one merged transaction
-//     with the last write or delete of each key, and the request IDs of about the last 10 minutes. A warning names the
-//     shards.
-//   - Such keys without their history, after low disk space. The export has: One merged transaction, which has only the
-//     sums of additions. The deletes come from a comparison with the promoted shard, so it needs held writes.
-//   - Entries without the keys that decide their outcome, or only damaged copies. The export has: The transactions up to
-//     that point, and the rest as unproven.
-//   - No replica of a majority of the shard's voters. The export has: What these disks know to have committed, and the rest
-//     as unproven. A node stores that about 100 ms after it learns it. A warning names the shards, whose last writes may be
-//     missing.
-//   - A majority, but not every replica with data. The export has: Each transaction, unless "dr recover" or "dr import"
-//     continued from the missing replica after the sites lost contact. Stderr names the shards.
-//   - Other entries than those at the end of the promoted log. The export has: The same. A warning names the promoted
-//     versions: the old site discarded those transactions, and may have rejected their retries.
-//   - A log that "dr recover" or "dr import" continued without the promoted site. The export has: The transactions since.
-//     If that command dropped entries which the promotion kept, a warning names their versions.
-//   - Entries that such a command dropped. The export has: None of them. A warning names the shards.
+//   - With the dropped log entries, also from a third voter, and a replica that can execute them, the export has each
+//     transaction in order.
+//   - If the applied state of a store does not open, its log supplies the entries since its last checkpoint. The store
+//     still counts as unreadable, and a shard as incomplete if that log shows later entries than any disk supplies.
+//   - If replicas were rebuilt or the archive was full, only the keys and their history remain. With additions,
+//     transactions across shards or a revert, the export has the transactions in the history. Otherwise it has one merged
+//     transaction with the last write or delete of each key, and the request IDs of about the last 10 minutes.
+//   - After low disk space, the history is gone too. The merged transaction then has only the sums of additions. Its
+//     deletes come from a comparison with the promoted shard, so it needs held writes.
+//   - If entries lack the keys that decide their outcome, or all copies are damaged, the transactions from there on are
+//     unproven.
+//   - Without a replica of a majority of the voters, the export has what these disks know to have committed, and the rest
+//     is unproven. A node stores that about 100 ms after it learns it. The last writes may be missing.
+//   - With a majority but not every replica with data, the export is complete unless "dr recover" or "dr import" continued
+//     from the missing replica after the sites lost contact.
+//   - If the disks have other entries than those at the end of the promoted log, a warning names the promoted versions. The
+//     old site discarded those transactions, and may have rejected their retries.
+//   - If "dr recover" or "dr import" continued a log without the promoted site, the export has the transactions since, and
+//     none that the command dropped. A warning names the versions of dropped entries that the promotion kept.
 package reconcile

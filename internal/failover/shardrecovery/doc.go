@@ -17,20 +17,18 @@
 // refuses writes until one has copied it. A complete shard with no primary replica gets a log-only voter too, which keeps
 // the cluster in sync.
 //
-//   - no-data-loss. When: Every listed shard is complete: the secondary nodes' leases show that writes still need both
-//     sites, and each secondary replica that can have voted answers with an intact disk. This is the usual result of losing
-//     both primary replicas in sync.
-//   - possible-data-loss. When: Otherwise, and always after the loss of a voter in each site: those two can have committed
-//     a write alone. A kept write above last_committed_version may be one whose retry was rejected.
+// The verdict is no-data-loss if every listed shard is complete: the secondary nodes' leases show that writes still need
+// both sites, and each secondary replica that can have voted answers with an intact disk. After the loss of a voter in each
+// site it never is, because those two can have committed a write alone.
 //
 // # Which stores an import counts
 //
-//   - A store from before the shard's last promotion, forced recovery or import. Remedy: Give the current stores.
-//   - A rolled-back store, such as a volume snapshot. Remedy: Give the current disk. The rollback must be known to its own
-//     node, a running node or another given store.
-//   - A third voter with entries that the best store lacks. Remedy: Give the other voter's store too, or start the store's
-//     node instead: a running third voter then sends it those entries. The command imports no shard meanwhile, because that
-//     would retire the disk.
+// An import needs two of a shard's three voters. These replicas do not count:
+//
+//   - A store from before the shard's last promotion, forced recovery or import.
+//   - A rolled-back store. The rollback must be known to its own node, a running node or another given store.
+//   - A third voter with entries that the best store lacks. It sends them once the store's node runs. The command imports
+//     no shard meanwhile, because that would retire the disk.
 //
 // From a minority, an import omits the entries that only a removed node holds above its commit index, because a later
 // leader may have rejected their retries. Retired nodes that only hung serve nothing when they resume. A failed run prints

@@ -10,10 +10,11 @@
 //
 // # Lines of the access log
 //
-//   - scan. A line for: The pages of one prefix. An export is a scan with a snapshot.
-//   - backup, or the name of a gRPC method. A line for: The calls of an operator.
-//   - totals. A line for: The get_count and write_count of the identity in the last 10 s.
-//   - Any, with the outcome refused. A line for: Forbidden requests, with a reason. connect is a whole connection.
+//   - The operation "scan" covers the pages of one prefix. An export is a scan with a snapshot.
+//   - The operation "backup", or the name of a gRPC method, covers the calls of an operator.
+//   - The operation "totals" has the get_count and write_count of the identity in the last 10 s.
+//   - A line with the outcome "refused" covers forbidden requests, and has a reason. Its operation is "connect" for a whole
+//     connection.
 //
 // Equal events of one second share a line. An identity may write 1,000 lines at once, and then one a second. Further events
 // are merged into one line for each operation every 10 s, so a flood adds about 50 MB a day and loses no count. A crash

@@ -13,21 +13,19 @@
 // Thousands of clients see a failure or a new state ID at the same instant. These rules keep Go clients, proxies and
 // forwarding nodes from overloading the cluster. The client-storm scenario checks them.
 //
-//   - A new state ID. Reaction of one client: It reports it to one random secondary node. If it was the first there, it
-//     continues with the next node at once, and otherwise after 15 to 30 s.
-//   - A connection is silent for 275 ms, or a handshake for 650 ms. Reaction of one client: Its requests go to other
-//     replicas. It stays open for 1.3 s in all, and up to 5.2 s after a slow handshake or a repeated failure.
-//   - A node refuses connections. Reaction of one client: It dials again after a quarter of the time since the failure,
-//     from 50 to 500 ms.
-//   - A follower names a leader of its own site that the client cannot reach. Reaction of one client: It keeps asking that
-//     follower for 3 s before it tries the other site.
-//   - Both primary voters of a shard are unreachable. Reaction of one client: Its probes of that shard slow down to one
-//     every 200 ms.
-//   - No shard has served for 1 s. Reaction of one client: All waiting requests share one probe in each eighth of that
-//     time, and at least one every 400 ms.
-//   - A response announces a newer shard map. Reaction of one client: It fetches the map over that connection.
-//   - Requests fail without such a response. Reaction of one client: It asks any node through gRPC, with a backoff from 250
-//     ms to 8 s. While a shard's members answer that it has no leader, that waits up to 8 s.
+//   - A new state ID: the client reports it to one random secondary node. If it was the first there, it continues with the
+//     next node at once, and otherwise after 15 to 30 s.
+//   - A connection is silent for 275 ms, or a handshake for 650 ms: its requests go to other replicas. It stays open for
+//     1.3 s in all, and up to 5.2 s after a slow handshake or a repeated failure.
+//   - A node refuses connections: the client dials again after a quarter of the time since the failure, from 50 to 500 ms.
+//   - A follower names a leader of its own site that the client cannot reach: the client keeps asking that follower for 3 s
+//     before it tries the other site.
+//   - Both primary voters of a shard are unreachable: its probes of that shard slow down to one every 200 ms.
+//   - No shard has served for 1 s: all waiting requests share one probe in each eighth of that time, and at least one every
+//     400 ms.
+//   - A response announces a newer shard map: the client fetches the map over that connection.
+//   - Requests fail without such a response: the client asks any node through gRPC, with a backoff from 250 ms to 8 s.
+//     While a shard's members answer that it has no leader, that waits up to 8 s.
 //
 // A silent node gets no requests until it answers, and then has a timeout of 650 ms for a minute. If a second node is
 // silent meanwhile, all nodes get that timeout for a minute.

@@ -26,14 +26,14 @@
 //
 // # What crosses the link
 //
-//   - Secondary voter. What it pulls: The committed log entries after its own, compressed with zstd when that pays. From:
-//     Its learner if that is ahead, otherwise either primary voter.
-//   - Learner. What it pulls: The same entries. From: Its site's voter. It crosses the link only if that voter is down, or
-//     has nothing and pulls nothing for 3 s.
-//   - Empty replica, or one whose entries no source retains. What it pulls: An image of the shard, then the entries after
-//     it. From: Its own site if possible.
-//   - Secondary voter on a node that rejoins with its disk. What it pulls: The part of that image which its quarantined
-//     store lacks. From: Either primary voter.
+//   - A secondary voter pulls the committed entries after its own, compressed with zstd when that pays. Its source is its
+//     learner if that is ahead, and otherwise either primary voter.
+//   - A learner pulls from its site's voter. It crosses the link only if that voter is down, or has nothing and pulls
+//     nothing for 3 s.
+//   - An empty replica, or one whose entries no source retains, pulls an image and then the entries after it, from its own
+//     site if possible.
+//   - A secondary voter on a node that rejoins with its disk pulls the part of that image which its quarantined store
+//     lacks, from either primary voter.
 //
 // Any replica is a source, so a leader change does not affect a transfer. A log transfer resumes from the replica's last
 // entry after a restart on either side or another outage. An image resumes at its last chunk if the source keeps running
@@ -92,9 +92,9 @@
 // Messages that a leader sends for each shard, whatever the load, are paced too. Each node gets the part of the budget that
 // matches its part of the leaders.
 //
-//   - Membership changes and recovery markers. Share of the budget: 40%. An urgent change is exempt if a voter is
-//     unreachable or a write is waiting.
-//   - Retries of unacknowledged appends. Share of the budget: 20%. A retry repeats at most 4 KiB of entries.
+//   - Membership changes and recovery markers get 40% of the budget. An urgent change is exempt if a voter is unreachable
+//     or a write is waiting.
+//   - Retries of unacknowledged appends get 20%. A retry repeats at most 4 KiB of entries.
 //
 // The budget can be exceeded by elections and exempt changes, or if foreground traffic to one node rises by more than that
 // node's rate.
@@ -112,11 +112,11 @@
 // depend on the length of the outage. The first checkpoint after the member has caught up deletes them. One record
 // describes a run of up to 128 consecutive entries of a shard, with the address and checksum of each.
 //
-//   - The leader, and a current voter of the other site. Lagging members pull from these. The data of a run: Is copied
-//     once, from memory to a file in which it is contiguous. Nothing rewrites that file before the catch-up. A source
-//     needs: One read, however old the backlog is.
-//   - Any other, and all while disk space is low. The data of a run: Stays in the log, where it shares its bytes with the
-//     values that it wrote. A source needs: One read for each entry. After a leader change, it loads the part of its log
+//   - Lagging members pull from the leader, and from a current voter of the other site. Those copy the data of a run once,
+//     from memory to a file in which it is contiguous. Nothing rewrites that file before the catch-up, so a run costs one
+//     read, however old it is.
+//   - On any other replica, and on all while disk space is low, the data stays in the log and shares its bytes with the
+//     values that it wrote. Each entry then costs one read. After a leader change, such a source loads the part of its log
 //     that one slice covers.
 //
 // One slice of all a node's transfers has about 256 MiB at most, also within a site, which bounds the page cache that the

@@ -3,15 +3,15 @@
 //
 // # Levels of free space
 //
-//   - Below 3 reserves. Alarm: disk-low. Effect: History shrinks to a minute, and to nothing at the next level. The archive
+//   - Below 3 reserves, the alarm is disk-low. History shrinks to a minute, and to nothing at the next level. The archive
 //     shrinks, so lagging replicas may need snapshots. Deleted data is compacted sooner.
-//   - Below 2.5 reserves. Alarm: disk-low. Effect: The node fills no empty replica, and raises catch-up-blocked if it has
+//   - Below 2.5 reserves, the alarm is disk-low. The node fills no empty replica, and raises catch-up-blocked if it has
 //     one. Its backup reads, snapshot transfers and verifications end if they retain over a quarter of a reserve of
 //     replaced data. A backup or transfer then tries again, also on other replicas.
-//   - Below 2 reserves. Alarm: disk-full. Effect: The node withdraws if its site can replace it. Otherwise every shard with
-//     a replica on it refuses puts with disk_full and not-applied, while gets, scans and deletes continue.
-//   - Below 1 reserve. Alarm: disk-full. Effect: The node's catch-up and repairs are limited. Shards whose replica is
-//     behind accept puts without it.
+//   - Below 2 reserves, the alarm is disk-full. The node withdraws if its site can replace it. Otherwise every shard with a
+//     replica on it refuses puts with disk_full and not-applied, while gets, scans and deletes continue.
+//   - Below 1 reserve, the alarm is disk-full. The node's catch-up and repairs are limited. Shards whose replica is behind
+//     accept puts without it.
 //
 // A node that has withdrawn has the health disk-full, and counts as failed: its shards accept puts without it, and its
 // replicas are rebuilt elsewhere after repair_after. It receives no deletes, so free its disk in another way, or replace

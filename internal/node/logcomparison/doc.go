@@ -25,16 +25,13 @@
 // voter of the candidate, one of these holds:
 //
 //   - It has answered with a log that is no longer.
-//   - The node's log says that it was detached from the voter. Why the voter holds no entry that the log lacks: They
-//     exchanged no Raft message since.
-//   - The controllers say that the voter is detached from the node, and its last witness agrees with the disk. Why the
-//     voter holds no entry that the log lacks: The witness covers all that the node sent. A former leader also needs a log
-//     with a later term.
-//   - The mode is sync, the voter is in the same site, and the other site has answered. Why the voter holds no entry that
-//     the log lacks: Every commit includes the other site. Its learner must answer too, unless its voter says that the
-//     learner is suspended.
-//   - Its disk was replaced or removed, or its node has quarantined it. Why the voter holds no entry that the log lacks: It
-//     cannot tell; see the limits in docs/using/guarantees.md.
+//   - The node's log says that it was detached from the voter. They exchanged no Raft message since.
+//   - The controllers say that the voter is detached from the node, and its last witness agrees with the disk. The witness
+//     covers all that the node sent. A former leader also needs a log with a later term.
+//   - The mode is sync, the voter is in the same site, and the other site has answered. Every commit includes the other
+//     site. Its learner must answer too, unless its voter says that the learner is suspended.
+//   - Its disk was replaced or removed, or its node has quarantined it. It cannot tell; see the limits in
+//     docs/using/guarantees.md.
 //   - An operator ran "node trust-disk".
 //
 // No timeout ends the wait. A replica also raises its term by 1,024 unless it has the witness of every member of the

@@ -14,20 +14,18 @@
 //
 // One processor does about 256 MiB/s. Each kind of work has these rates:
 //
-//   - Flushes, merges, the cleaner, file removal. Required rate: By debt. Optional rate, loaded: 16 MiB/s for all of them
-//     and the checkpoint. Idle: 64 MiB/s.
-//   - A checkpoint's archive writes. Required rate: Twice the base rate. Optional rate, loaded: The same 16 MiB/s. Idle:
-//     The same.
-//   - Scrub. Required rate: 1 MiB/s. Optional rate, loaded: 8 MiB/s. Idle: 8 MiB/s.
-//   - Log entries that a catch-up source sends. Required rate: What ends its backlog within 12 s, up to 48 MiB/s, while
-//     writes are tolerable. After that time at least two thirds of the base rate, rising to twice the base rate in 10
-//     minutes. Optional rate, loaded: 256 MiB/s. Idle: 1 GiB/s.
-//   - Images that it sends. Required rate: Its part of a repair. Optional rate, loaded: The same. Idle: The same.
-//   - Membership steps for third voters. A source sends a joining one its entries without pacing. Required rate: 420 a
-//     second. Optional rate, loaded: As when idle, up to 1,280 a second. Idle: One for each led shard in 1.6 s.
-//   - Large pages of snapshot scans. Required rate: 1/32 of a processor. Optional rate, loaded: An eighth. Idle: No limit.
-//   - Large pages of other reads. Required rate: An eighth. Optional rate, loaded: An eighth. Idle: No limit.
-//   - Backups and exports. Required rate: An eighth. Optional rate, loaded: A quarter. Idle: No limit.
+//   - Flushes, merges, the cleaner and file removal have a required rate that follows their debt. They share an optional
+//     rate with the checkpoint: 16 MiB/s on a loaded node, and 64 MiB/s on an idle one.
+//   - A checkpoint's archive writes have a required rate of twice the base rate.
+//   - The scrub has a required rate of 1 MiB/s, and an optional one of 8 MiB/s.
+//   - A catch-up source must send what ends its backlog within 12 s, up to 48 MiB/s, while writes are tolerable. After that
+//     time it must send at least two thirds of the base rate, rising to twice the base rate in 10 minutes. Its optional
+//     rate is 256 MiB/s when loaded, and 1 GiB/s when idle. For images, the required rate is its part of a repair.
+//   - Membership steps for third voters have a required rate of 420 a second. The optional rate is one for each led shard
+//     in 1.6 s, and at most 1,280 a second when loaded. A source sends a joining third voter its entries without pacing.
+//   - Backups and exports get at least an eighth of a processor, and up to a quarter when loaded.
+//   - Large pages of snapshot scans get at least 1/32 of a processor, and those of other reads an eighth. Both get up to an
+//     eighth when loaded. These reads and backups have no limit on an idle node.
 //
 // A node is loaded while its log grows by at least 128 KiB/s, or for the last two kinds by any write. The base rate is that
 // growth plus 2 MiB/s. The link budget limits what a node pulls, and its leaders' control messages.

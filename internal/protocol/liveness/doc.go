@@ -17,8 +17,10 @@
 // the Raft messages. Once one is 300 ms late, probes follow every heartbeat and carry 10 KiB: first within the site, and
 // across the link only if none of those returns. A peer in its site that has no late probe then pads one probe across the
 // link every 250 ms, as a link check. If that returns while the node's own probe across the link still has no response, the
-// node sends each neighbor there an *MTU probe* of 10 KiB, once a second, on the connection of the heartbeats. The echo of
-// a later heartbeat proves its loss, so a delay never counts as one.
+// node sends each neighbor there an MTU probe of 10 KiB, once a second, on the connection of the heartbeats. The echo of a
+// later heartbeat proves its loss, so a delay never counts as one.
+//
+// Each rule has a condition, a limit and a reaction:
 //
 //   - No heartbeat. Limit: 600 ms. Reaction: The peer is unreachable. Its shards elect leaders in one batch; learners
 //     replace its secondary voters.

@@ -21,12 +21,12 @@
 //
 // Writes come first:
 //
-//   - Reads. Limit: They have their own queues, of 32,768 requests, and are shed separately. One iteration of the loop
-//     admits 256, or one for four writes if that is more.
-//   - Scans, and gets of 64 KiB or more. Limit: One worker serves the shards in turn, or four if many shards wait (two
-//     while writes flow). Large pages get an eighth of one worker's time while writes flow.
-//   - Scans without a tag. Limit: The stream server turns a node's part into scans of single shards. It and the client
-//     merge the pages with net/scanmerge, off the loop.
-//   - Commands with 32 keys or more. Limit: Their shard moves to an extra apply worker until that is idle. Eight shards can
-//     do so at once.
+//   - Reads have their own queues, of 32,768 requests, and are shed separately. One iteration of the loop admits 256, or
+//     one for four writes if that is more.
+//   - Scans, and gets of 64 KiB or more: one worker serves the shards in turn, or four if many shards wait (two while
+//     writes flow). Large pages get an eighth of one worker's time while writes flow.
+//   - Scans without a tag: the stream server turns a node's part into scans of single shards. It and the client merge the
+//     pages with net/scanmerge, off the loop.
+//   - Commands with 32 keys or more: their shard moves to an extra apply worker until that is idle. Eight shards can do so
+//     at once.
 package overload

@@ -9,10 +9,8 @@
 // Each shard has two replicas in each site, in different racks. Nodes are paired within a site, and scatter_width is the
 // number of partners of each node. A site with an odd number of nodes has at least 2.
 //
-//   - 1. Pairs among 30 nodes: 15. Chance that two failed nodes of a site share shards: 3%. Shards that they share: 1/15.
-//   - 2. Pairs among 30 nodes: 30. Chance that two failed nodes of a site share shards: 7%. Shards that they share: 1/30.
-//   - 4, the default. Pairs among 30 nodes: 60. Chance that two failed nodes of a site share shards: 14%. Shards that they
-//     share: 1/60.
+// With 30 nodes, the widths 1, 2 and 4 give 15, 30 and 60 pairs. Two failed nodes of a site then share shards in 3, 7 and
+// 14% of cases, and they share 1/15, 1/30 and 1/60 of the shards.
 //
 // Repairs and added nodes create further pairs. Rebalancing gives the nodes of a site equal shares, within two limits:
 //

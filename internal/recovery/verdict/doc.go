@@ -5,10 +5,10 @@
 //
 // # Amendments
 //
-//   - A returning disk. Amends the report if: It has a state ID of the fenced generation above highest_acked_state_id, or
+//   - A returning disk amends the report if it has a state ID of the fenced generation above highest_acked_state_id, or
 //     above a nonzero highest_fenced_site_state_id.
-//   - A client, a returning controller or the history. Amends the report if: The same, unless the fence stopped every
-//     storage node of both sites, each with a current disk.
-//   - "dr reconcile". Amends the report if: A store has such an ID, or a committed write was dropped from a shard that the
-//     report does not list.
+//   - So does a client, a returning controller or the audit log, unless the fence stopped every storage node of both sites,
+//     each with a current disk.
+//   - "dr reconcile" amends it if a store has such an ID, or if a committed write was dropped from a shard that the report
+//     does not list.
 package verdict

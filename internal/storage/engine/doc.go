@@ -33,11 +33,9 @@
 // the kinds that reads do not search. The manifest lists all files, and is replaced atomically. Integers in keys are
 // big-endian.
 //
-//   - Up to 64 bytes. Stored in: The index.
-//   - Part of a log entry. Stored in: The log. The index has its address, size and CRC-32C.
-//   - From an image, a job or a converted store. Stored in: A value file that the flush writes.
-//   - Replaced, in the history. Stored in: Where it was. The undo record has the same address, and so has a key that an
-//     undo restores.
+// A value of up to 64 bytes is stored in the index. A larger one stays in its log entry, and the index has its address,
+// size and CRC-32C. A value from an image, a job or a converted store goes to a value file that the flush writes. A
+// replaced value stays where it was: its undo record has the same address, and so has a key that an undo restores.
 //
 // The address of a value never changes. When the cleaner copies values, it writes those of each shard together and in key
 // order, with a table from address to offset. So a merge reads no value, and the cleaner writes no key. It copies an
@@ -59,9 +57,9 @@
 // Consecutive keys have their values in different files, and the log is written past the page cache. So reads that miss
 // that cache overlap their waits:
 //
-//   - A worker with several gets or short scans. After a miss: Starts the load, runs its other reads, and repeats that one.
-//     After three such passes it waits for each.
-//   - A longer scan, an image, a backup or a verification. After a miss: A second iterator starts the loads of up to 256
+//   - A worker with several gets or short scans: after a miss, it starts the load, runs its other reads, and repeats that
+//     one. After three such passes it waits for each.
+//   - A longer scan, an image, a backup or a verification: after a miss, a second iterator starts the loads of up to 256
 //     further values. A value file is also read up to 128 KiB ahead.
 //
 // A get loads only its own blocks. A scan loads aligned units of 32 KiB, or 128 KiB from a log of at most 1 GiB. From a log
@@ -73,12 +71,12 @@
 // what is older. Each table lists how many bytes it refers to in each file. A file that no table refers to is removed
 // without any copying.
 //
-//   - Merge of all runs of a kind. Starts when: Hidden records are 20% of a kind with values, or half of another. Otherwise
+//   - A merge of all runs of a kind starts when hidden records are 20% of a kind with values, or half of another. Otherwise
 //     after a minute, or after one second for each 256 KiB of it if that is longer. Beyond that minute, the history waits
 //     at most a fifth of the time that it covers.
-//   - Cleaning of the log. Starts when: Segments are 10 minutes older than history_retention, or than an hour. Also when
-//     half of a segment and a fifth of all files is garbage.
-//   - Cleaning of value files. Starts when: A fifth of the file and of all files is garbage. With less, after a minute, or
+//   - Cleaning of the log starts when segments are 10 minutes older than history_retention, or than an hour. Also when half
+//     of a segment and a fifth of all files is garbage.
+//   - Cleaning of value files starts when a fifth of the file and of all files is garbage. With less, after a minute, or
 //     after one second for each 512 KiB of such files if that is longer.
 //
 // While a catch-up reads the archive, garbage may reach a third of all files, and the archive is not merged for its trimmed

@@ -22,14 +22,14 @@
 //
 // A conflict stops only the later transactions that build on its keys. Expirations are omitted.
 //
-//   - It has an addition, or apply or a resolution has executed it. Exported: By itself, with its deltas, bounds and
-//     request ID.
-//   - Any other. Exported: Together with those of its epoch, normally a second, that wrote a common key or a key of its
+//   - A transaction with an addition, or one that "apply" or a resolution has executed, is exported by itself, with its
+//     deltas, bounds and request ID.
+//   - Any other is exported together with those of its epoch, normally a second, that wrote a common key or a key of its
 //     conditions. The shard has only the last value of each key.
-//   - A restore, a revert or a large transaction that apply has executed. Exported: Together with the adjacent ones of the
-//     second kind in its epoch.
-//   - It precedes cluster version 4, and may be part of a revert whose request IDs have expired. Exported: Together with
-//     all later ones up to the upgrade, as merged.
+//   - A restore, a revert or a large transaction that "apply" has executed is exported together with the adjacent ones of
+//     the second kind in its epoch.
+//   - One that precedes cluster version 4, and may be part of a revert whose request IDs have expired, is merged with all
+//     later ones up to the upgrade.
 //
 // # Large shards
 //

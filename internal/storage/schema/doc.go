@@ -3,6 +3,8 @@
 //
 // # Keys
 //
+// Each item has the prefix byte and the fields of a key, and then its value:
+//
 //   - "d" shard, keyspace, user key: Version (8 bytes), the epoch that wrote it, its deadline and expires_at if it has a
 //     ttl, then the value.
 //   - "e" shard, keyspace, deadline, user key: Empty. Each replica derives this index from its values, and the leader finds

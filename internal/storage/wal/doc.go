@@ -14,6 +14,8 @@
 // then reused. A new segment is filled with zeros, unless batches average 64 KiB. That happens in wal.spare, in steps of
 // 512 KiB, while the middle half of the previous segment is written.
 //
+// At startup, the log handles these findings:
+//
 //   - The last batch has sectors that were never written: It was never acknowledged, and is dropped.
 //   - One flipped bit in a sector or in the manifest: Corrected from the checksum, and logged.
 //   - Any other wrong checksum in a batch, including the last: Corrupt.

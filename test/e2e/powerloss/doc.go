@@ -5,7 +5,8 @@
 //
 // Each negative control removes one sync, and must lose acknowledged data.
 //
-//   - O_DSYNC of the log: alone, in every server, or only in the controllers: An acknowledged batch is incomplete.
-//   - The sync of the engine's files: all, only the cleaner's, or only those of merges: The applied state is corrupt.
-//   - The sync before a rename: The arbiter forgets its state.
+//   - Without O_DSYNC of the log, whether alone, in every server or only in the controllers, an acknowledged batch is
+//     incomplete.
+//   - Without the sync of the engine's files, whether all, the cleaner's or those of merges, the applied state is corrupt.
+//   - Without the sync before a rename, the arbiter forgets its state.
 package powerloss
