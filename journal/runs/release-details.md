@@ -13,7 +13,7 @@ The [changelog](../../CHANGELOG.md) has what users must know and do. This is the
 - Java and Python clients repeat writes and batches safely over HTTP. The examples use them instead of gRPC.
 - Scans and exports take an exclusive `end`. The gRPC service of an earlier node or proxy ignores it.
 - Once a cluster has had a multi-tag transaction, `dr promote` is consistent by default, a restore or a revert of some keys
-  needs `--allow-partial-transactions`, and its backups need the new binary. `dr audit` lists the transactions that a recovery has left partial.
+  needs `--allow-partial-transactions`, and its backups need the new binary. `dr audit` lists the transactions that a recovery has left partial, and their retries fail with `partly_applied`.
 - A transaction can have 10,000 additions instead of 100.
 - `make dist` builds Debian packages. The proxy exports the latency and the errors of its requests.
 
