@@ -23,6 +23,9 @@ const dryRunDetail = "changed nothing; the settings are valid"
 // noArbiter is the value of --arbiter-address that removes the arbiter.
 const noArbiter = "none"
 
+// feedRetentionFlag is the only duration that may be zero.
+const feedRetentionFlag = "feed-retention"
+
 func newSettingsCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{Use: "settings", Short: "Show or change the cluster-wide timeouts, async policy and link budget"}
 	command.AddCommand(newSettingsSetCommand(globals), &cobra.Command{
@@ -46,6 +49,7 @@ func newSettingsCommand(globals *cmdutil.Globals) *cobra.Command {
 				t.AddRow("clock_margin", settings.ClockMargin)
 				t.AddRow("repair_after", settings.RepairAfter)
 				t.AddRow("history_retention", settings.HistoryRetention)
+				t.AddRow("feed_retention", settings.FeedRetention)
 				t.AddRow("link_mbit", settings.LinkBitsPerSecond/config.BitsPerMegabit)
 				t.AddRow("link_budget_percent", settings.LinkBudgetPercent)
 				t.AddRow("revoked_names", cmdutil.FormatList(settings.RevokedNames.List()))
@@ -67,6 +71,7 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 		"automatic, or manual to let writes fail until an operator starts async")
 	values.StringVar(&settings.ArbiterAddress, "arbiter-address", "", "HOST:PORT of the arbiter, or "+noArbiter)
 	values.DurationVar(&settings.HistoryRetention, "history-retention", 0, "how long snapshots stay readable")
+	values.DurationVar(&settings.FeedRetention, feedRetentionFlag, 0, "how long the change feed keeps a change; 0 disables the feed")
 	megabits := values.Uint32("link-mbit", 0, "capacity of the link between the sites")
 	percent := values.Uint8("link-budget-percent", 0, "share of the link for writes and catch-up together")
 	command := &cobra.Command{Use: "set", Short: "Change settings on the running cluster", Args: cobra.NoArgs}
@@ -80,6 +85,9 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 		update := controlpb.EncodeSettings(settings)
 		if settings.ArbiterAddress == noArbiter {
 			update.ArbiterAddress = new("")
+		}
+		if values.Changed(feedRetentionFlag) {
+			update.FeedRetentionMs = new(settings.FeedRetention.Milliseconds())
 		}
 		current, _, err := globals.FetchStatus(command.Context())
 		if err != nil {
@@ -114,7 +122,8 @@ func validateSettingsFlags(values *pflag.FlagSet) (err error) {
 		if flag.Value.String() == "" {
 			err = cmdutil.NewUsageError("--%s: must not be empty", flag.Name)
 		}
-		if duration, parseErr := time.ParseDuration(flag.Value.String()); parseErr == nil && duration < time.Millisecond {
+		duration, parseErr := time.ParseDuration(flag.Value.String())
+		if parseErr == nil && duration < time.Millisecond && (duration != 0 || flag.Name != feedRetentionFlag) {
 			err = cmdutil.NewUsageError("--%s=%s: must be positive, and a duration at least 1ms", flag.Name, flag.Value)
 		}
 	})

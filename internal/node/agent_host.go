@@ -29,10 +29,14 @@ func (h *agentHost) MakeDiskReport() *controlpb.DiskReport  { return h.node.make
 func (h *agentHost) Admit(admission agent.Admission)        { h.node.admit(admission) }
 func (h *agentHost) Retire()                                { h.node.handleRemoval() }
 func (h *agentHost) AdoptStateID(id base.StateID)           { h.node.adoptStateID(id) }
-func (h *agentHost) SetSettings(settings topology.Settings) { h.node.setSettings(settings) }
-func (h *agentHost) CollectReport() agent.ShardReport       { return h.node.CollectReport() }
-func (h *agentHost) RaiseVersion(next version.Version)      { h.log.RaiseVersion(next) }
-func (h *agentHost) GetAlarms() *alarm.Set                  { return &h.node.alarms }
+func (h *agentHost) SetSettings(settings topology.Settings) {
+	h.node.setSettings(settings)
+	h.node.store.SetFeedEnabled(settings.FeedRetention != 0)
+}
+
+func (h *agentHost) CollectReport() agent.ShardReport  { return h.node.CollectReport() }
+func (h *agentHost) RaiseVersion(next version.Version) { h.log.RaiseVersion(next) }
+func (h *agentHost) GetAlarms() *alarm.Set             { return &h.node.alarms }
 
 func (h *agentHost) SetTopology(current *topology.Topology, _ []base.ShardID) {
 	h.node.setTopology(current)

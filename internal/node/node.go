@@ -40,6 +40,8 @@ type Options struct {
 	RequestFilterSize int64
 	// RemovalStepSize bounds one step of the removal of a consistent promotion. The default is kv.DefaultRemovalStepSize.
 	RemovalStepSize int
+	// FeedPageSize bounds a page of the change feed. The default and the maximum is feed.MaxPageSize.
+	FeedPageSize int
 	// MaxArchiveSize bounds the log entries that are kept on disk for lagging replicas. The default is 64 GiB.
 	MaxArchiveSize int64
 	// GetDiskUsage must not block. Without it, space is unlimited.

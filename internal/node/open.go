@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/feed"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/agent"
@@ -78,7 +79,8 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 	if err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}
-	n.store.RaiseVersion(contents.Version) // After a disaster, no controller sends a topology.
+	n.store.RaiseVersion(contents.Version)                                          // After a disaster, no controller sends a topology.
+	n.store.SetFeedEnabled(agent.LoadSettings(n.log.LoadRecord).FeedRetention != 0) // The replay must not leave a gap in the feed.
 	if err := n.recoverIdentity(contents.Records); err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
 		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize, Basis: n.options.Basis,
-		RemovalStepSize: cmp.Or(n.options.RemovalStepSize, kv.DefaultRemovalStepSize),
+		RemovalStepSize: cmp.Or(n.options.RemovalStepSize, kv.DefaultRemovalStepSize), FeedPageSize: cmp.Or(n.options.FeedPageSize, feed.MaxPageSize),
 	}, contents.Replicas)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
+	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/node/traffic"
 )
@@ -15,6 +16,7 @@ type Measurements struct {
 	Report       agent.ShardReport
 	WriteLatency traffic.LatencyHistogram
 	Transactions partition.TransactionCounters
+	Feed         feedserver.Counters
 }
 
 // CollectMeasurements returns a copy that any goroutine may read.
@@ -22,6 +24,7 @@ func (n *Node) CollectMeasurements() Measurements {
 	return Measurements{
 		Storage: n.partition.MeasureStorage(), Identity: n.describeIdentity(), IsServing: n.isServing,
 		Report: n.CollectReport(), WriteLatency: n.partition.GetWriteLatencies(), Transactions: n.partition.GetTransactionCounters(),
+		Feed: n.partition.GetFeedCounters(),
 	}
 }
 

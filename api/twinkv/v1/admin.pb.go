@@ -1821,9 +1821,13 @@ type Settings struct {
 	// Set from `dr promote --hold-writes` until `dr resume-writes`. Client writes then fail with writes_held.
 	WritesHeld *bool `protobuf:"varint,30,opt,name=writes_held,json=writesHeld,proto3,oneof" json:"writes_held,omitempty"`
 	// The names whose certificates every server refuses. An update adds to them. It needs cluster version 5.
-	RevokedNames  []string `protobuf:"bytes,40,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedNames []string `protobuf:"bytes,40,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	// How long the change feed keeps a change. Absent or zero disables the feed. It needs cluster version 5.
+	FeedRetentionMs *int64 `protobuf:"varint,50,opt,name=feed_retention_ms,json=feedRetentionMs,proto3,oneof" json:"feed_retention_ms,omitempty"`
+	// Set by the last promotions with an enabled feed, newest first: each has kept the snapshots up to that epoch. An update ignores it.
+	FeedRetainedEpochs []uint64 `protobuf:"varint,51,rep,packed,name=feed_retained_epochs,json=feedRetainedEpochs,proto3" json:"feed_retained_epochs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -1936,6 +1940,20 @@ func (x *Settings) GetWritesHeld() bool {
 func (x *Settings) GetRevokedNames() []string {
 	if x != nil {
 		return x.RevokedNames
+	}
+	return nil
+}
+
+func (x *Settings) GetFeedRetentionMs() int64 {
+	if x != nil && x.FeedRetentionMs != nil {
+		return *x.FeedRetentionMs
+	}
+	return 0
+}
+
+func (x *Settings) GetFeedRetainedEpochs() []uint64 {
+	if x != nil {
+		return x.FeedRetainedEpochs
 	}
 	return nil
 }
@@ -4890,7 +4908,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xaa\x04\n" +
+	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xa3\x05\n" +
 	"\bSettings\x12+\n" +
 	"\x12max_write_stall_ms\x18\x01 \x01(\x03R\x0fmaxWriteStallMs\x12$\n" +
 	"\x0easync_after_ms\x18\x02 \x01(\x03R\fasyncAfterMs\x12(\n" +
@@ -4904,9 +4922,12 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x0farbiter_address\x18\x15 \x01(\tH\x00R\x0earbiterAddress\x88\x01\x01\x12$\n" +
 	"\vwrites_held\x18\x1e \x01(\bH\x01R\n" +
 	"writesHeld\x88\x01\x01\x12#\n" +
-	"\rrevoked_names\x18( \x03(\tR\frevokedNamesB\x12\n" +
+	"\rrevoked_names\x18( \x03(\tR\frevokedNames\x12/\n" +
+	"\x11feed_retention_ms\x182 \x01(\x03H\x02R\x0ffeedRetentionMs\x88\x01\x01\x120\n" +
+	"\x14feed_retained_epochs\x183 \x03(\x04R\x12feedRetainedEpochsB\x12\n" +
 	"\x10_arbiter_addressB\x0e\n" +
-	"\f_writes_held\"\x13\n" +
+	"\f_writes_heldB\x14\n" +
+	"\x12_feed_retention_ms\"\x13\n" +
 	"\x11GetHistoryRequest\"\x92\x01\n" +
 	"\x12GetHistoryResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x12\x14\n" +

@@ -110,12 +110,22 @@ func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
 	if settings.WritesHeld {
 		encoded.WritesHeld = new(true)
 	}
+	if settings.FeedRetention != 0 {
+		encoded.FeedRetentionMs = new(settings.FeedRetention.Milliseconds())
+	}
+	for index := 0; settings.FeedRetainedEpochs != (topology.RetainedEpochs{}) && index < len(settings.FeedRetainedEpochs); index++ {
+		encoded.FeedRetainedEpochs = append(encoded.FeedRetainedEpochs, uint64(settings.FeedRetainedEpochs[index]))
+	}
 	return encoded
 }
 
 // DecodeSettings is the inverse of EncodeSettings.
 func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
 	retention := time.Duration(settings.GetHistoryRetentionMs()) * time.Millisecond
+	var retainedEpochs topology.RetainedEpochs
+	for index := range min(len(retainedEpochs), len(settings.GetFeedRetainedEpochs())) {
+		retainedEpochs[index] = base.Epoch(settings.FeedRetainedEpochs[index])
+	}
 	return topology.Settings{
 		MaxWriteStall:     time.Duration(settings.GetMaxWriteStallMs()) * time.Millisecond,
 		AsyncAfter:        time.Duration(settings.GetAsyncAfterMs()) * time.Millisecond,
@@ -129,6 +139,9 @@ func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
 		ArbiterAddress:    settings.GetArbiterAddress(),
 		WritesHeld:        settings.GetWritesHeld(),
 		RevokedNames:      topology.MakeNameList(settings.GetRevokedNames()),
+
+		FeedRetention:      time.Duration(settings.GetFeedRetentionMs()) * time.Millisecond,
+		FeedRetainedEpochs: retainedEpochs,
 	}
 }
 

@@ -39,6 +39,10 @@ func ValidateSettings(settings *twinkvv1.Settings) error {
 	if retention := settings.HistoryRetentionMs; retention != 0 && (retention < minRetention || retention > maxRetention) {
 		return fmt.Errorf("history_retention_ms=%d: must be from %d to %d", retention, minRetention, maxRetention)
 	}
+	minRetention, maxRetention = topology.MinFeedRetention.Milliseconds(), topology.MaxFeedRetention.Milliseconds()
+	if retention := settings.GetFeedRetentionMs(); retention != 0 && (retention < minRetention || retention > maxRetention) {
+		return fmt.Errorf("feed_retention_ms=%d: must be 0, or from %d to %d", retention, minRetention, maxRetention)
+	}
 	if !DecodeSettings(settings).AsyncPolicy.IsValid() {
 		return fmt.Errorf("async_policy=%q: expected automatic or manual", settings.AsyncPolicy)
 	}

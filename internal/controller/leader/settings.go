@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +30,10 @@ func (l *Leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, s
 	if next.RevokedNames, err = addRevokedNames(l.state.Stored.Settings.RevokedNames, update.GetRevokedNames(), l.state.Topology); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
+	if err := checkFeedUpdate(update, l.state.Topology); err != nil {
+		return nil, "", status.Error(codes.InvalidArgument, err.Error())
+	}
+	next.FeedRetainedEpochs = l.state.Stored.Settings.FeedRetainedEpochs
 	if err := controlpb.ValidateSettings(next); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
@@ -41,6 +47,13 @@ func (l *Leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, s
 	}
 	return &controlpb.Change{Settings: next, Mode: metadata.EncodeMode(&modeState)}, "changed " + strings.Join(changes,
 		", "), nil
+}
+
+func checkFeedUpdate(update *twinkvv1.Settings, current *topology.Topology) error {
+	if update.GetFeedRetentionMs() == 0 {
+		return nil
+	}
+	return cmp.Or(version.CheckFinalized("the change feed", current.ClusterVersion), errors.New("feed_retention_ms: this release has no change feed"))
 }
 
 // These bound the settings, which each node stores. X.509 has the same limit for a common name, in characters.

@@ -12,6 +12,9 @@ import (
 // MaxOperationCount bounds the Conditions of one Command, and separately its Writes.
 const MaxOperationCount = 10_000
 
+// maxFeedRequestSize covers feed.MaxShardCount positions.
+const maxFeedRequestSize = 32 << 10
+
 var (
 	// ErrInvalid reports an operation that is malformed.
 	ErrInvalid = errors.New("invalid request")
@@ -73,6 +76,8 @@ func ValidateQuery(query *Query) error {
 			return fmt.Errorf("%w: query kind=%d with hasTime=%t", ErrInvalid, query.Kind, hasTime)
 		}
 		return nil
+	case QueryFeedBounds, QueryFeedRead: // The node decodes After.
+		return errors.Join(CheckLimit("prefix size", len(query.Key), MaxKeySize), CheckLimit("feed request size", len(query.After), maxFeedRequestSize))
 	default:
 		return fmt.Errorf("%w: query kind=%d is unknown", ErrInvalid, query.Kind)
 	}

@@ -133,13 +133,18 @@ type ReadRequest struct {
 	Generation base.Generation
 	// Prefix selects the writes, and the resets that may affect it.
 	Prefix []byte
-	Shards []ShardPosition
+	// OmitsRequestIDs must be set for a consumer that may read only some prefixes.
+	OmitsRequestIDs bool
+	// ShardSizeLimit, unless it is zero, ends each ShardPage with the item that reaches that many bytes.
+	ShardSizeLimit int
+	Shards         []ShardPosition
 }
 
 // MakeQuery returns the query of r, for any shard. Its Key is r.Prefix.
 func (r *ReadRequest) MakeQuery() command.Query {
 	data := base.AppendSnapshot(base.AppendSnapshot(nil, r.From), r.To)
-	data = codec.AppendUvarint(codec.AppendUvarint(data, r.Generation), len(r.Shards))
+	data = codec.AppendUvarint(codec.AppendBool(codec.AppendUvarint(data, r.Generation), r.OmitsRequestIDs), r.ShardSizeLimit)
+	data = codec.AppendUvarint(data, len(r.Shards))
 	for _, shard := range r.Shards {
 		data = appendOptionalPosition(codec.AppendUvarint(data, shard.Shard), shard.Position)
 	}
@@ -164,6 +169,7 @@ func readOptionalPosition(reader *codec.Reader) Position {
 func DecodeReadRequest(query *command.Query) (ReadRequest, error) {
 	reader := codec.MakeReader(query.After)
 	r := ReadRequest{Window: Window{base.ReadSnapshot(&reader), base.ReadSnapshot(&reader)}, Generation: readGeneration(&reader), Prefix: query.Key}
+	r.OmitsRequestIDs, r.ShardSizeLimit = reader.ReadBool(), int(reader.ReadBounded(math.MaxInt32))
 	for range reader.ReadBounded(MaxShardCount) {
 		r.Shards = append(r.Shards, ShardPosition{base.ShardID(reader.ReadBounded(math.MaxUint32)), readOptionalPosition(&reader)})
 	}

@@ -27,7 +27,7 @@ type Header struct {
 	// Index is that of the log entry that has written the transaction, or has committed its job. With the shard and the
 	// generation it identifies a transaction that is no part.
 	Index base.LogIndex
-	// RequestID is set only at the home of a multi-tag transaction, and only if a write in that shard has the prefix.
+	// RequestID is empty in each part of a multi-tag transaction but that of its home.
 	RequestID []byte
 	// Attempt is set in each part of a multi-tag transaction, and so is CommitEpoch. PartCount is set only at its home.
 	Attempt     transaction.AttemptID

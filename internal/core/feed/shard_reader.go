@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 
@@ -16,7 +17,7 @@ type ShardReader struct {
 	// Next is the Position of the next request.
 	Next       Position
 	IsComplete bool
-	// Records are in log order. The last one may lack writes until IsComplete is set.
+	// Records are in log order. The last one may lack writes until IsComplete is set. The caller may remove the others.
 	Records []Record
 
 	// placement is that of the transaction of the last item.
@@ -87,7 +88,7 @@ func (r *ShardReader) addWrite(item *Item) {
 	index, isKnown := r.indexesByKey[string(write.Key)]
 	if write.Operation != OperationDelta {
 		if isKnown && r.placement != placementAfter { // It has waited for all earlier deltas, and its value includes them.
-			r.counters[index] = counterState{key: write.Key}
+			r.counters[index] = counterState{key: r.counters[index].key}
 		}
 		return
 	}
@@ -95,7 +96,7 @@ func (r *ShardReader) addWrite(item *Item) {
 		if r.indexesByKey == nil {
 			r.indexesByKey = map[string]int{}
 		}
-		index, r.counters = len(r.counters), append(r.counters, counterState{key: write.Key})
+		index, r.counters = len(r.counters), append(r.counters, counterState{key: bytes.Clone(write.Key)})
 		r.indexesByKey[string(write.Key)] = index
 	}
 	counter := &r.counters[index]

@@ -42,6 +42,11 @@ type Settings struct {
 	RepairAfter time.Duration
 	// HistoryRetention is how long snapshots stay readable.
 	HistoryRetention time.Duration
+	// FeedRetention is how long the change feed keeps a change after the floor has passed it. Zero disables the feed. The
+	// cluster file cannot set it.
+	FeedRetention time.Duration
+	// FeedRetainedEpochs tells which cursors survive the last promotions. Only a promotion changes it.
+	FeedRetainedEpochs RetainedEpochs
 	// LinkBitsPerSecond is the capacity of the link between the sites.
 	LinkBitsPerSecond int64
 	// LinkBudgetPercent is the share of the link that foreground and catch-up traffic may use together.

@@ -71,6 +71,11 @@ func buildPlan(
 	settings := view.Settings
 	settings.WritesHeld = settings.WritesHeld || options.HoldWrites
 	report.HoldWrites = settings.WritesHeld
+	var retainedEpoch base.Epoch
+	if settings.FeedRetention != 0 {
+		retainedEpoch = assessment.FindRetainedFloor(choices)
+	}
+	settings.FeedRetainedEpochs = settings.FeedRetainedEpochs.AddPromotion(retainedEpoch)
 	plan.Membership = failoverpb.EncodeMembership(next, view.ShardCount, settings)
 	plan.Membership.Topology = controlpb.EncodeTopology(next)
 	return plan, nil

@@ -158,3 +158,16 @@ func (a *Assessment) FindRetainedSnapshots() *failoverpb.RetainedSnapshots {
 	}
 	return retained
 }
+
+// FindRetainedFloor returns an epoch up to which the promotion with choices keeps every snapshot, or zero. It is at most the floor,
+// because a promotion can change the outcome of a multi-tag transaction in a later snapshot.
+func (a *Assessment) FindRetainedFloor(choices []lineage.Choice) base.Epoch {
+	if slices.Contains(a.survey.chosen, nil) {
+		return 0
+	}
+	retained := min(a.survey.floorEpoch, findCompleteEpoch(a.survey.chosen))
+	for index := range choices {
+		retained = min(retained, cmp.Or(choices[index].Undo.Target, base.MaxEpoch))
+	}
+	return retained
+}

@@ -87,6 +87,13 @@ func (a *Agent) GetSettings() topology.Settings { return a.settings }
 // GetSettingsVersion returns the controlpb.MembershipRecord.SettingsVersion of GetSettings.
 func (a *Agent) GetSettingsVersion() uint64 { return a.storedSettingsVersion }
 
+// LoadSettings returns the stored settings before New. loadRecord is Host.LoadRecord. New reports a malformed record.
+func LoadSettings(loadRecord func(key string) []byte) topology.Settings {
+	var membership controlpb.MembershipRecord
+	_ = proto.Unmarshal(loadRecord(membershipRecordKey), &membership)
+	return controlpb.DecodeSettings(membership.Settings)
+}
+
 // loadRecords restores what the node knew before a restart. The write-ahead log checksums each record.
 func (a *Agent) loadRecords() {
 	a.record = &controlpb.AgentRecord{}

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/snapshotserver"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
@@ -39,6 +40,10 @@ func (p *Partition) openSnapshots() (err error) {
 		Site: p.options.Self.Site, Host: snapshotHost{nodeView{p}}, Environment: p.environment, Store: p.store, Scheduler: p.scheduler,
 		Epochs: p.epochs, Gate: &p.gate, History: &p.history.History, Traffic: &p.traffic, Stop: p.stop,
 	})
+	p.feed = &feedserver.Server{Dependencies: feedserver.Dependencies{
+		Host: feedHost{nodeView{p}}, Environment: p.environment, Store: p.store, Epochs: p.epochs, Gate: &p.gate, Retention: &p.history.Feed,
+		PageSize: p.options.FeedPageSize, Stop: p.stop,
+	}}
 	if !p.epochs.GetCatalog().GetNewest().IsZero() {
 		p.history.MarkHoldsLost()
 	}
@@ -91,6 +96,7 @@ func (p *Partition) receiveEpochItem(from base.NodeID, reader *codec.Reader) {
 
 func (p *Partition) runSnapshotTick() {
 	p.snapshots.RunTick()
+	p.feed.RunTick()
 	p.gate.RunTick()
 	if !p.isServing {
 		return

@@ -34,6 +34,7 @@ type Options struct {
 	ApplyQueueCount int
 	CheckpointSize  int
 	RemovalStepSize int
+	FeedPageSize    int
 	MaxArchiveSize  int64
 	Basis           *offline.Basis
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/node/checkpoint"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
+	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/node/keyexpiry"
 	"github.com/puvela/twinkv/internal/node/leaseproof"
@@ -84,6 +85,7 @@ type Partition struct {
 	epochs        *epoch.Machine
 	rounds        roundState
 	snapshots     *snapshotserver.Server
+	feed          *feedserver.Server
 	gate          responsegate.Gate
 	lease         *leaseproof.Tracker
 	keyExpiry     *keyexpiry.Driver

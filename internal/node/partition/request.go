@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/node/snapshotserver"
@@ -80,6 +81,10 @@ func (p *Partition) startRequest(request *command.Request) {
 	// Deadlines are checked once per tick, so the last ticks of the window are given up.
 	timeout = min(timeout, p.settings.MaxWriteStall-timing.DeadlineMargin)
 	w := responsegate.Waiter{Responder: request.Responder, Tag: request.Tag, AcceptedAt: p.now, Deadline: p.now.Add(timeout)}
+	if feedserver.IsFeedRequest(request) {
+		p.feed.StartRequest(w, &request.Query)
+		return
+	}
 	r := p.findReplica(request.Shard)
 	if snapshotserver.IsSnapshotRequest(request) {
 		if code := p.snapshots.StartRequest(w, request); code != command.CodeOK {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/retention"
 	"github.com/puvela/twinkv/internal/node/snapshotserver"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -46,6 +47,26 @@ func (h historyHost) ExpireHistory(shard base.ShardID, oldest base.Epoch) {
 		})
 	}
 }
+
+func (h historyHost) ExpireFeed(shard base.ShardID, oldest base.Epoch) {
+	r := h.findReplica(shard)
+	if state, _ := h.store.GetShardState(shard); r != nil && state.Feed.NeedsExpiry(oldest) {
+		r.getApplyQueue().addUpdate(func(batch *kv.Batch) error {
+			batch.ExpireFeed(shard, oldest)
+			return nil
+		})
+	}
+}
+
+// feedHost implements feedserver.Host.
+type feedHost struct{ nodeView }
+
+func (h feedHost) FindLastIndexBelow(shard base.ShardID, epoch base.Epoch) (index base.LogIndex, isComplete bool) {
+	return h.snapshots.FindLastIndexBelow(shard, epoch)
+}
+
+// GetFeedCounters returns the traffic of the change feed.
+func (p *Partition) GetFeedCounters() feedserver.Counters { return p.feed.GetCounters() }
 
 // GetHistoryRetention returns the rules for the history of all replicas.
 func (p *Partition) GetHistoryRetention() *retention.History { return &p.history.History }

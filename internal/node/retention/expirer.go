@@ -29,11 +29,14 @@ type Host interface {
 	IsDamaged(shard base.ShardID) bool
 	// ExpireHistory deletes the history of shard that no snapshot from oldest on needs, if the node has any.
 	ExpireHistory(shard base.ShardID, oldest base.Epoch)
+	// ExpireFeed deletes the commit records of the change feed of shard that precede the epoch oldest, if the node has any.
+	ExpireFeed(shard base.ShardID, oldest base.Epoch)
 }
 
-// Expirer deletes the history that its History does not keep. The zero value is ready for use.
+// Expirer deletes the history that its History does not keep, and the commit records that its Feed does not. The zero value is ready for use.
 type Expirer struct {
 	History
+	Feed Feed
 	// The next step starts at stepAt, with the shard after nextShard.
 	nextShard int
 	stepAt    env.Instant
@@ -46,14 +49,17 @@ func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
 	}
 	e.stepAt = now.Add(expiryStepInterval)
 	usage := host.GetDiskUsage()
-	oldest := e.UpdateBound(Conditions{
+	conditions := Conditions{
 		Now: now, Retention: host.GetSettings().HistoryRetention, Disk: usage, IsInSecondarySite: host.IsInSecondarySite(),
 		SiteEpoch: epochs.GetProgress().Snapshot.Epoch, CurrentEpoch: epochs.GetEpoch(),
 		FindEpoch: func(duration time.Duration) base.Epoch {
 			return epochs.GetCatalog().FindOldestRetained(host.GetWallTime(), duration)
 		},
-	})
-	epochs.ExpireSnapshots(e.GetOldestRetained())
+	}
+	oldest := e.UpdateBound(conditions)
+	conditions.Retention = host.GetSettings().FeedRetention
+	oldestInFeed := e.Feed.UpdateBound(conditions, e.secondaryEpoch)
+	epochs.ExpireSnapshots(min(e.GetOldestRetained(), oldestInFeed))
 	shardCount, isSpaceLow := host.CountShards(), usage.Level >= space.LevelLow
 	stepSize := shardCount
 	if !isSpaceLow {
@@ -64,6 +70,7 @@ func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
 		// A salvage needs the history to take unchanged keys from a lagging replica.
 		if shard := base.ShardID(e.nextShard); isSpaceLow || !host.IsDamaged(shard) {
 			host.ExpireHistory(shard, oldest)
+			host.ExpireFeed(shard, oldestInFeed)
 		}
 	}
 }

@@ -115,6 +115,14 @@ func (s *Server) checkRead(r Replica, snapshot base.Snapshot) command.Code {
 	}
 }
 
+// FindLastIndexBelow implements that method of feedserver.Host.
+func (s *Server) FindLastIndexBelow(shard base.ShardID, epoch base.Epoch) (index base.LogIndex, isComplete bool) {
+	if r := s.Host.FindReplica(shard); r != nil && s.applyThroughSnapshot(r, epoch) {
+		return r.GetGroup().FindEpochBoundary(epoch), true
+	}
+	return 0, false
+}
+
 // applyThroughSnapshot reports whether every entry below epoch is applied, or queued for that. The commit index is not
 // durable, and without the primary site no leader restores it, so the replica derives it from its complete epoch.
 func (s *Server) applyThroughSnapshot(r Replica, epoch base.Epoch) bool {

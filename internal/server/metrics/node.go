@@ -12,6 +12,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/traffic"
 	"github.com/puvela/twinkv/internal/node/txcoordinator"
 	"github.com/puvela/twinkv/internal/server/hotspot"
@@ -46,6 +47,7 @@ func NewNodeRegistry(source NodeSource) *prometheus.Registry {
 			emitStorage(output, &measurements.Storage)
 			emitNodeTraffic(output, &measurements)
 			emitTransactions(output, &measurements)
+			emitFeed(output, measurements.Feed)
 		}
 	}), collector(func(ctx context.Context, output emitter) {
 		status, err := source.GetStatus(ctx)
@@ -104,6 +106,13 @@ func emitTransactions(output emitter, measurements *node.Measurements) {
 	output.emitGauge("transaction_blocked_requests", "Transactions that wait for a shard without a leader.", float64(measurements.Transactions.BlockedCallCount))
 	output.emitCounter("transaction_lock_waits_total", "Prepares and single-tag writes that waited for a locked key.", waits.LockWaitCount)
 	output.emitCounter("transaction_read_waits_total", "Gets and scan pages that waited for a transaction.", waits.ReadWaitCount)
+}
+
+func emitFeed(output emitter, counters feedserver.Counters) {
+	output.emitGauge("feed_lag_seconds", "Time from the oldest cursor that the node has recently served to its newest snapshot.", counters.Lag.Seconds())
+	output.emitCounter("feed_pages_total", "Pages of the change feed that the node has sent.", counters.PageCount)
+	output.emitCounter("feed_sent_bytes_total", "Size of those pages.", counters.SentSize)
+	output.emitCounter("feed_expired_total", "Cursors, and reads of single shards, that the node has refused as expired.", counters.ExpiredCount)
 }
 
 func emitNodeTraffic(output emitter, measurements *node.Measurements) {

@@ -55,7 +55,10 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		}
 		b.epoch = max(handle.Applied.Epoch, entry.Epoch)
 		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryNumber() != handle.Applied.Term.GetRecoveryNumber() {
-			handle.RecoveredEpoch = b.epoch // Only raft.Group.ForceConfig starts a term with a configuration.
+			handle.RecoveredEpoch = b.epoch                                       // Only raft.Group.ForceConfig starts a term with a configuration.
+			if entry.Term.GetRecoveryNumber()%base.RecoveriesPerGeneration != 0 { // After a promotion, the settings tell which cursors continue.
+				b.markFeedLoss(handle, b.epoch)
+			}
 			if undo, isUndo := FindRemovalStart(entry); isUndo && !handle.Applied.IsLogOnly {
 				handle.removals.StartRemoval(undo)
 			}
@@ -89,7 +92,10 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return command.Result{}, err
 	}
 	version := base.ComputeVersion(entry.Term, entry.Index)
-	b.entry = *entry
+	if b.entry = *entry; b.store.isFeedEnabled.Load() {
+		b.beginFeedEntry(handle, entry.Index)
+		defer b.feed.EndEntry()
+	}
 	if handle.jobs != nil && mayInvalidateJobs(handle.jobs, &b.command) {
 		handle.jobs = handle.jobs.ObserveChange()
 	}
@@ -256,6 +262,7 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 func (b *Batch) performWrites(handle *shardHandle, version base.Version, conditions []command.Condition) error {
 	for index := range b.command.Writes {
 		header := schema.Value{Version: version, Expiry: b.expiries[index], SumOrigin: b.sumOrigins[index]}
+		b.feed.addition = b.additions[index]
 		if err := b.writeKeyWithHeader(handle, &b.command.Writes[index], header); err != nil {
 			return err
 		}

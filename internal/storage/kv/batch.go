@@ -40,15 +40,17 @@ type Batch struct {
 	key, value []byte
 	expiryKey  []byte
 	part       []byte
-	// expiries and sumOrigins are parallel to command.Writes.
+	// expiries, sumOrigins and additions are parallel to command.Writes.
 	expiries   []schema.Expiry
 	sumOrigins []command.SumOrigin
+	additions  []*command.Addition
 	record     engine.Record
 	prefetch   prefetchState
 	run        archiveRun
 
 	machine          intents.Machine
 	transactionShard transactionShard
+	feed             feedRecorder
 }
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.

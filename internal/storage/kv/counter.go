@@ -14,14 +14,14 @@ import (
 
 // evaluateAdditions replaces each addition of b.command by the put of its sum, so that history, snapshots and backups
 // see an ordinary write. It changes no key. The Result has StatusApplied and the sums, or describes the first failure.
-// It also fills b.expiries and b.sumOrigins. version is that of the command.
+// It also fills b.expiries, b.sumOrigins and b.additions. version is that of the command.
 func (b *Batch) evaluateAdditions(handle *shardHandle, version base.Version) (command.Result, error) {
 	sums, keys := make([]int64, 0, 4), makeKeyIndex(&b.command)
-	b.expiries, b.sumOrigins = b.expiries[:0], b.sumOrigins[:0]
+	b.expiries, b.sumOrigins, b.additions = b.expiries[:0], b.sumOrigins[:0], b.additions[:0]
 	for index := range b.command.Writes {
 		write := &b.command.Writes[index]
 		b.expiries = append(b.expiries, handle.clock.expiry.computeDeadline(write.Expiry, b.command.Stamp))
-		if b.sumOrigins = append(b.sumOrigins, command.SumOrigin{}); write.Add == nil {
+		if b.sumOrigins, b.additions = append(b.sumOrigins, command.SumOrigin{}), append(b.additions, write.Add); write.Add == nil {
 			continue
 		}
 		counter, err := b.readCounterAfter(handle, keys.findPreviousWrite(index), write.Key, version)

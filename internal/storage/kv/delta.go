@@ -60,6 +60,14 @@ func (h *imageHeader) isRecent(record *schema.ChunkRecord) bool {
 	}
 }
 
+// isExpired takes a valid record.
+func (h *imageHeader) isExpired(record *schema.ChunkRecord) bool {
+	if record.Kind == schema.KindFeed {
+		return h.history.Feed.IsExpired(record.GetHistoryEpoch())
+	}
+	return record.GetHistoryEpoch() < h.history.expiredBefore
+}
+
 func (h *imageHeader) isRecentValue(stored []byte) bool {
 	value, _ := schema.DecodeValue(nil, stored)
 	return value.Epoch > h.history.RecoveredEpoch
@@ -95,7 +103,7 @@ func (s deltaBasis) ListCandidates(prefix, next []byte) (candidates []schema.Chu
 		if len(next) > 0 && schema.CompareChunkRecords(record, schema.ChunkRecord{Kind: schema.Kind(next[0]), Key: next[1:]}) >= 0 {
 			return false
 		}
-		isLive := isValidRecord(&record, header.clock.period) && record.GetHistoryEpoch() >= header.history.expiredBefore
+		isLive := isValidRecord(&record, header.clock.period) && !header.isExpired(&record)
 		if isLive && !header.isRecent(&record) {
 			candidates = append(candidates, schema.ChunkRecord{Kind: kind, Key: bytes.Clone(key), Value: bytes.Clone(value)})
 			size += len(key) + len(value)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/feedlog"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -25,6 +26,7 @@ func ListEngineKinds() []engine.Kind {
 			MergeWidth: dataMergeWidth,
 		},
 		{Prefix: byte(schema.KindExpiry), MergeWidth: otherMergeWidth},
+		{Prefix: byte(schema.KindFeed), Separation: engine.SeparateLasting, MergeWidth: otherMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
 		{Prefix: byte(schema.KindInstall), MergeWidth: dataMergeWidth},
 		{
 			Prefix: byte(schema.KindLate), Separation: engine.SeparateLasting, HasFilter: true, MergeWidth: dataMergeWidth,
@@ -79,6 +81,8 @@ func SetStoredRecord(writes engine.Writer, key, value []byte) {
 	case schema.KindData, schema.KindLate, schema.KindUndo, schema.KindRemoved:
 		decoded, _ := schema.DecodeValue(key, value) // A malformed value has no body.
 		body = decoded.Body
+	case schema.KindFeed:
+		body, _ = feedlog.FindWrittenValue(key[schema.KeyspacePrefixSize:], value)
 	}
 	writes.Set(key, value[:len(value)-len(body)], body)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/feedlog"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -46,6 +47,8 @@ type HistoryBounds struct {
 	// The snapshots from preUndoStart, unless that is zero, to undoneTo keep their history below HistoryStart, which is then
 	// the epoch after that undo. Only a comparison with a later snapshot reads them. It needs version.V4.
 	preUndoStart base.Epoch
+	// Feed has a retention of its own.
+	Feed feedlog.Bounds
 }
 
 // preUndoStartTag is no valid epoch. Encoded HistoryBounds start with it and preUndoStart, unless that is zero.
@@ -72,7 +75,7 @@ func (h *HistoryBounds) listFields() [6]*base.Epoch {
 }
 
 func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
-	if bounds.preUndoStart != 0 {
+	if buffer = bounds.Feed.AppendTo(buffer); bounds.preUndoStart != 0 {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, preUndoStartTag), bounds.preUndoStart)
 	}
 	for _, epoch := range bounds.listFields() {
@@ -82,6 +85,7 @@ func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
 }
 
 func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
+	bounds.Feed = feedlog.ReadBounds(reader)
 	if lookahead := *reader; lookahead.ReadUvarint() == preUndoStartTag {
 		*reader = lookahead
 		bounds.preUndoStart = base.ReadEpoch(reader)
@@ -229,6 +233,15 @@ func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base
 
 // writeKeyWithHeader is writeKey with the version, the expiry and the sum origin of header.
 func (b *Batch) writeKeyWithHeader(handle *shardHandle, write *command.Write, header schema.Value) error {
+	err := b.writeKeyWithoutFeed(handle, write, header)
+	if err == nil {
+		b.recordFeedWrite(handle, write, &header)
+	}
+	return err
+}
+
+// writeKeyWithoutFeed is writeKeyWithHeader for the sum of additions that the change feed has as deltas.
+func (b *Batch) writeKeyWithoutFeed(handle *shardHandle, write *command.Write, header schema.Value) error {
 	if err := b.recordHistory(handle, write, header.Version); errors.Is(err, ErrCorrupt) {
 		// The write replaces the unreadable value, so only the snapshots that contain that value are lost.
 		handle.dropSnapshotsThrough(b.epoch)

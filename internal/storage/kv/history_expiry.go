@@ -41,6 +41,8 @@ func (r *shardRecord) isExpired(key []byte) bool {
 	switch schema.Kind(key[0]) {
 	case schema.KindChanges, schema.KindCommit:
 		return base.Epoch(binary.BigEndian.Uint64(key[schema.KeyspacePrefixSize:])) < r.getOldestEpoch()
+	case schema.KindFeed:
+		return r.Feed.IsExpired(base.Epoch(binary.BigEndian.Uint64(key[schema.KeyspacePrefixSize:])))
 	case schema.KindUndo, schema.KindLate:
 		return base.Epoch(binary.BigEndian.Uint64(key[len(key)-schema.EpochSize:])) < r.getOldestEpoch()
 	default:

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/feedlog"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -253,6 +254,9 @@ func isValidRecord(r *schema.ChunkRecord, period uint32) bool {
 		return keyErr == nil && valueErr == nil
 	case schema.KindCommit:
 		return commitRecord{key: r.Key}.isValid()
+	case schema.KindFeed:
+		_, isValid := feedlog.FindWrittenValue(r.Key, r.Value)
+		return isValid
 	case schema.KindRemoved:
 		_, err := schema.DecodeValue(nil, r.Value)
 		return err == nil && len(r.Key) == removedKeySize

@@ -222,6 +222,9 @@ func (s *reapplyShard) storeContents(part *command.Reapplication, requests reapp
 }
 
 func (s *reapplyShard) performWrite(write *command.ExportedWrite, action command.ReapplyAction) error {
+	if !write.IsCondition {
+		s.batch.feed.addition = write.Delta
+	}
 	if write.Delta != nil && !write.Expiry.IsSet() && (write.IsCommutative || action == command.ReapplyForce) {
 		current, err := s.batch.readHeader(s.handle, write.Key)
 		if err != nil {

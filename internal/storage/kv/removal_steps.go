@@ -107,6 +107,7 @@ func (b *Batch) finishUndo(handle *shardHandle, target, epoch base.Epoch) {
 	handle.dropSnapshotsThrough(epoch)
 	handle.undoneTo = target
 	b.deleteCommitRecords(handle, target)
+	b.undoFeed(handle, target)
 	handle.updateReapplyState(func(state *reapply.State) { state.UndoFrom(target) })
 	if start <= target {
 		handle.preUndoStart = start

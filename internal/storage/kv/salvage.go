@@ -113,6 +113,7 @@ func (b *Batch) adoptSalvagedRecord(handle *shardHandle, result *shardRecord) {
 	handle.Fault, handle.discarded = FaultNone, nil
 	handle.Applied, handle.clock, handle.HistoryBounds = result.Applied, result.clock, result.HistoryBounds
 	handle.extensions = result.extensions
+	b.markFeedLoss(handle, handle.Applied.Epoch)
 	handle.resetFilters(&b.store.filterBudget)
 	b.discardHistory(handle)
 	b.discardArchive(handle)
@@ -129,6 +130,7 @@ func (s *Store) GetSalvageIndex(shard base.ShardID) base.LogIndex {
 func (b *Batch) discardHistory(handle *shardHandle) {
 	handle.dropSnapshotsThrough(handle.Applied.Epoch)
 	handle.recentChanges = nil
+	handle.Feed.ExpireItems(base.MaxEpoch)
 	for _, kind := range schema.HistoryKinds {
 		schema.DeletePrefix(b.writes, schema.AppendKeyspacePrefix(nil, kind, handle.Shard, handle.keyspace))
 	}

@@ -87,6 +87,7 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 	record, windowSeconds := merged.patch.result, getSurveyedRecord(merged.target.Record).windowSeconds
 	record.Shard, record.Applied = shard, last
 	record.dropSnapshotsThrough(last.Epoch)
+	record.Feed.MarkLoss(last.Epoch)
 	record.clock.lost = merged.patch.computeLostRequests(windowSeconds)
 	merged.header, merged.Loss = Image{record: record, windowSeconds: windowSeconds}, merged.patch.Loss
 	return merged, nil

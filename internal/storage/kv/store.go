@@ -51,6 +51,8 @@ type Store struct {
 	damage        damageSet
 	// hasVersion3 to hasVersion5 are set once the cluster version allows the formats of that version.
 	hasVersion3, hasVersion4, hasVersion5 atomic.Bool
+	// isFeedEnabled is the last argument of SetFeedEnabled.
+	isFeedEnabled atomic.Bool
 	// mayNeedExpiry is set once the record of any shard needs PollExpiry.
 	mayNeedExpiry atomic.Bool
 	// archiveReadSize is the next result of TakeArchiveReadSize.

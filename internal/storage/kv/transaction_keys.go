@@ -142,7 +142,7 @@ func (s *transactionShard) writeCounter(loaded *stepKey) error {
 		header.SumOrigin = loaded.stored.ComputeSumOrigin(s.version)
 	}
 	s.keys.text = strconv.AppendInt(s.keys.text[:0], loaded.counter, 10)
-	return s.batch.writeKeyWithHeader(s.handle, &command.Write{Key: loaded.key, Value: s.keys.text}, header)
+	return s.batch.writeKeyWithoutFeed(s.handle, &command.Write{Key: loaded.key, Value: s.keys.text}, header)
 }
 
 func (s *transactionShard) FinishEntry() error {

@@ -186,12 +186,13 @@ func (s *transactionShard) WritePart(commit *transaction.Commit) (isWritten bool
 	if s.isClientWrite, err = s.recordExportedPart(intent, false); err != nil {
 		return false, err
 	}
+	s.openFeedPart(commit)
 	if s.hasWrittenPart = true; intent.HasExclusiveAddition {
 		isWritten, err = s.writeExclusively(intent)
 	} else {
 		isWritten, err = s.writeWithSharedCounters(intent)
 	}
-	if !isWritten || err != nil {
+	if s.closeFeedPart(intent, isWritten && err == nil); !isWritten || err != nil {
 		return false, err
 	}
 	handle.transactionSummary.LastCommitEpoch = max(handle.transactionSummary.LastCommitEpoch, commit.CommitEpoch)

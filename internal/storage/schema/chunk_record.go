@@ -38,7 +38,7 @@ func FinishChunk(chunk, next []byte) []byte {
 // GetHistoryEpoch returns the epoch by which a valid history record expires, and base.MaxEpoch for any other record.
 func (r *ChunkRecord) GetHistoryEpoch() base.Epoch {
 	switch r.Kind {
-	case KindChanges, KindCommit:
+	case KindChanges, KindCommit, KindFeed:
 		return base.Epoch(binary.BigEndian.Uint64(r.Key))
 	case KindUndo, KindLate:
 		return base.Epoch(binary.BigEndian.Uint64(r.Key[len(r.Key)-EpochSize:]))

@@ -19,6 +19,8 @@
 //   - "c" shard, keyspace, epoch, index: Written, expired and condition keys, the request IDs of restores and reverts, and
 //     a record of each transaction with an addition, in log order, for the expiry of history, differences between
 //     snapshots, and the transactions of removed writes.
+//   - "f" shard, keyspace, epoch, index, sequence: One write of the change feed, while that is enabled. It shares the address
+//     of its value.
 //   - "r" shard, keyspace, period, request ID: Hash of the command, and its first result. Period 0 never expires: it has
 //     the conflicts of "dr reconcile apply", whose position is in the shard's record, and the tombstones of the deletes,
 //     conditions and rejections since a promotion.

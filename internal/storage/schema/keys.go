@@ -21,6 +21,9 @@ const (
 	KindData Kind = 'd'
 	// KindExpiry is followed by the shard, the keyspace, a deadline and the user's key. The value is empty.
 	KindExpiry Kind = 'e'
+	// KindFeed is followed by the shard, the keyspace and a feed.Position. Package feedlog defines the rest of the key and the
+	// value. These records exist from version.V5 on.
+	KindFeed Kind = 'f'
 	// KindInstall is followed by the shard and a keyspace that holds an incomplete image.
 	KindInstall Kind = 'i'
 	// KindLate has keys like KindUndo, with the epoch of an entry that has written a part of a transaction across shards after its
@@ -82,10 +85,10 @@ const (
 )
 
 // KeyspaceKinds are the kinds that an image transfers, in key order.
-var KeyspaceKinds = [...]Kind{KindChanges, KindData, KindLate, KindRequest, KindCommit, KindUndo, KindInternal, KindRemoved}
+var KeyspaceKinds = [...]Kind{KindChanges, KindData, KindFeed, KindLate, KindRequest, KindCommit, KindUndo, KindInternal, KindRemoved}
 
 // HistoryKinds are those of KeyspaceKinds that expire by epoch, and differ between replicas.
-var HistoryKinds = [...]Kind{KindChanges, KindLate, KindCommit, KindUndo}
+var HistoryKinds = [...]Kind{KindChanges, KindFeed, KindLate, KindCommit, KindUndo}
 
 // LocalKeyspaceKinds add the kind that each replica derives by itself.
 var LocalKeyspaceKinds = append(KeyspaceKinds[:], KindExpiry)

@@ -1,0 +1,79 @@
+package feedlog
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+)
+
+// Bounds describe the items of one replica. The zero value is that of a replica without any.
+type Bounds struct {
+	// isRecording is set if every write from the epoch start on has its item.
+	isRecording bool
+	// The items below start have expired. lastEpoch is at least the epoch of every other item, or zero if there is none.
+	start, lastEpoch base.Epoch
+	// lostEpoch is that of the last forced recovery or salvage.
+	lostEpoch base.Epoch
+}
+
+// GetStart returns the epoch from which the items are complete. lastCommandEpoch is that of the last applied command.
+func (b *Bounds) GetStart(lastCommandEpoch base.Epoch) base.Epoch {
+	if b.isRecording {
+		return b.start
+	}
+	return max(b.start, lastCommandEpoch+1)
+}
+
+// StartRecording must precede each command whose writes get items. It takes the argument of GetStart.
+func (b *Bounds) StartRecording(lastCommandEpoch base.Epoch) {
+	b.start, b.isRecording = b.GetStart(lastCommandEpoch), true
+}
+
+// StopRecording must accompany each write without an item.
+func (b *Bounds) StopRecording() { b.isRecording = false }
+
+// HasItemsFrom is false if no item has epoch or a later one.
+func (b *Bounds) HasItemsFrom(epoch base.Epoch) bool { return b.lastEpoch != 0 && b.lastEpoch >= epoch }
+
+// IsExpired reports whether a merge may drop an item with epoch.
+func (b *Bounds) IsExpired(epoch base.Epoch) bool { return epoch < b.start }
+
+// NeedsExpiry reports whether ExpireItems(oldest) would change b.
+func (b *Bounds) NeedsExpiry(oldest base.Epoch) bool { return b.lastEpoch != 0 && b.start < oldest }
+
+// ExpireItems gives up the items below the epoch oldest.
+func (b *Bounds) ExpireItems(oldest base.Epoch) {
+	if !b.NeedsExpiry(oldest) {
+		return
+	}
+	if b.start = max(b.start, min(oldest, b.lastEpoch+1)); b.start > b.lastEpoch {
+		b.lastEpoch = 0
+	}
+}
+
+// MarkLoss says that the shard may have lost entries of the snapshots up to epoch.
+func (b *Bounds) MarkLoss(epoch base.Epoch) { b.lostEpoch = max(b.lostEpoch, epoch) }
+
+// HasLossAfter reports whether the shard may have lost an entry that the snapshot with epoch has, or that follows it.
+func (b *Bounds) HasLossAfter(epoch base.Epoch) bool { return epoch <= b.lostEpoch }
+
+// boundsTag starts the encoding. It is no valid epoch, and differs from the other tags in the record of a shard.
+const boundsTag = 4 * uint64(base.MaxEpoch)
+
+// AppendTo appends nothing for the zero value. Any other exists from version.V5 on.
+func (b *Bounds) AppendTo(buffer []byte) []byte {
+	if *b == (Bounds{}) {
+		return buffer
+	}
+	buffer = codec.AppendBool(codec.AppendUvarint(buffer, boundsTag), b.isRecording)
+	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, b.start), b.lastEpoch), b.lostEpoch)
+}
+
+// ReadBounds is the inverse of AppendTo.
+func ReadBounds(reader *codec.Reader) Bounds {
+	lookahead := *reader
+	if lookahead.ReadUvarint() != boundsTag {
+		return Bounds{}
+	}
+	*reader = lookahead
+	return Bounds{isRecording: reader.ReadBool(), start: base.ReadEpoch(reader), lastEpoch: base.ReadEpoch(reader), lostEpoch: base.ReadEpoch(reader)}
+}
