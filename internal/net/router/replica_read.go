@@ -138,3 +138,8 @@ func (r *Router) finishReplicaPass(call *Call) (isExpired bool) {
 	e.passCount++
 	return isExpired
 }
+
+// ListReplicas returns the nodes that a read of a snapshot of shard asks, in that order. It can repeat one, and contain zero.
+func (r *Router) ListReplicas(shard base.ShardID) []base.NodeID {
+	return r.listReplicas(r.table.Load(), shard)
+}

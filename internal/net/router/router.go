@@ -75,6 +75,12 @@ func New(options Options) *Router {
 // Nil clears it.
 func (r *Router) SetClusterMismatch(cause error) { r.mismatch.Store(&cause) }
 
+// GetEnvironment returns Options.Environment.
+func (r *Router) GetEnvironment() Environment { return r.options.Environment }
+
+// RequestTopology asks for a newer topology, after Calls with a Node have failed.
+func (r *Router) RequestTopology() { r.options.RequestRefresh(0) }
+
 // GetGeneration returns the highest generation of any topology or Response.
 func (r *Router) GetGeneration() base.Generation { return base.Generation(r.generation.Load()) }
 

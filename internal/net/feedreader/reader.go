@@ -1,0 +1,271 @@
+package feedreader
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/feed"
+	"github.com/puvela/twinkv/internal/net/router"
+)
+
+const (
+	// DefaultBufferSize is the meaning of zero in Options.BufferSize.
+	DefaultBufferSize = 64 << 20
+	// A window spans at most 1/backlogDivisor of the listed snapshots, so only a long backlog omits cursors.
+	backlogDivisor = 8
+)
+
+// Options configure a Reader.
+type Options struct {
+	// Start is the cursor after which the feed begins. For the zero value, the Reader takes a snapshot, which is its first cursor.
+	Start Cursor
+	// Until, unless it is zero, is the snapshot of the last cursor. It needs a Start.
+	Until              base.Snapshot
+	Prefix             []byte
+	IncludesSingleSite bool
+	// BufferSize bounds the bytes of the unread pages, those of the undelivered changes, and usually those of the held ones.
+	BufferSize int
+	// RetryTimeout, unless it is zero, bounds the time for which requests fail. A paused feed is no failure.
+	RetryTimeout time.Duration
+	// Wake asks for a call of Poll. It can run on any thread, also within Poll, and must not block.
+	Wake func()
+}
+
+// Reader reads the feed window by window. Its methods must not run concurrently.
+type Reader struct {
+	options Options
+	caller  *caller
+	poller  boundsPoller
+	starter starter
+	// position is the snapshot of the last cursor. isPositionDelivered is false while that is one of starter.
+	position            base.Snapshot
+	isPositionDelivered bool
+	rollbacks           rollbackTracker
+	// snapshots follow position in generation.
+	snapshots  []base.Snapshot
+	generation base.Generation
+	// window is nil between two windows. It spans windowSpan snapshots, and the next one at most maxSpan.
+	window              *windowReader
+	windowSpan, maxSpan int
+	// isWindowExposed is set once a change of window has been delivered.
+	isWindowExposed bool
+	events          []Event
+	err             error
+}
+
+// New returns a Reader that starts with the first call of Poll. requestRouter must have a topology.
+func New(requestRouter *router.Router, options Options) *Reader {
+	options.BufferSize, options.RetryTimeout = cmp.Or(options.BufferSize, DefaultBufferSize), cmp.Or(options.RetryTimeout, math.MaxInt64)
+	calls := &caller{router: requestRouter, wake: options.Wake, avoidedUntil: map[base.NodeID]time.Duration{}}
+	r := &Reader{options: options, caller: calls, poller: boundsPoller{caller: calls}, starter: starter{caller: calls}, maxSpan: 1}
+	r.moveTo(options.Start)
+	r.isPositionDelivered = !r.position.IsZero()
+	if r.err = validateOptions(&options, requestRouter.GetTopology().ClusterID); r.err == nil && r.hasReachedUntil() {
+		r.events, r.err = []Event{{Kind: EventCursor, Cursor: options.Start}}, ErrFinished
+	}
+	return r
+}
+
+func compareSnapshots(a, b base.Snapshot) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Epoch, b.Epoch))
+}
+
+func validateOptions(options *Options, cluster base.ClusterID) error {
+	start, until := options.Start.Snapshot, options.Until
+	switch {
+	case !start.IsZero() && start.Cluster != cluster || !until.IsZero() && until.Cluster != cluster:
+		return fmt.Errorf("%w: the cursor or a snapshot belongs to another cluster than ID=%x", command.ErrInvalid, uint64(cluster))
+	case !until.IsZero() && start.IsZero():
+		return fmt.Errorf("%w: until needs a cursor or a snapshot, because the feed would otherwise start after it", command.ErrInvalid)
+	case !until.IsZero() && compareSnapshots(until, start) < 0:
+		return fmt.Errorf("%w: until=%s, expected no earlier snapshot than the start=%s", command.ErrInvalid, until, start)
+	default:
+		return command.CheckLimit("prefix size", len(options.Prefix), command.MaxKeySize)
+	}
+}
+
+// Poll returns the next events, and never blocks. The caller must call it again after each Options.Wake, unless it has returned
+// an error, which follows the events. That is ErrFinished after the cursor of Options.Until.
+func (r *Reader) Poll() (events []Event, err error) {
+	if r.err == nil {
+		r.err = r.advanceFeed()
+	}
+	if errors.Is(r.err, ErrExpired) && !r.isPositionDelivered { // A shard has begun its records after the snapshot of starter.
+		r.moveTo(Cursor{})
+		r.err = r.starter.recordFailure(r.err, r.options.RetryTimeout)
+		r.options.Wake()
+	}
+	events, r.events = r.events, nil
+	return events, r.err
+}
+
+// Close stops the timer. Options.Wake can still run for the unanswered requests.
+func (r *Reader) Close() { r.caller.stopTimer() }
+
+func (r *Reader) advanceFeed() error {
+	if err := r.caller.handleResults(); err != nil {
+		return err
+	}
+	if err := r.deliverChanges(); err != nil {
+		return err
+	}
+	if r.position.IsZero() {
+		r.starter.createSnapshotIfDue(r.options.RetryTimeout, func(snapshot base.Snapshot) { r.moveTo(Cursor{Snapshot: snapshot}) })
+		return nil
+	}
+	if r.window == nil && len(r.snapshots) > 0 {
+		if err := r.startWindow(); err != nil {
+			return err
+		}
+	}
+	if r.window != nil {
+		r.window.sendRequests()
+	}
+	if r.window != nil && r.window.stalledSince == 0 {
+		return nil
+	}
+	request := feed.BoundsRequest{After: r.position, IncludesSingleSite: r.options.IncludesSingleSite}
+	r.poller.pollIfDue(request, func(bounds *feed.Bounds) error {
+		if request.After != r.position {
+			return nil
+		}
+		return r.handleBounds(bounds)
+	})
+	return r.poller.checkRetryTimeout(r.options.RetryTimeout)
+}
+
+// moveTo discards all that the Reader knows about the time after cursor.
+func (r *Reader) moveTo(cursor Cursor) {
+	r.discardWindow()
+	r.position, r.snapshots, r.rollbacks = cursor.Snapshot, nil, makeRollbackTracker(cursor)
+}
+
+func (r *Reader) discardWindow() {
+	if r.window != nil {
+		r.window.isDiscarded = true
+	}
+	r.window, r.isWindowExposed = nil, false
+}
+
+func (r *Reader) handleBounds(bounds *feed.Bounds) error {
+	switch bounds.Status {
+	case feed.StatusOK:
+	case feed.StatusDisabled:
+		return ErrDisabled
+	case feed.StatusExpired:
+		return ErrExpired
+	case feed.StatusDropped:
+		return r.rollBack()
+	case feed.StatusForeign:
+		return fmt.Errorf("%w: snapshot=%s belongs to another cluster", command.ErrInvalid, r.position)
+	default:
+		return fmt.Errorf("%w: a forced recovery or a salvage may have lost some", ErrLost)
+	}
+	if bounds.Generation != r.generation && r.isWindowExposed {
+		return fmt.Errorf("%w: a promotion has interrupted the changes after that cursor", ErrUnavailable)
+	}
+	if bounds.Generation != r.generation {
+		r.discardWindow()
+	}
+	r.generation, r.snapshots = bounds.Generation, bounds.Snapshots
+	r.rollbacks.setSafeEpoch(bounds.SafeEpoch)
+	return nil
+}
+
+// rollBack follows a promotion that has not kept position.
+func (r *Reader) rollBack() error {
+	safe := Cursor{Snapshot: r.rollbacks.safe}
+	switch {
+	case !r.isPositionDelivered:
+		r.moveTo(Cursor{})
+	case !r.options.IncludesSingleSite || safe.Snapshot.IsZero() || safe.Snapshot == r.position:
+		return fmt.Errorf("%w: a promotion may have dropped writes of its snapshot=%s", ErrLost, r.position)
+	default:
+		r.events = append(r.events, Event{Kind: EventRollback, Cursor: safe})
+		r.moveTo(safe)
+	}
+	return nil
+}
+
+func (r *Reader) hasReachedUntil() bool {
+	return !r.options.Until.IsZero() && compareSnapshots(r.position, r.options.Until) == 0
+}
+
+func (r *Reader) startWindow() error {
+	r.windowSpan = max(min(r.maxSpan, len(r.snapshots)/backlogDivisor), 1)
+	end := r.snapshots[r.windowSpan-1]
+	if until := r.options.Until; !until.IsZero() && compareSnapshots(end, until) >= 0 {
+		index, _ := slices.BinarySearchFunc(r.snapshots, until, compareSnapshots)
+		if r.snapshots[index].Generation == until.Generation {
+			end, r.windowSpan = until, index+1
+		} else if index > 0 {
+			end, r.windowSpan = r.snapshots[index-1], index
+		} else {
+			return fmt.Errorf("%w: a promotion has not kept the snapshot until=%s", ErrLost, until)
+		}
+	}
+	request := feed.ReadRequest{Window: feed.Window{From: r.position, To: end}, Generation: r.generation, Prefix: r.options.Prefix}
+	r.window = newWindowReader(r.caller, request, r.options.BufferSize)
+	return nil
+}
+
+// deliverChanges delivers a window at once if it fits in the buffer. Otherwise it shortens the window if it can, or else
+// delivers the changes so far.
+func (r *Reader) deliverChanges() error {
+	window := r.window
+	if window == nil {
+		return nil
+	}
+	if window.unfinishedCount == 0 {
+		return r.finishWindow()
+	}
+	if r.windowSpan > 1 && window.changeSize+window.joiner.heldSize > r.options.BufferSize {
+		r.maxSpan = max(r.windowSpan/4, 1)
+		r.discardWindow()
+		return nil
+	}
+	if r.isWindowExposed || window.changeSize > r.options.BufferSize {
+		r.exposeChanges()
+	}
+	return window.checkLimits(r.options.RetryTimeout)
+}
+
+func (r *Reader) exposeChanges() {
+	if !r.isPositionDelivered {
+		r.events = append(r.events, Event{Kind: EventCursor, Cursor: Cursor{Snapshot: r.position}})
+	}
+	r.isPositionDelivered, r.isWindowExposed = true, true
+	changes := r.window.takeChanges()
+	r.events = slices.Grow(r.events, len(changes)+2)
+	for _, change := range changes {
+		r.events = append(r.events, Event{Kind: EventChange, Change: change})
+	}
+}
+
+func (r *Reader) finishWindow() error {
+	window := r.window
+	if err := window.finishWindow(); err != nil {
+		return err
+	}
+	r.exposeChanges()
+	r.discardWindow()
+	r.position = window.request.To
+	cursor := r.rollbacks.addCursor(r.position)
+	if window.hasReset {
+		r.events = append(r.events, Event{Kind: EventReset, Cursor: cursor})
+	}
+	r.events = append(r.events, Event{Kind: EventCursor, Cursor: cursor})
+	r.snapshots = slices.DeleteFunc(r.snapshots, func(listed base.Snapshot) bool { return compareSnapshots(listed, r.position) <= 0 })
+	// The next window aims at half of the buffer.
+	r.maxSpan = max(min(2*r.windowSpan, r.windowSpan*(r.options.BufferSize/2)/max(window.totalSize, 1)), 1)
+	if r.hasReachedUntil() {
+		return ErrFinished
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+package feedreader
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/feed"
+)
+
+func (c *testCluster) requireEachTransferOnce(events []Event, err error) {
+	c.t.Helper()
+	require.ErrorIs(c.t, err, ErrFinished)
+	ids := map[string]bool{}
+	for _, event := range events {
+		if change := event.Change; change != nil {
+			require.True(c.t, len(change.Writes) == 2 && !change.IsPartial && !ids[change.ID], "%+v", change)
+			ids[change.ID] = true
+		}
+	}
+	require.Len(c.t, ids, c.transferCount)
+	require.Equal(c.t, Event{Kind: EventCursor, Cursor: Cursor{Snapshot: makeSnapshot(c.lastEpoch)}}, events[len(events)-1])
+}
+
+func listPositions(events []Event) []Event {
+	return slices.DeleteFunc(slices.Clone(events), func(event Event) bool { return event.Kind == EventChange })
+}
+
+func TestReaderPrefersLearnerAndDeliversEachCursor(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		for range 10 {
+			c.addEpoch(50)
+		}
+		events, err := c.readAll(Options{}, nil)
+		c.requireEachTransferOnce(events, err)
+		require.Len(t, listPositions(events), 10)
+		require.Equal(t, map[base.NodeID]int{learnerID: 20}, c.readCounts)
+	})
+}
+
+func TestReaderContinuesShardAtOtherReplicas(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *testCluster) {
+		c.addEpoch(2000)
+		callCount := 0
+		c.getStatus = func(base.NodeID, base.ShardID) feed.Status {
+			callCount++
+			return []feed.Status{feed.StatusOK, feed.StatusExpired, feed.StatusOK, feed.StatusUnavailable, feed.StatusDisabled}[callCount%5]
+		}
+		c.requireEachTransferOnce(c.readAll(Options{BufferSize: 128 << 10}, nil))
+	})
+}
+
+func TestReaderWaitsOnlyOnceForSilentReplica(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		for range 10 {
+			c.addEpoch(1)
+		}
+		c.getStatus = func(node base.NodeID, _ base.ShardID) feed.Status {
+			return map[base.NodeID]feed.Status{learnerID: statusSilent}[node]
+		}
+		start := time.Now()
+		c.requireEachTransferOnce(c.readAll(Options{}, nil))
+		require.Less(t, time.Since(start), 2*callTimeout)
+	})
+}
+
+func TestMemoryIsBoundedInWindowOfManyBuffers(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const bufferSize = 256 << 10
+		c.addEpoch(30_000) // About 70 buffers.
+		c.requireEachTransferOnce(c.readAll(Options{BufferSize: bufferSize}, func(reader *Reader, events []Event) {
+			require.Less(t, len(events)*2*writeOverhead, 3*bufferSize)
+			if reader.window != nil {
+				require.Less(t, reader.window.joiner.heldSize, 3*bufferSize)
+			}
+		}))
+	})
+}
+
+func TestBacklogOmitsCursorsOnlyWithinBuffer(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		for epoch := range 1000 {
+			c.addEpoch(map[bool]int{true: 100}[epoch/100 == 5])
+		}
+		events, err := c.readAll(Options{BufferSize: 256 << 10}, func(reader *Reader, _ []Event) { require.False(t, reader.isWindowExposed) })
+		c.requireEachTransferOnce(events, err)
+		require.Less(t, len(listPositions(events)), 200)
+	})
+}
+
+func TestReaderSkipsNoShard(t *testing.T) {
+	for name, test := range map[string]struct {
+		statuses      [learnerID + 1]feed.Status
+		expectedError error
+	}{
+		"all replicas expired":       {[...]feed.Status{0, feed.StatusExpired, feed.StatusExpired, feed.StatusExpired, feed.StatusExpired}, ErrExpired},
+		"one replica may have them":  {[...]feed.Status{0, feed.StatusUnavailable, feed.StatusExpired, feed.StatusExpired, feed.StatusExpired}, ErrUnavailable},
+		"a recovery has lost writes": {[...]feed.Status{learnerID: feed.StatusLost}, ErrLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				c.addEpoch(50)
+				c.getStatus = func(node base.NodeID, shard base.ShardID) feed.Status {
+					return map[base.ShardID]feed.Status{5: test.statuses[node]}[shard]
+				}
+				events, err := c.readAll(Options{RetryTimeout: 10 * time.Second}, nil)
+				require.ErrorIs(t, err, test.expectedError)
+				require.Empty(t, events)
+			})
+		})
+	}
+}
+
+func TestRefusalOfAllNodesEndsFeed(t *testing.T) {
+	for status, expectedError := range map[feed.Status]error{
+		feed.StatusDisabled: ErrDisabled, feed.StatusExpired: ErrExpired, feed.StatusDropped: ErrLost, feed.StatusUnavailable: ErrUnavailable,
+	} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			c.addEpoch(1)
+			c.adjustBounds = func(_ feed.BoundsRequest, bounds *feed.Bounds) { *bounds = feed.Bounds{Status: status} }
+			_, err := c.readAll(Options{RetryTimeout: 10 * time.Second}, nil)
+			require.ErrorIs(t, err, expectedError)
+		})
+	}
+}
+
+func TestNewFeedDeliversNoCursorAboveFloor(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.addEpoch(1)
+		c.safeEpoch = 1
+		events, err := c.readFeed(Options{RetryTimeout: time.Second}, nil)
+		require.NoError(t, err, "a pause is no failure")
+		require.Empty(t, events)
+	})
+}
+
+func TestRollbackNamesLastSafeCursorAfterRestart(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		for range 4 {
+			c.addEpoch(1)
+		}
+		c.safeEpoch = 3
+		events, _ := c.readAll(Options{IncludesSingleSite: true}, nil)
+		start, err := ParseCursor(events[len(events)-1].Cursor.String())
+		require.NoError(t, err)
+		c.mutex.Lock()
+		c.adjustBounds = func(request feed.BoundsRequest, bounds *feed.Bounds) {
+			if bounds.Snapshots = nil; request.After.Epoch > 3 {
+				bounds.Status = feed.StatusDropped
+			}
+		}
+		c.mutex.Unlock()
+		events, err = c.readFeed(Options{Start: start, IncludesSingleSite: true}, nil)
+		require.NoError(t, err)
+		require.Equal(t, []Event{{Kind: EventRollback, Cursor: Cursor{Snapshot: makeSnapshot(3)}}}, events)
+		_, err = c.readFeed(Options{Start: start}, nil)
+		require.ErrorIs(t, err, ErrLost, "a consumer without the option expects no rollback")
+	})
+}
+
+func TestPromotionRepeatsNoDeliveredChange(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.addEpoch(2000)
+		isPromoted := false
+		c.adjustBounds = func(_ feed.BoundsRequest, bounds *feed.Bounds) {
+			bounds.Generation += map[bool]base.Generation{true: 1}[isPromoted]
+		}
+		c.getStatus = func(base.NodeID, base.ShardID) feed.Status {
+			return map[bool]feed.Status{true: feed.StatusUnavailable}[isPromoted]
+		}
+		events, err := c.readAll(Options{BufferSize: 128 << 10}, func(_ *Reader, events []Event) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			isPromoted = isPromoted || len(events) > 0
+		})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Empty(t, listPositions(events))
+	})
+}
+
+func TestParseCursorRefusesOtherText(t *testing.T) {
+	earlier, later := makeSnapshot(1).String(), makeSnapshot(2).String()
+	for _, text := range []string{"", "cursor", later + ".", later + "0", earlier + "." + later, "." + earlier} {
+		_, err := ParseCursor(text)
+		require.ErrorIs(t, err, command.ErrInvalid, text)
+	}
+}
