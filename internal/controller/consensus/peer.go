@@ -60,10 +60,10 @@ func (r *Replica) registerNodes(nodes []topology.Node) {
 	}
 }
 
-// IsPeerLive reports whether another controller of the applied state has sent a message lately.
+// IsPeerLive reports whether another controller of the applied state has sent a message within timing.ControllerSuspectTimeout.
 func (r *Replica) IsPeerLive(id base.NodeID) bool { return r.isLive(r.findPeer(id)) }
 
-// HasLeaderContact reports whether another member of the group has lately claimed to lead it.
+// HasLeaderContact reports whether another live member of the group claims to lead it.
 func (r *Replica) HasLeaderContact() bool {
 	return slices.ContainsFunc(r.peers, func(other *peer) bool { return other.last.Leader && r.isParticipating(other) })
 }

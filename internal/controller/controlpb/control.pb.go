@@ -7,14 +7,16 @@
 package controlpb
 
 import (
-	v1 "github.com/puvela/twinkv/api/twinkv/v1"
-	lossespb "github.com/puvela/twinkv/internal/controller/losses/lossespb"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	anypb "google.golang.org/protobuf/types/known/anypb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	anypb "google.golang.org/protobuf/types/known/anypb"
+
+	v1 "github.com/puvela/twinkv/api/twinkv/v1"
+	lossespb "github.com/puvela/twinkv/internal/controller/losses/lossespb"
 )
 
 const (
@@ -232,7 +234,7 @@ type Report struct {
 	Load             *Load       `protobuf:"bytes,13,opt,name=load,proto3" json:"load,omitempty"`
 	Disk             *DiskReport `protobuf:"bytes,14,opt,name=disk,proto3" json:"disk,omitempty"`
 	Alarms           []*v1.Alarm `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	// Set if no controller leader has answered the node lately.
+	// Set if no controller leader has answered the node within timing.ReportTimeout.
 	Unanswered    bool                  `protobuf:"varint,31,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	Configuration *ProcessConfiguration `protobuf:"bytes,50,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// The AgentRecord's lease_settings_version.

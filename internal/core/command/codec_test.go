@@ -81,7 +81,7 @@ func FuzzDecodeCommand(f *testing.F) {
 		{RequestID: []byte("id"), Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}, Origins: []Origin{{2, 3}, {0, 400}}},
 		{Rewind: &Rewind{Prefix: []byte("a"), First: 1, End: 2, KeptHashes: []uint64{3}}},
 	}))
-	f.Add(AppendLegacyReapplication(nil, &Reapplication{Legacy: &LegacyReapplication{HasVersion4: true}, ReapplicationRules: ReapplicationRules{Generation: 1}}))
+	f.Add(AppendLegacyReapplication(nil, &Reapplication{Legacy: &LegacyReapplication{TracksCommandConflicts: true}, ReapplicationRules: ReapplicationRules{Generation: 1}}))
 	f.Add(AppendReapplication(nil, &Reapplication{Version: 3, ReapplicationRules: ReapplicationRules{Generation: 1, ComparedAt: 2}}))
 	f.Add(AppendCommand(nil, &Command{RequestID: []byte("id"), Conditions: []Condition{{Key: []byte("a")}}, Writes: []Write{{Key: []byte("a")}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -41,8 +41,9 @@ const (
 // LegacyReapplication has the other fields of a Reapplication from below version.V5, where each part of a large
 // transaction was a command that wrote its keys at once.
 type LegacyReapplication struct {
-	// HasVersion4 makes the shard store the conflict of each command, and not only that of each key. The last two fields need it.
-	HasVersion4 bool
+	// TracksCommandConflicts makes the shard store the conflict of each command, and not only that of each key.
+	// It selects all rules that version.V4 added. The last two fields need it.
+	TracksCommandConflicts bool
 	// RemainingPartCount descends to zero within a transaction.
 	RemainingPartCount uint64
 	// HoldAction, unless it is zero, replaces the transaction.
@@ -53,18 +54,18 @@ type LegacyReapplication struct {
 }
 
 func (r *Reapplication) hasLegacyUpdates() bool {
-	return r.Generation != 0 && (r.LastDiverged != 0 || r.Legacy.HasVersion4)
+	return r.Generation != 0 && (r.LastDiverged != 0 || r.Legacy.TracksCommandConflicts)
 }
 
 // AppendLegacyReapplication is AppendReapplication for the format that r.Legacy and r.Generation select. It builds the logs
 // of earlier releases in tests: no node accepts the result.
 func AppendLegacyReapplication(buffer []byte, r *Reapplication) []byte {
-	hasVersion4 := r.Generation != 0 && r.Legacy.HasVersion4
+	tracksCommandConflicts := r.Generation != 0 && r.Legacy.TracksCommandConflicts
 	if r.Generation == 0 {
 		buffer = append(buffer, version2ReapplicationFormat)
 	} else {
 		format := byte(version3ReapplicationFormat)
-		if hasVersion4 {
+		if tracksCommandConflicts {
 			format = version4ReapplicationFormat
 		}
 		buffer = codec.AppendBool(codec.AppendUvarint(append(buffer, format), r.Generation), r.IsMerged)
@@ -73,7 +74,7 @@ func AppendLegacyReapplication(buffer []byte, r *Reapplication) []byte {
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Version), r.Legacy.RemainingPartCount)
 	buffer = codec.AppendBool(codec.AppendUvarint(codec.AppendBool(buffer, r.NeedsUnchangedShard), r.After), r.IsDryRun)
-	if hasVersion4 {
+	if tracksCommandConflicts {
 		buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendUvarint(buffer, r.Legacy.HoldAction), r.Legacy.IsWithinRevert), r.Epoch)
 	}
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
@@ -81,7 +82,7 @@ func AppendLegacyReapplication(buffer []byte, r *Reapplication) []byte {
 		if buffer = write.appendTo(buffer); r.hasLegacyUpdates() {
 			buffer = codec.AppendBool(buffer, write.IsUpdate)
 		}
-		if hasVersion4 && r.IsDryRun {
+		if tracksCommandConflicts && r.IsDryRun {
 			buffer = codec.AppendBool(buffer, write.IsRewritten)
 		}
 	}
@@ -89,9 +90,9 @@ func AppendLegacyReapplication(buffer []byte, r *Reapplication) []byte {
 }
 
 func readLegacyReapplication(reader *codec.Reader, format uint8) *Reapplication {
-	legacy := &LegacyReapplication{HasVersion4: format == version4ReapplicationFormat}
+	legacy := &LegacyReapplication{TracksCommandConflicts: format == version4ReapplicationFormat}
 	r := &Reapplication{Legacy: legacy}
-	if format == version3ReapplicationFormat || legacy.HasVersion4 {
+	if format == version3ReapplicationFormat || legacy.TracksCommandConflicts {
 		r.ReapplicationRules = ReapplicationRules{
 			Generation: base.Generation(reader.ReadUvarint()), IsMerged: reader.ReadBool(),
 			IsUnconditional: reader.ReadBool(), IsRefused: reader.ReadBool(), ComparedAt: base.Version(reader.ReadUvarint()),
@@ -103,14 +104,14 @@ func readLegacyReapplication(reader *codec.Reader, format uint8) *Reapplication 
 	}
 	r.Version, legacy.RemainingPartCount, r.NeedsUnchangedShard = base.Version(reader.ReadUvarint()), reader.ReadUvarint(), reader.ReadBool()
 	r.After, r.IsDryRun = base.Version(reader.ReadUvarint()), reader.ReadBool()
-	if legacy.HasVersion4 {
+	if legacy.TracksCommandConflicts {
 		legacy.HoldAction, legacy.IsWithinRevert = HoldAction(reader.ReadBounded(uint64(HoldRelease))), reader.ReadBool()
 		r.Epoch = base.ReadEpoch(reader)
 	}
 	for range readExportedWriteCount(reader) {
 		write := readExportedWrite(reader, r.Version)
 		write.IsUpdate = r.hasLegacyUpdates() && reader.ReadBool()
-		write.IsRewritten = legacy.HasVersion4 && r.IsDryRun && reader.ReadBool()
+		write.IsRewritten = legacy.TracksCommandConflicts && r.IsDryRun && reader.ReadBool()
 		r.Writes = append(r.Writes, write)
 	}
 	r.Requests = readExportedRequests(reader)

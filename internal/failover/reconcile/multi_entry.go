@@ -104,7 +104,7 @@ func listReappliedWrites(reapplied *command.Reapplication, sums command.Counters
 	}
 	reapplied = reapplied.ComputeInstalledForm(sums, template.Transaction)
 	template.Rules.IsMerged, template.Rules.IsCommand = reapplied.IsMerged, reapplied.IsCommand
-	template.LacksConditions = reapplied.Legacy != nil && !reapplied.Legacy.HasVersion4 && !reapplied.IsUnconditional
+	template.LacksConditions = reapplied.Legacy != nil && !reapplied.Legacy.TracksCommandConflicts && !reapplied.IsUnconditional
 	for _, template.ExportedWrite = range reapplied.Writes {
 		template.IsUpdate = !reapplied.IsUnconditional // The entry lacks the versions that the conditions required.
 		writes = append(writes, template)

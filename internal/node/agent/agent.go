@@ -211,7 +211,7 @@ func (a *Agent) sendTo(id base.NodeID, envelope *controlpb.Envelope) {
 	a.environment.SendFrame(id, env.LaneControl, a.encodeFrame(envelope))
 }
 
-// sendEnvelope sends to the controller leader, or to every controller if no leader has answered lately.
+// sendEnvelope sends to the controller leader, or to every controller unless hasLeader holds.
 func (a *Agent) sendEnvelope(now env.Instant, envelope *controlpb.Envelope) {
 	frame := a.encodeFrame(envelope)
 	if a.hasLeader(now) {

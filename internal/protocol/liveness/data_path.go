@@ -195,7 +195,7 @@ func (d *Detector) countSilentPaths(now env.Instant, timeout time.Duration, incl
 	return count
 }
 
-// isOnlyLatePeer reports whether the probes of all other peers in the site of p have lately been in time.
+// isOnlyLatePeer reports whether no other peer in the site of p had a late probe within timing.SlownessWindow.
 func (d *Detector) isOnlyLatePeer(now env.Instant, p *Peer) bool {
 	return !slices.ContainsFunc(d.peers, func(other *Peer) bool {
 		return other != p && other.Site == p.Site && other.isProbed() && other.lateProbe.IsLive(now, timing.SlownessWindow)

@@ -46,7 +46,7 @@ func (m *deliveryMeter) observeResponse(now, sentAt env.Instant) {
 	m.confirmedSize, m.confirmedAt, m.pendingAt = m.pendingSize, now, 0
 }
 
-// getPunctualRate returns the highest rate of a connection to the other site whose probes have lately been in time.
+// getPunctualRate returns the highest rate of a connection to the other site without a late probe within timing.SlownessWindow.
 func (d *Detector) getPunctualRate(now env.Instant) (rate float64) {
 	for _, p := range d.peers {
 		if p.Site != d.site && !p.lateProbe.IsLive(now, timing.SlownessWindow) {

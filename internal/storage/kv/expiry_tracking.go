@@ -18,7 +18,7 @@ func makeExpiryTrackingKey(handle *shardHandle) []byte {
 // startExpiryTracking takes the version of b.command, which starts the expiry clock.
 func (b *Batch) startExpiryTracking(handle *shardHandle, version base.Version) {
 	exported := b.command.Reapplication
-	isReapplication := exported != nil && (exported.Legacy == nil || exported.Legacy.HasVersion4)
+	isReapplication := exported != nil && (exported.Legacy == nil || exported.Legacy.TracksCommandConflicts)
 	if b.command.Job != nil {
 		job, _ := handle.jobs.FindJob(b.command.Job.ID)
 		isReapplication = job.Kind == command.JobReapplication

@@ -35,7 +35,7 @@ func makeVersion3Reapplication(version base.Version, requestID string, rules com
 
 func makeVersion4Reapplication(version base.Version, requestID string, rules command.ReapplicationRules) *command.Reapplication {
 	exported := makeVersion3Reapplication(version, requestID, rules)
-	exported.Legacy.HasVersion4 = true
+	exported.Legacy.TracksCommandConflicts = true
 	return exported
 }
 
@@ -48,7 +48,7 @@ func encodeReapplication(exported *command.Reapplication) []byte {
 
 // runWithEachFormat checks the current rules, and those with which the entries of earlier releases replay.
 func runWithEachFormat(t *testing.T, script func(*testing.T, *promotedShard)) {
-	for name, legacy := range map[string]*command.LegacyReapplication{"version=3": {}, "version=4": {HasVersion4: true}, "current": nil} {
+	for name, legacy := range map[string]*command.LegacyReapplication{"version=3": {}, "version=4": {TracksCommandConflicts: true}, "current": nil} {
 		t.Run(name, func(t *testing.T) {
 			shard := newPromotedShard(t)
 			shard.legacy = legacy

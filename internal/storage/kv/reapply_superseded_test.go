@@ -26,7 +26,7 @@ func (s *promotedShard) importMarker(marker command.RequestRecord, rewinds ...co
 func (s *promotedShard) previewVersion4Write(key string, startsRevert bool) command.Status {
 	exported := command.Reapplication{
 		Version: 1, IsDryRun: true, ReapplicationRules: command.ReapplicationRules{Generation: 1},
-		Writes: []command.ExportedWrite{{Write: command.Write{Key: []byte(key)}, Version: 1}}, Legacy: &command.LegacyReapplication{HasVersion4: true, IsWithinRevert: startsRevert},
+		Writes: []command.ExportedWrite{{Write: command.Write{Key: []byte(key)}, Version: 1}}, Legacy: &command.LegacyReapplication{TracksCommandConflicts: true, IsWithinRevert: startsRevert},
 	}
 	if startsRevert {
 		exported.Requests = []command.RequestRecord{{RequestID: command.MakeRewindRequestID("1")}}

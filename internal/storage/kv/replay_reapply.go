@@ -30,7 +30,7 @@ import (
 //     parts, which has the version of the first. It needs version.V4.
 //   - nothing, and then the byte 3, once a write has had a conflict, and the byte 4, once a write of a restore or a revert
 //     has. They need version.V4.
-//   - nothing, and then the byte 5, if the first Reapplication had HasVersion4.
+//   - nothing, and then the byte 5, if the first Reapplication had TracksCommandConflicts.
 //   - a key, and then the byte 6, for an exportOverlap. The fingerprint is the version of the write. The same record for nothing
 //     is the position of the latest such write. They need version.V4.
 //   - a key, and then a zero byte, if a transaction with LastDiverged has deleted it or given it a ttl. It needs version.V4.
@@ -41,7 +41,7 @@ import (
 //     start. They need version.V4.
 //   - a key, and then the byte 12, for recordEarlierAbsence. It needs version.V4.
 //   - nothing, and then the byte 13, if a salvage may have dropped a record for nothing, and the byte 14, if it may have
-//     dropped any. The fingerprint is its epoch. Only a Reapplication with HasVersion4 reads them.
+//     dropped any. The fingerprint is its epoch. Only a Reapplication with TracksCommandConflicts reads them.
 
 // reapplier executes one Reapplication with a LegacyReapplication.
 type reapplier struct {
@@ -105,12 +105,12 @@ func (b *Batch) replayReapplication(handle *shardHandle, exported *command.Reapp
 			return command.Result{}, err
 		}
 	}
-	if result.Status == command.StatusApplicable && r.HasVersion4 && (r.RemainingPartCount > 0 || last.result.Version == r.Version) {
+	if result.Status == command.StatusApplicable && r.TracksCommandConflicts && (r.RemainingPartCount > 0 || last.result.Version == r.Version) {
 		if err := r.recordPart(); err != nil {
 			return command.Result{}, err
 		}
 	}
-	if r.HasVersion4 && last.result.Version == 0 {
+	if r.TracksCommandConflicts && last.result.Version == 0 {
 		r.saveRecord(append(r.makeRecordKey(nil), recordedPartsSuffix), 0)
 	}
 	r.saveRecord(r.makeRecordKey(nil), r.RemainingPartCount)
@@ -127,7 +127,7 @@ func (b *Batch) replayReapplication(handle *shardHandle, exported *command.Reapp
 			r.saveRecord(r.makeRecordKey(r.Writes[index].Key), uint64(result.Status))
 		}
 	}
-	if r.HasVersion4 {
+	if r.TracksCommandConflicts {
 		r.saveRecord(r.makeConflictKey(), uint64(result.FailedCondition)<<statusBitCount|uint64(result.Status))
 	}
 	return result, nil
@@ -139,7 +139,7 @@ func (r reapplier) performWrites(requests reappliedRequests) error {
 		r.recordLaterAccess(write)
 		if write.IsAbsent {
 			r.recordEarlierAbsence(write)
-		} else if !write.IsCondition && r.HasVersion4 && r.LastDiverged != 0 && (write.Delete || write.Expiry.IsSet()) {
+		} else if !write.IsCondition && r.TracksCommandConflicts && r.LastDiverged != 0 && (write.Delete || write.Expiry.IsSet()) {
 			r.saveRecord(r.makeAbsenceKey(write.Key), 0)
 		}
 	}

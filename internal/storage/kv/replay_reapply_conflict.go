@@ -20,7 +20,7 @@ func (r reapplier) hasClientCommand() bool {
 // findConflict returns StatusApplicable if there is none. conflicts has the first conflict of each key, or zero, and
 // position is the version of the last Reapplication. isRepeated is that of exportOverlap.
 func (r reapplier) findConflict(conflicts []requestRecord, position base.Version, hasPassed, isRepeated bool) (command.Result, error) {
-	if hasPassed && r.HasVersion4 {
+	if hasPassed && r.TracksCommandConflicts {
 		if first, found, err := r.batch.loadRequestRecord(r.makeConflictKey()); found || err != nil {
 			return command.Result{Status: command.Status(first.fingerprint), FailedCondition: int(first.fingerprint >> statusBitCount), Replayed: true}, err
 		}
@@ -48,13 +48,13 @@ func (r reapplier) findConflict(conflicts []requestRecord, position base.Version
 		retainedAttempt = version
 	}
 	result, err := r.checkWrites(retainedAttempt)
-	if result.Status == command.StatusApplicable && err == nil && r.HasVersion4 {
+	if result.Status == command.StatusApplicable && err == nil && r.TracksCommandConflicts {
 		result, err = r.checkSupersededWrites()
 	}
 	if result.Status == command.StatusApplicable && err == nil && !r.isLegacy() {
 		result.Status, err = r.checkShard(position)
 	}
-	if result.Status == command.StatusApplicable && err == nil && r.HasVersion4 {
+	if result.Status == command.StatusApplicable && err == nil && r.TracksCommandConflicts {
 		result, err = r.checkClientConditions()
 	}
 	if result.Status == command.StatusApplicable && err == nil && r.IsMerged && r.hasClientCommand() {
@@ -158,7 +158,7 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 
 // isAbsenceReapplied reports whether key is absent because of an earlier exported transaction, and not of a retained entry.
 func (r reapplier) isAbsenceReapplied(key []byte, current base.Version) (isFound bool, err error) {
-	if r.HasVersion4 && current == 0 {
+	if r.TracksCommandConflicts && current == 0 {
 		_, isFound, err = r.batch.loadRequestRecord(r.makeAbsenceKey(key))
 	}
 	return isFound, err
@@ -177,7 +177,7 @@ func (r reapplier) findDelete(write *command.ExportedWrite) (isFound, isKnown bo
 // requiresValue reports whether write is known to depend on a value of its key. A merged transaction of a promotion below
 // version.V4 has no conditions to check.
 func (r reapplier) requiresValue(write *command.ExportedWrite) bool {
-	return r.HasVersion4 && write.IsUpdate && !r.IsMerged
+	return r.TracksCommandConflicts && write.IsUpdate && !r.IsMerged
 }
 
 // isDiverged reports whether write was computed without the retained entry that gave its key the version current.
@@ -220,7 +220,7 @@ func (r reapplier) checkShard(position base.Version) (command.Status, error) {
 // findTombstone is that method of reapplyShard for the generation of r.
 func (r reapplier) findTombstone(kind tombstoneKind, subject []byte) (isFound, isKnown bool, err error) {
 	isFound, isKnown, err = r.reapplyShard.findTombstone(tombstoneSet{kind, r.promotionCount}, subject)
-	if isFound || !isKnown || kind != deletedKey || !r.HasVersion4 {
+	if isFound || !isKnown || kind != deletedKey || !r.TracksCommandConflicts {
 		return isFound, isKnown, err
 	}
 	isIncomplete, err := r.mayLackExpiryTombstones(r.promotionCount)
@@ -238,7 +238,7 @@ func (r reapplier) checkSupersededWrites() (command.Result, error) {
 // isProgressLost reports whether a salvage may have dropped the position, or a record of a key that decides the result of r.
 // position is the version of the last Reapplication.
 func (r reapplier) isProgressLost(position base.Version, hasPassed bool) (bool, error) {
-	if !r.HasVersion4 {
+	if !r.TracksCommandConflicts {
 		return false, nil
 	}
 	lostPosition, err := r.loadSuffixedRecord(lostPositionSuffix)

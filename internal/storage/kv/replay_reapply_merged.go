@@ -30,7 +30,7 @@ func (r reapplier) makeMergedRangeKey(index int) []byte {
 
 // loadMergedRanges reads nothing unless r is merged or its position has passed.
 func (r reapplier) loadMergedRanges(hasPassed bool) (ranges mergedRanges, _ error) {
-	if !r.HasVersion4 || !r.IsMerged && !hasPassed {
+	if !r.TracksCommandConflicts || !r.IsMerged && !hasPassed {
 		return nil, nil
 	}
 	for {
@@ -44,7 +44,7 @@ func (r reapplier) loadMergedRanges(hasPassed bool) (ranges mergedRanges, _ erro
 
 // recordMergedRange takes the result of loadMergedRanges, and the version of the last Reapplication.
 func (r reapplier) recordMergedRange(ranges mergedRanges, position base.Version, hasConflict bool) {
-	if !r.HasVersion4 || !r.IsMerged {
+	if !r.TracksCommandConflicts || !r.IsMerged {
 		return
 	}
 	index := len(ranges)

@@ -41,7 +41,7 @@ func (r reapplier) selectPromotion(promotionCount uint32) reapplier {
 
 // loadOverlap takes the version of the last Reapplication.
 func (r reapplier) loadOverlap(position base.Version) (overlap exportOverlap, err error) {
-	if !r.HasVersion4 || countPromotions(r.term) < 2 {
+	if !r.TracksCommandConflicts || countPromotions(r.term) < 2 {
 		return overlap, nil
 	}
 	overlap.versions = make([]base.Version, len(r.Writes))
@@ -135,7 +135,7 @@ func (r reapplier) recordOverlap(overlap *exportOverlap, isLaterPart bool) {
 // recordLaterAccess records a client's write or condition in the export of the last promotion for the export of the one before.
 // Unlike a client's command, a Reapplication leaves no tombstone and does not advance the clock.
 func (r reapplier) recordLaterAccess(write *command.ExportedWrite) {
-	if !r.HasVersion4 || r.promotionCount < 2 || r.mayBeInOtherExport(*write) {
+	if !r.TracksCommandConflicts || r.promotionCount < 2 || r.mayBeInOtherExport(*write) {
 		return
 	}
 	previous := r.selectPromotion(r.promotionCount - 1)
@@ -149,7 +149,7 @@ func (r reapplier) recordLaterAccess(write *command.ExportedWrite) {
 
 // findLaterAccess reports whether recordLaterAccess has stored key with suffix for the export of r.
 func (r reapplier) findLaterAccess(key []byte, suffix byte) (isFound bool, err error) {
-	if r.HasVersion4 && r.promotionCount < countPromotions(r.term) {
+	if r.TracksCommandConflicts && r.promotionCount < countPromotions(r.term) {
 		_, isFound, err = r.batch.loadRequestRecord(append(r.makeRecordKey(key), suffix))
 	}
 	return isFound, err
@@ -173,7 +173,7 @@ func (r reapplier) findLaterDelete(write *command.ExportedWrite) (isFound, isKno
 // recordEarlierAbsence records, for the export of the last promotion, that the export of the one before requires a key to be absent.
 // A re-exported condition also stores the record of its dropped apply, for the export that follows its original one.
 func (r reapplier) recordEarlierAbsence(condition *command.ExportedWrite) {
-	if !r.HasVersion4 {
+	if !r.TracksCommandConflicts {
 		return
 	}
 	saveAbsence := func(promotionCount uint32) {

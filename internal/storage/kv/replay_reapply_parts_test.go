@@ -26,7 +26,7 @@ func newPartlyAppliedShard(t *testing.T) *promotedShard {
 
 func (s *promotedShard) runHoldAction(action command.HoldAction) command.Status {
 	rules := command.ReapplicationRules{Generation: base.Generation(s.promotionCount)}
-	return s.applyCommand(encodeReapplication(&command.Reapplication{Legacy: &command.LegacyReapplication{HasVersion4: true, HoldAction: action}, IsDryRun: true, ReapplicationRules: rules}))
+	return s.applyCommand(encodeReapplication(&command.Reapplication{Legacy: &command.LegacyReapplication{TracksCommandConflicts: true, HoldAction: action}, IsDryRun: true, ReapplicationRules: rules}))
 }
 
 func (s *promotedShard) putOtherKey() command.Status {

@@ -10,7 +10,7 @@ import (
 // planLegacyRequests takes the version of the last Reapplication. The writes of a revert precede its end, which tells what
 // they removed, so they make all earlier writes of their prefix inexact.
 func (r reapplier) planLegacyRequests(position base.Version) (plan reappliedRequests, err error) {
-	if !r.HasVersion4 {
+	if !r.TracksCommandConflicts {
 		return reappliedRequests{slots: make([]uint32, len(r.Requests))}, nil
 	}
 	if plan, err = r.planRequests(r.Requests); err != nil || !r.HasRewindRequest() {

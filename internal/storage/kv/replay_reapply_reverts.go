@@ -14,7 +14,7 @@ type revertRecords struct {
 }
 
 func (r reapplier) loadRevertRecords() (records revertRecords, err error) {
-	if !r.HasVersion4 {
+	if !r.TracksCommandConflicts {
 		return records, nil
 	}
 	if records.partialRevert, err = r.loadSuffixedRecord(partialRevertSuffix); err != nil {
@@ -52,10 +52,10 @@ func (r reapplier) startsRevert(records *revertRecords) bool {
 
 // recordRevertProgress notes the conflicts for refusesRewind, and the commands of a revert as the parts of one transaction.
 func (r reapplier) recordRevertProgress(records *revertRecords, isApplied bool) {
-	if r.HasVersion4 && !isApplied && records.firstConflict.result.Version == 0 && r.CountWrites() > 0 {
+	if r.TracksCommandConflicts && !isApplied && records.firstConflict.result.Version == 0 && r.CountWrites() > 0 {
 		r.saveRecord(append(r.makeRecordKey(nil), firstConflictSuffix), 0)
 	}
-	if r.HasVersion4 && !isApplied && records.rewindConflict.result.Version == 0 && r.HasRewindWrite() {
+	if r.TracksCommandConflicts && !isApplied && records.rewindConflict.result.Version == 0 && r.HasRewindWrite() {
 		r.saveRecord(append(r.makeRecordKey(nil), rewindConflictSuffix), 0)
 	}
 	revert := records.partialRevert

@@ -21,7 +21,7 @@ func drawLegacyReapplication(random *rand.Rand, promotionCount int, index base.V
 		ReapplicationRules: command.ReapplicationRules{
 			Generation: generation, IsUnconditional: drawFlag(), IsMerged: drawFlag(), IsRefused: drawFlag() && drawFlag(), NeedsUnchangedShard: drawFlag(), //nolint:staticcheck // Two independent draws.
 		},
-		Legacy: &command.LegacyReapplication{HasVersion4: !drawFlag(), IsWithinRevert: drawFlag(), RemainingPartCount: uint64(random.IntN(6) / 5)},
+		Legacy: &command.LegacyReapplication{TracksCommandConflicts: !drawFlag(), IsWithinRevert: drawFlag(), RemainingPartCount: uint64(random.IntN(6) / 5)},
 	}
 	switch random.IntN(16) {
 	case 0:

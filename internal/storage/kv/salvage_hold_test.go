@@ -26,7 +26,7 @@ func TestMergeExecutesNoHeldWrite(t *testing.T) {
 	for index, data := range [][]byte{
 		encodeReapplication(part),
 		createKey("held"),
-		encodeReapplication(&command.Reapplication{Legacy: &command.LegacyReapplication{HasVersion4: true, HoldAction: command.HoldRelease}, IsDryRun: true, ReapplicationRules: rules}),
+		encodeReapplication(&command.Reapplication{Legacy: &command.LegacyReapplication{TracksCommandConflicts: true, HoldAction: command.HoldRelease}, IsDryRun: true, ReapplicationRules: rules}),
 		createKey("acknowledged"),
 		new(replicamerge.Plan).Encode(),
 	} {

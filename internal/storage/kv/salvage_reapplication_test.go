@@ -57,7 +57,7 @@ func TestSalvageKeepsReappliedPosition(t *testing.T) {
 	}{
 		{nil, command.StatusApplied},
 		{&command.LegacyReapplication{}, command.StatusProgressLost},
-		{&command.LegacyReapplication{HasVersion4: true}, command.StatusProgressLost},
+		{&command.LegacyReapplication{TracksCommandConflicts: true}, command.StatusProgressLost},
 	} {
 		put, deletion := makeReapplication(1, "put", unconditionalRules), makeReapplication(2, "delete", unconditionalRules)
 		put.Legacy, deletion.Legacy, deletion.Writes[0].Delete = test.legacy, test.legacy, true
@@ -160,7 +160,7 @@ func TestSalvageOfOtherKeysSplitsNoTransaction(t *testing.T) {
 	first := makeVersion4Reapplication(base.VersionsPerGeneration+1, "first", command.ReapplicationRules{})
 	last := makeVersion4Reapplication(first.Version, "last", first.ReapplicationRules)
 	first.Generation, first.Legacy.RemainingPartCount, last.Generation, last.Writes[0].Key = 2, 1, 2, []byte("b")
-	query := &command.Reapplication{Legacy: &command.LegacyReapplication{HasVersion4: true, HoldAction: command.HoldQuery}, IsDryRun: true, ReapplicationRules: first.ReapplicationRules}
+	query := &command.Reapplication{Legacy: &command.LegacyReapplication{TracksCommandConflicts: true, HoldAction: command.HoldQuery}, IsDryRun: true, ReapplicationRules: first.ReapplicationRules}
 	isCompletedOrHeld := func(lostGeneration uint32) bool {
 		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, lostGeneration, []byte("other")))
 		shard := salvageAfterPromotions(t, 2, lostPrefix, first)
@@ -176,7 +176,7 @@ func TestInterruptedLegacyTransactionStaysKnown(t *testing.T) {
 	part := makeVersion4Reapplication(stagedVersion, "a", conditionalRules)
 	part.Legacy.RemainingPartCount = 1
 	later := makeLaterTransaction(command.ExportedWrite{Write: command.Write{Key: []byte("unrelated"), Delete: true}})
-	later.Legacy = &command.LegacyReapplication{HasVersion4: true}
+	later.Legacy = &command.LegacyReapplication{TracksCommandConflicts: true}
 	unrelatedPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 3, nil))
 	for name, shard := range map[string]*promotedShard{
 		"salvaged position":                      salvageAfterPromotions(t, 1, makePositionLossKey(1), part),

@@ -16,7 +16,7 @@ import (
 
 // commitLegacyPart leaves the entry of a part on the disks, as `dr reconcile apply` of cluster version 4 did.
 func commitLegacyPart(s *simtest.ReconciledShard, name string, remainingPartCount uint64) {
-	part := command.Reapplication{Version: 1 << 30, Legacy: &command.LegacyReapplication{HasVersion4: true, RemainingPartCount: remainingPartCount}}
+	part := command.Reapplication{Version: 1 << 30, Legacy: &command.LegacyReapplication{TracksCommandConflicts: true, RemainingPartCount: remainingPartCount}}
 	part.Generation, part.Writes = 1, []command.ExportedWrite{{Write: s.MakePut(name, 0), Version: part.Version}}
 	require.Equal(s.T, command.StatusApplied, submitEncodedCommand(s, command.AppendLegacyReapplication(nil, &part)))
 }
