@@ -3,6 +3,7 @@ package kv
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/legacyreapply"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 )
 
@@ -12,7 +13,7 @@ import (
 
 // makeExpiryTrackingKey uses generation 1, because the record applies to all generations.
 func makeExpiryTrackingKey(handle *shardHandle) []byte {
-	return (&reapplyShard{handle: handle}).makeRecordKey(append(reapply.MakeShardPrefix(1), expiryTrackingSuffix))
+	return (&reapplyShard{handle: handle}).makeRecordKey(append(reapply.MakeShardPrefix(1), legacyreapply.ExpiryTrackingSuffix))
 }
 
 // startExpiryTracking takes the version of b.command, which starts the expiry clock.

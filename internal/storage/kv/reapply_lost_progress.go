@@ -7,13 +7,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/legacyreapply"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 func makePositionLossKey(promotionCount uint32, suffix ...byte) []byte {
-	return append(recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, promotionCount, nil)), suffix...)
+	return append(recordloss.MakeRequestKey(schema.ReapplicationPeriod, legacyreapply.AppendRecordID(nil, promotionCount, nil)), suffix...)
 }
 
 // recordLostProgress marks each generation whose records of schema.ReapplicationPeriod may be in loss. pending has the entries that
@@ -37,9 +38,9 @@ func (s *scratchShard) recordLostProgress(loss recordloss.Loss, lastTerm base.Te
 		}
 		// Below version.V5 the progress is in records too, so any loss may include it.
 		if lost != 0 && generation <= computeEndedGeneration(lastTerm) {
-			s.batch.writes.Set(s.handle.makeEngineKey(makePositionLossKey(uint32(generation), lostConflictsSuffix)), record.appendTo(nil), nil)
+			s.batch.writes.Set(s.handle.makeEngineKey(makePositionLossKey(uint32(generation), legacyreapply.LostConflictsSuffix)), record.appendTo(nil), nil)
 			if lost&reapply.ShardRecords != 0 {
-				s.batch.writes.Set(s.handle.makeEngineKey(makePositionLossKey(uint32(generation), lostPositionSuffix)), record.appendTo(nil), nil)
+				s.batch.writes.Set(s.handle.makeEngineKey(makePositionLossKey(uint32(generation), legacyreapply.LostPositionSuffix)), record.appendTo(nil), nil)
 			}
 		}
 	}
@@ -63,7 +64,7 @@ func findLostClasses(loss recordloss.Loss, generation base.Generation) (lost rea
 // true. It calls that only if there is such a mark.
 func (p *SalvagePatch) ClearLostProgress(mayHaveProgress func() bool) {
 	count := countPromotions(p.GetPlanID().Term)
-	positionKey, conflictsKey := makePositionLossKey(count, lostPositionSuffix), makePositionLossKey(count, lostConflictsSuffix)
+	positionKey, conflictsKey := makePositionLossKey(count, legacyreapply.LostPositionSuffix), makePositionLossKey(count, legacyreapply.LostConflictsSuffix)
 	isMark := func(record recordloss.Record) bool {
 		return bytes.Equal(record.Key, positionKey) || bytes.Equal(record.Key, conflictsKey)
 	}

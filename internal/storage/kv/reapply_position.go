@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/legacyreapply"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -76,7 +77,7 @@ func (t *positionTracker) addCommand(decoded *command.Command, term base.Term) {
 func (t *positionTracker) addTransaction(header *command.Reapplication, generation base.Generation) {
 	position := header.Version
 	if header.Legacy != nil {
-		position = computeWholePosition(position, header.Legacy.RemainingPartCount)
+		position = legacyreapply.ComputeWholePosition(position, header.Legacy.RemainingPartCount)
 	}
 	if header.IsDecision() && header.After <= t.position && generation == t.generation {
 		t.position = max(t.position, position)

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/storage/legacyreapply"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
@@ -22,7 +23,7 @@ type supersededList struct {
 }
 
 func (b *Batch) loadSupersededList(handle *shardHandle, generation uint32) (*supersededList, error) {
-	id := appendReapplicationID(schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, schema.ReapplicationPeriod), generation, nil)
+	id := legacyreapply.AppendRecordID(schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, schema.ReapplicationPeriod), generation, nil)
 	list := &supersededList{keyPrefix: slices.Clip(append(id, 1))}
 	for {
 		key := list.makeKey(len(list.records))

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/legacyreapply"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/replicamerge"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -76,7 +77,7 @@ func TestSalvageOfConflictRecordsMakesResultsUnknown(t *testing.T) {
 }
 
 func TestSalvageOfLaterDeleteStopsWholeTransaction(t *testing.T) {
-	lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 1, []byte("b")))
+	lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, legacyreapply.AppendRecordID(nil, 1, []byte("b")))
 	shard := salvageAfterPromotions(t, 2, lostPrefix, makeLaterTransaction(command.ExportedWrite{Write: command.Write{Key: []byte("b"), Delete: true}}))
 	require.Equal(t, command.StatusProgressLost, shard.finishJob(shard.stageTransaction("a", "b")).Status)
 	require.Empty(t, shard.listUserKeys())
@@ -89,7 +90,7 @@ func TestSalvageOfConflictKeyAffectsOnlyUnprocessedTransactions(t *testing.T) {
 		rules := command.ReapplicationRules{IsUnconditional: true}
 		first, second, third := makeTransaction(1, "first", rules), makeTransaction(2, "second", rules), makeTransaction(3, "third", rules)
 		second.Writes[0].Delete, second.FirstDiverged, second.LastDiverged = true, 2, 2 // Its key has a record even without a conflict.
-		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 1, second.Writes[0].Key))
+		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, legacyreapply.AppendRecordID(nil, 1, second.Writes[0].Key))
 		for hasConflict, expected := range map[bool]command.Status{true: command.StatusProgressLost, false: command.StatusApplied} {
 			second.IsRefused = hasConflict
 			shard := salvageAfterReapplications(t, lostPrefix, first, second)
@@ -105,7 +106,7 @@ func TestReapplicationConflictsAfterSalvageOfOverlap(t *testing.T) {
 		earlier, later := makeTransaction(1, "earlier", rules), makeTransaction(base.VersionsPerGeneration+1, "later", rules)
 		later.Generation, later.Writes[0].IsUpdate = 2, true
 		applyLaterExport := func(lostGeneration uint32) command.Status {
-			lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, lostGeneration, later.Writes[0].Key))
+			lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, legacyreapply.AppendRecordID(nil, lostGeneration, later.Writes[0].Key))
 			return salvageAfterPromotions(t, 2, lostPrefix, earlier).applyCommand(encodeReapplication(later))
 		}
 		require.Equal(t, command.StatusConditionFailed, applyLaterExport(1))
@@ -117,7 +118,7 @@ func TestReapplicationConflictsAfterSalvageOfVersion3Conflict(t *testing.T) {
 	first := makeVersion3Reapplication(1, "put", command.ReapplicationRules{})
 	first.IsRefused = true
 	repeatPut := func(lostGeneration uint32) command.Status {
-		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, lostGeneration, first.Writes[0].Key))
+		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, legacyreapply.AppendRecordID(nil, lostGeneration, first.Writes[0].Key))
 		return salvageAfterReapplications(t, lostPrefix, first).reapplyRequest(1, "put", command.ReapplicationRules{})
 	}
 	require.Equal(t, command.StatusRefused, repeatPut(2))
@@ -146,7 +147,7 @@ func TestSalvageKeepsHoldOfPartialTransaction(t *testing.T) {
 	part := makeVersion4Reapplication(1, "first", command.ReapplicationRules{})
 	part.Legacy.RemainingPartCount = 1
 	queryHold := func(lostKey []byte) command.Status {
-		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 1, lostKey))
+		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, legacyreapply.AppendRecordID(nil, 1, lostKey))
 		return salvageAfterReapplications(t, lostPrefix, part).runHoldAction(command.HoldQuery)
 	}
 	require.Equal(t, command.StatusRefused, queryHold([]byte("other")))
@@ -162,7 +163,7 @@ func TestSalvageOfOtherKeysSplitsNoTransaction(t *testing.T) {
 	first.Generation, first.Legacy.RemainingPartCount, last.Generation, last.Writes[0].Key = 2, 1, 2, []byte("b")
 	query := &command.Reapplication{Legacy: &command.LegacyReapplication{TracksCommandConflicts: true, HoldAction: command.HoldQuery}, IsDryRun: true, ReapplicationRules: first.ReapplicationRules}
 	isCompletedOrHeld := func(lostGeneration uint32) bool {
-		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, lostGeneration, []byte("other")))
+		lostPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, legacyreapply.AppendRecordID(nil, lostGeneration, []byte("other")))
 		shard := salvageAfterPromotions(t, 2, lostPrefix, first)
 		require.Equal(t, command.StatusRefused, shard.applyCommand(encodeReapplication(query)))
 		return shard.applyCommand(encodeReapplication(last)) == command.StatusApplied ||
@@ -177,7 +178,7 @@ func TestInterruptedLegacyTransactionStaysKnown(t *testing.T) {
 	part.Legacy.RemainingPartCount = 1
 	later := makeLaterTransaction(command.ExportedWrite{Write: command.Write{Key: []byte("unrelated"), Delete: true}})
 	later.Legacy = &command.LegacyReapplication{TracksCommandConflicts: true}
-	unrelatedPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, appendReapplicationID(nil, 3, nil))
+	unrelatedPrefix := recordloss.MakeRequestKey(schema.ReapplicationPeriod, legacyreapply.AppendRecordID(nil, 3, nil))
 	for name, shard := range map[string]*promotedShard{
 		"salvaged position":                      salvageAfterPromotions(t, 1, makePositionLossKey(1), part),
 		"salvaged position of earlier promotion": salvageAfterPromotions(t, 2, makePositionLossKey(1), part),

@@ -53,7 +53,7 @@ func (h *shardHandle) getCurrentTombstones(kind tombstoneKind) tombstoneSet {
 	return tombstoneSet{kind, countPromotions(h.clock.lastTerm)}
 }
 
-// appendTombstonePrefix starts the ID with a zero byte, which no record of a reapplier does.
+// appendTombstonePrefix starts the ID with a zero byte, which no record of a reapplication does.
 func appendTombstonePrefix(buffer []byte, handle *shardHandle) []byte {
 	return append(schema.AppendPeriodPrefix(buffer, handle.Shard, handle.keyspace, schema.ReapplicationPeriod), 0)
 }

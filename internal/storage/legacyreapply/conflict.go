@@ -1,10 +1,9 @@
-package kv
+package legacyreapply
 
 import (
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 )
 
 // isLegacy reports whether the command is from below version.V3. Replicas of that version apply it too, so it must have
@@ -14,23 +13,23 @@ func (r reapplier) isLegacy() bool { return r.Generation == 0 }
 // hasClientCommand reports whether the shard has applied a client's command since the promotion. Only those advance the
 // clock, so it is false for as long as writes are held.
 func (r reapplier) hasClientCommand() bool {
-	return r.handle.clock.lastTerm != 0 && countPromotions(r.handle.clock.lastTerm) >= r.promotionCount
+	return r.context.LastClientTerm != 0 && r.context.LastClientTerm.CountPromotions() >= r.promotionCount
 }
 
 // findConflict returns StatusApplicable if there is none. conflicts has the first conflict of each key, or zero, and
 // position is the version of the last Reapplication. isRepeated is that of exportOverlap.
-func (r reapplier) findConflict(conflicts []requestRecord, position base.Version, hasPassed, isRepeated bool) (command.Result, error) {
+func (r reapplier) findConflict(conflicts []reapply.Record, position base.Version, hasPassed, isRepeated bool) (command.Result, error) {
 	if hasPassed && r.TracksCommandConflicts {
-		if first, found, err := r.batch.loadRequestRecord(r.makeConflictKey()); found || err != nil {
-			return command.Result{Status: command.Status(first.fingerprint), FailedCondition: int(first.fingerprint >> statusBitCount), Replayed: true}, err
+		if first, found, err := r.shard.LoadRecord(r.makeConflictKey()); found || err != nil {
+			return command.Result{Status: command.Status(first.Payload), FailedCondition: int(first.Payload >> statusBitCount), Replayed: true}, err
 		}
 	}
 	if isLost, err := r.isProgressLost(position, hasPassed); isLost || err != nil {
 		return command.Result{Status: command.StatusProgressLost, Replayed: hasPassed}, err
 	}
 	for index, conflict := range conflicts {
-		if version := conflict.result.Version; version != 0 && version <= r.Version {
-			return command.Result{Status: command.Status(conflict.fingerprint), FailedCondition: index, Replayed: hasPassed}, nil
+		if version := conflict.Transaction; version != 0 && version <= r.Version {
+			return command.Result{Status: command.Status(conflict.Payload), FailedCondition: index, Replayed: hasPassed}, nil
 		}
 	}
 	if hasPassed {
@@ -70,9 +69,9 @@ func (r reapplier) checkClientConditions() (command.Result, error) {
 		if r.Writes[index].IsCondition {
 			continue
 		}
-		isFound, err := r.findLaterAccess(r.Writes[index].Key, laterConditionSuffix)
+		isFound, err := r.findLaterAccess(r.Writes[index].Key, LaterConditionSuffix)
 		if !isFound && err == nil && r.hasClientCommand() {
-			isFound, _, err = r.findTombstone(conditionKey, r.Writes[index].Key)
+			isFound, _, err = r.findTombstone(reapply.KeyInCondition, r.Writes[index].Key)
 		}
 		if isFound || err != nil {
 			return command.Result{Status: command.StatusKeyInCondition, FailedCondition: index}, err
@@ -87,7 +86,7 @@ func (r reapplier) checkRejectedKeys() (command.Result, error) {
 		if r.Writes[index].IsCondition { // A retry would not write that key.
 			continue
 		}
-		isRejected, isKnown, err := r.findTombstone(rejectedRequest, makeRejectedKeySubject(r.Writes[index].Key))
+		isRejected, isKnown, err := r.findTombstone(reapply.WriteRejected, r.Writes[index].Key)
 		if isRejected || !isKnown {
 			return command.Result{Status: command.StatusRejectionsUnknown, FailedCondition: index}, err
 		}
@@ -98,10 +97,10 @@ func (r reapplier) checkRejectedKeys() (command.Result, error) {
 // checkRequest returns StatusRequestIDReused if a client is known to have retried request since the promotion. It also
 // returns the version that the shard remembers for a successful attempt, or zero.
 func (r reapplier) checkRequest(request *command.RequestRecord) (command.Status, base.Version, error) {
-	record, isRemembered, err := r.batch.findRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID))
+	record, isRemembered, err := r.shard.FindRequest(request.RequestID)
 	var version base.Version
-	if record.result.Status == command.StatusApplied {
-		version = record.result.Version
+	if record.Result.Status == command.StatusApplied {
+		version = record.Result.Version
 	}
 	// A retry since the promotion has a higher version. Any other success is the old site's, and was retained or put back.
 	isOriginal := version != 0 && version <= request.Result.Version && !r.isLegacy()
@@ -113,7 +112,7 @@ func (r reapplier) checkRequest(request *command.RequestRecord) (command.Status,
 	case r.isLegacy():
 		return command.StatusApplicable, version, nil
 	}
-	isRejected, _, err := r.findTombstone(rejectedRequest, request.RequestID)
+	isRejected, _, err := r.findTombstone(reapply.RequestRejected, request.RequestID)
 	if isRejected {
 		return command.StatusRequestIDReused, version, err
 	}
@@ -124,7 +123,7 @@ func (r reapplier) checkRequest(request *command.RequestRecord) (command.Status,
 func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, error) {
 	for index := range r.Writes {
 		write := &r.Writes[index]
-		current, err := r.batch.readVersion(r.handle, write.Key)
+		current, err := r.shard.ReadVersion(write.Key)
 		// Every version since the promotion is above the exported ones. An overlapping export has stored an equal one.
 		isChanged := current > max(write.Version, r.LastDiverged)
 		if r.isLegacy() {
@@ -159,7 +158,7 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 // isAbsenceReapplied reports whether key is absent because of an earlier exported transaction, and not of a retained entry.
 func (r reapplier) isAbsenceReapplied(key []byte, current base.Version) (isFound bool, err error) {
 	if r.TracksCommandConflicts && current == 0 {
-		_, isFound, err = r.batch.loadRequestRecord(r.makeAbsenceKey(key))
+		_, isFound, err = r.shard.LoadRecord(r.makeAbsenceKey(key))
 	}
 	return isFound, err
 }
@@ -167,9 +166,9 @@ func (r reapplier) isAbsenceReapplied(key []byte, current base.Version) (isFound
 // findDelete is findTombstone for a write whose key is absent. If its required value has expired, a client's transaction may
 // rely on that. Only the condition tombstones tell, which a promotion below version.V4 does not start.
 func (r reapplier) findDelete(write *command.ExportedWrite) (isFound, isKnown bool, err error) {
-	isFound, isKnown, err = r.findTombstone(deletedKey, write.Key)
-	if isKnown && !isFound && r.requiresValue(write) && r.handle.clock.expiry.isStarted() {
-		_, isKnown, err = r.findTombstone(conditionKey, nil)
+	isFound, isKnown, err = r.findTombstone(reapply.KeyDeleted, write.Key)
+	if isKnown && !isFound && r.requiresValue(write) && r.context.HasExpiryClock {
+		_, isKnown, err = r.findTombstone(reapply.KeyInCondition, nil)
 	}
 	return isFound, isKnown, err
 }
@@ -206,29 +205,29 @@ func (r reapplier) checkShard(position base.Version) (command.Status, error) {
 	}
 	// An export of an earlier promotion always needs the tombstones. Without them that promotion was below version.V3,
 	// and the export does not say whether it builds on removed writes.
-	isEarlierPromotion := r.promotionCount != countPromotions(r.term)
-	mayBeRejected := len(r.Requests) > 0 && !r.IsUnconditional && r.hasClientCommand() && r.handle.clock.hasExpiredPeriod()
+	isEarlierPromotion := r.promotionCount != r.context.PromotionCount
+	mayBeRejected := len(r.Requests) > 0 && !r.IsUnconditional && r.hasClientCommand() && r.context.HasExpiredPeriod
 	if !isEarlierPromotion && !mayBeRejected {
 		return command.StatusApplicable, nil
 	}
-	if _, isKnown, err := r.findTombstone(rejectedRequest, nil); !isKnown {
+	if _, isKnown, err := r.findTombstone(reapply.RequestRejected, nil); !isKnown {
 		return command.StatusRejectionsUnknown, err
 	}
 	return command.StatusApplicable, nil
 }
 
-// findTombstone is that method of reapplyShard for the generation of r.
-func (r reapplier) findTombstone(kind tombstoneKind, subject []byte) (isFound, isKnown bool, err error) {
-	isFound, isKnown, err = r.reapplyShard.findTombstone(tombstoneSet{kind, r.promotionCount}, subject)
-	if isFound || !isKnown || kind != deletedKey || !r.TracksCommandConflicts {
+// findTombstone is Shard.FindTombstone for the generation of r.
+func (r reapplier) findTombstone(event reapply.Event, subject []byte) (isFound, isKnown bool, err error) {
+	isFound, isKnown, err = r.shard.FindTombstone(r.promotionCount, event, subject)
+	if isFound || !isKnown || event != reapply.KeyDeleted || !r.TracksCommandConflicts {
 		return isFound, isKnown, err
 	}
-	isIncomplete, err := r.mayLackExpiryTombstones(r.promotionCount)
+	isIncomplete, err := r.shard.MayLackExpiryTombstones(r.promotionCount)
 	return false, !isIncomplete, err
 }
 
 func (r reapplier) checkSupersededWrites() (command.Result, error) {
-	index, err := r.FindSupersededWrite(&r.ReapplicationRules, r.Writes)
+	index, err := r.shard.FindSupersededWrite(&r.ReapplicationRules, r.Writes)
 	if index >= 0 {
 		return command.Result{Status: command.StatusSuperseded, FailedCondition: index}, err
 	}
@@ -241,26 +240,26 @@ func (r reapplier) isProgressLost(position base.Version, hasPassed bool) (bool, 
 	if !r.TracksCommandConflicts {
 		return false, nil
 	}
-	lostPosition, err := r.loadSuffixedRecord(lostPositionSuffix)
-	if isLost := lostPosition.result.Version != 0; isLost || err != nil {
+	lostPosition, err := r.loadSuffixedRecord(LostPositionSuffix)
+	if isLost := lostPosition.Transaction != 0; isLost || err != nil {
 		return isLost, err
 	}
-	lostConflicts, err := r.loadSuffixedRecord(lostConflictsSuffix)
-	if lostConflicts.result.Version == 0 || err != nil {
+	lostConflicts, err := r.loadSuffixedRecord(LostConflictsSuffix)
+	if lostConflicts.Transaction == 0 || err != nil {
 		return false, err
 	}
-	firstCommand, err := r.loadSuffixedRecord(recordedPartsSuffix)
+	firstCommand, err := r.loadSuffixedRecord(RecordedPartsSuffix)
 	switch {
 	case err != nil:
 		return false, err
-	case position != 0 && firstCommand.result.Version == 0: // Below version.V4, only the records of its keys show a conflict.
+	case position != 0 && firstCommand.Transaction == 0: // Below version.V4, only the records of its keys show a conflict.
 		return true, nil
 	case hasPassed:
 		return false, nil
 	// The export of another promotion stores records of keys without a conflict. A started transaction was checked as a whole.
-	case countPromotions(r.term) > 1 && position != r.Version:
+	case r.context.PromotionCount > 1 && position != r.Version:
 		return true, nil
 	}
-	firstConflict, err := r.loadSuffixedRecord(firstConflictSuffix)
-	return firstConflict.result.Version != 0 && uint64(firstConflict.epoch) <= lostConflicts.fingerprint, err
+	firstConflict, err := r.loadSuffixedRecord(FirstConflictSuffix)
+	return firstConflict.Transaction != 0 && uint64(firstConflict.Epoch) <= lostConflicts.Payload, err
 }

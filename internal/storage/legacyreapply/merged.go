@@ -1,4 +1,4 @@
-package kv
+package legacyreapply
 
 import (
 	"slices"
@@ -25,7 +25,7 @@ func (m mergedRanges) isWithinConflict(version base.Version) bool {
 }
 
 func (r reapplier) makeMergedRangeKey(index int) []byte {
-	return codec.AppendUvarint(append(r.makeRecordKey(nil), mergedRangeSuffix), index)
+	return codec.AppendUvarint(append(r.makeRecordKey(nil), MergedRangeSuffix), index)
 }
 
 // loadMergedRanges reads nothing unless r is merged or its position has passed.
@@ -34,11 +34,11 @@ func (r reapplier) loadMergedRanges(hasPassed bool) (ranges mergedRanges, _ erro
 		return nil, nil
 	}
 	for {
-		record, isFound, err := r.batch.loadRequestRecord(r.makeMergedRangeKey(len(ranges)))
+		record, isFound, err := r.shard.LoadRecord(r.makeMergedRangeKey(len(ranges)))
 		if !isFound {
 			return ranges, err
 		}
-		ranges = append(ranges, mergedRange{base.Version(record.fingerprint >> 1), record.result.Version, record.fingerprint&1 != 0})
+		ranges = append(ranges, mergedRange{base.Version(record.Payload >> 1), record.Transaction, record.Payload&1 != 0})
 	}
 }
 
@@ -52,9 +52,9 @@ func (r reapplier) recordMergedRange(ranges mergedRanges, position base.Version,
 		index--
 		position, hasConflict = ranges[index].after, hasConflict || ranges[index].hasConflict
 	}
-	fingerprint := uint64(position) << 1
+	payload := uint64(position) << 1
 	if hasConflict {
-		fingerprint |= 1
+		payload |= 1
 	}
-	r.saveRecord(r.makeMergedRangeKey(index), fingerprint)
+	r.saveRecord(r.makeMergedRangeKey(index), payload)
 }

@@ -1,4 +1,4 @@
-package kv
+package legacyreapply
 
 import (
 	"math"
@@ -30,7 +30,7 @@ type exportOverlap struct {
 const reachedMarker = math.MaxUint64
 
 func (r reapplier) makeOverlapKey(key []byte) []byte {
-	return append(r.makeRecordKey(key), overlapSuffix)
+	return append(r.makeRecordKey(key), OverlapSuffix)
 }
 
 // selectPromotion returns r with the records of another promotion.
@@ -41,28 +41,28 @@ func (r reapplier) selectPromotion(promotionCount uint32) reapplier {
 
 // loadOverlap takes the version of the last Reapplication.
 func (r reapplier) loadOverlap(position base.Version) (overlap exportOverlap, err error) {
-	if !r.TracksCommandConflicts || countPromotions(r.term) < 2 {
+	if !r.TracksCommandConflicts || r.context.PromotionCount < 2 {
 		return overlap, nil
 	}
 	overlap.versions = make([]base.Version, len(r.Writes))
 	if overlap.otherPromotionCount, err = r.findOtherPromotion(position); err != nil {
 		return overlap, err
 	}
-	header, err := r.loadSuffixedRecord(overlapSuffix)
-	if header.result.Version == 0 || err != nil {
+	header, err := r.loadSuffixedRecord(OverlapSuffix)
+	if header.Transaction == 0 || err != nil {
 		return overlap, err
 	}
-	if header.fingerprint != reachedMarker {
-		overlap.lastTransaction = header.result.Version
+	if header.Payload != reachedMarker {
+		overlap.lastTransaction = header.Transaction
 	}
 	overlap.isRepeated = r.CountWrites() > 0
 	for index, write := range r.Writes {
-		record, _, err := r.batch.loadRequestRecord(r.makeOverlapKey(write.Key))
+		record, _, err := r.shard.LoadRecord(r.makeOverlapKey(write.Key))
 		if err != nil {
 			return overlap, err
 		}
-		version, isLast := base.Version(record.fingerprint), record.result.Version == overlap.lastTransaction
-		isWhole := !isLast || header.fingerprint == 0 // A transaction in part still lacks its request IDs.
+		version, isLast := base.Version(record.Payload), record.Transaction == overlap.lastTransaction
+		isWhole := !isLast || header.Payload == 0 // A transaction in part still lacks its request IDs.
 		if isLast && write.Version == version && r.RemainingPartCount == 0 {
 			overlap.reachesLastTransaction = true
 		}
@@ -74,17 +74,17 @@ func (r reapplier) loadOverlap(position base.Version) (overlap exportOverlap, er
 
 // findOtherPromotion returns exportOverlap.otherPromotionCount.
 func (r reapplier) findOtherPromotion(position base.Version) (uint32, error) {
-	if r.promotionCount < countPromotions(r.term) {
-		header, err := r.selectPromotion(r.promotionCount + 1).loadSuffixedRecord(overlapSuffix)
+	if r.promotionCount < r.context.PromotionCount {
+		header, err := r.selectPromotion(r.promotionCount + 1).loadSuffixedRecord(OverlapSuffix)
 		// The remaining parts of one transaction can be repeated, and a merged export may have only later writes of their keys.
-		if header.result.Version == 0 && position == r.Version && !r.IsWithinRevert {
+		if header.Transaction == 0 && position == r.Version && !r.IsWithinRevert {
 			return 0, err
 		}
 		return r.promotionCount + 1, err
 	}
 	previous := r.promotionCount - 1
-	header, err := r.selectPromotion(previous).loadSuffixedRecord(overlapSuffix)
-	if header.result.Version != r.Version && !slices.ContainsFunc(r.Writes, r.mayBeInOtherExport) {
+	header, err := r.selectPromotion(previous).loadSuffixedRecord(OverlapSuffix)
+	if header.Transaction != r.Version && !slices.ContainsFunc(r.Writes, r.mayBeInOtherExport) {
 		return 0, err
 	}
 	return previous, err
@@ -92,11 +92,11 @@ func (r reapplier) findOtherPromotion(position base.Version) (uint32, error) {
 
 // mayBeInOtherExport is false for a write of the generation that the last promotion ended.
 func (r reapplier) mayBeInOtherExport(write command.ExportedWrite) bool {
-	return r.promotionCount < countPromotions(r.term) || r.isFromEarlierGeneration(write.Version)
+	return r.promotionCount < r.context.PromotionCount || r.isFromEarlierGeneration(write.Version)
 }
 
 func (r reapplier) isFromEarlierGeneration(version base.Version) bool {
-	return r.handle.countPromotionsBefore(version)+1 < r.promotionCount
+	return uint32(r.shard.FindIssuingGeneration(version)) < r.promotionCount
 }
 
 // checkOverlap finds a key whose write by the other export r was computed without. The result has the version of that write.
@@ -125,7 +125,7 @@ func (r reapplier) recordOverlap(overlap *exportOverlap, isLaterPart bool) {
 		switch write := &r.Writes[index]; {
 		case write.IsCondition:
 		case write.Version == version:
-			r.batch.writes.Delete(r.makeOverlapKey(write.Key))
+			r.shard.DeleteRecord(r.makeOverlapKey(write.Key))
 		case isRecorded && r.mayBeInOtherExport(*write):
 			other.saveRecord(other.makeOverlapKey(write.Key), uint64(write.Version))
 		}
@@ -139,18 +139,18 @@ func (r reapplier) recordLaterAccess(write *command.ExportedWrite) {
 		return
 	}
 	previous := r.selectPromotion(r.promotionCount - 1)
-	r.saveRecord(append(previous.makeRecordKey(nil), laterTransactionSuffix), 0)
+	r.saveRecord(append(previous.makeRecordKey(nil), LaterTransactionSuffix), 0)
 	if write.IsCondition {
-		r.saveRecord(append(previous.makeRecordKey(write.Key), laterConditionSuffix), 0)
+		r.saveRecord(append(previous.makeRecordKey(write.Key), LaterConditionSuffix), 0)
 	} else if write.Delete || write.Expiry.IsSet() { // The absent key has no version that shows the write.
-		r.saveRecord(append(previous.makeRecordKey(write.Key), laterDeleteSuffix), 0)
+		r.saveRecord(append(previous.makeRecordKey(write.Key), LaterDeleteSuffix), 0)
 	}
 }
 
 // findLaterAccess reports whether recordLaterAccess has stored key with suffix for the export of r.
 func (r reapplier) findLaterAccess(key []byte, suffix byte) (isFound bool, err error) {
-	if r.TracksCommandConflicts && r.promotionCount < countPromotions(r.term) {
-		_, isFound, err = r.batch.loadRequestRecord(append(r.makeRecordKey(key), suffix))
+	if r.TracksCommandConflicts && r.promotionCount < r.context.PromotionCount {
+		_, isFound, err = r.shard.LoadRecord(append(r.makeRecordKey(key), suffix))
 	}
 	return isFound, err
 }
@@ -158,16 +158,16 @@ func (r reapplier) findLaterAccess(key []byte, suffix byte) (isFound bool, err e
 // findLaterDelete is findDelete for the export of the next promotion. Below version.V4 that export has left no records. r then
 // counts as following it, which is impossible if write required a value of its absent key.
 func (r reapplier) findLaterDelete(write *command.ExportedWrite) (isFound, isKnown bool, err error) {
-	isFound, err = r.findLaterAccess(write.Key, laterDeleteSuffix)
-	if isFound || err != nil || !r.requiresValue(write) || r.promotionCount == countPromotions(r.term) {
+	isFound, err = r.findLaterAccess(write.Key, LaterDeleteSuffix)
+	if isFound || err != nil || !r.requiresValue(write) || r.promotionCount == r.context.PromotionCount {
 		return isFound, true, err
 	}
 	next := r.selectPromotion(r.promotionCount + 1)
-	if position, err := next.loadRecord(nil); position.result.Version == 0 || err != nil {
+	if position, err := next.loadRecord(nil); position.Transaction == 0 || err != nil {
 		return false, true, err
 	}
-	firstCommand, err := next.loadSuffixedRecord(recordedPartsSuffix)
-	return false, firstCommand.result.Version != 0, err
+	firstCommand, err := next.loadSuffixedRecord(RecordedPartsSuffix)
+	return false, firstCommand.Transaction != 0, err
 }
 
 // recordEarlierAbsence records, for the export of the last promotion, that the export of the one before requires a key to be absent.
@@ -177,12 +177,12 @@ func (r reapplier) recordEarlierAbsence(condition *command.ExportedWrite) {
 		return
 	}
 	saveAbsence := func(promotionCount uint32) {
-		r.saveRecord(append(r.selectPromotion(promotionCount).makeRecordKey(condition.Key), earlierAbsenceSuffix), 0)
+		r.saveRecord(append(r.selectPromotion(promotionCount).makeRecordKey(condition.Key), EarlierAbsenceSuffix), 0)
 	}
-	if r.promotionCount < countPromotions(r.term) {
+	if r.promotionCount < r.context.PromotionCount {
 		saveAbsence(r.promotionCount + 1)
 	}
-	if originalCount := r.handle.countPromotionsBefore(condition.Version) + 1; originalCount+1 < r.promotionCount {
+	if originalCount := uint32(r.shard.FindIssuingGeneration(condition.Version)); originalCount+1 < r.promotionCount {
 		saveAbsence(originalCount + 1)
 	}
 }
@@ -190,7 +190,7 @@ func (r reapplier) recordEarlierAbsence(condition *command.ExportedWrite) {
 // findEarlierAbsence reports whether a client's write required a value of a key that recordEarlierAbsence has stored.
 func (r reapplier) findEarlierAbsence(write *command.ExportedWrite) (isFound bool, err error) {
 	if r.requiresValue(write) && r.promotionCount > 1 && !r.isFromEarlierGeneration(write.Version) {
-		_, isFound, err = r.batch.loadRequestRecord(append(r.makeRecordKey(write.Key), earlierAbsenceSuffix))
+		_, isFound, err = r.shard.LoadRecord(append(r.makeRecordKey(write.Key), EarlierAbsenceSuffix))
 	}
 	return isFound, err
 }
