@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -41,7 +42,11 @@ type shardJob struct {
 	size   int64
 	// expiryClock is the latest adminpb.SubmitJobResponse.ExpiryClockMs.
 	expiryClock atomic.Int64
+	// hasEarlierIntent is that field of the response to the begin.
+	hasEarlierIntent bool
 }
+
+var errEarlierIntent = errors.New("a multi-tag transaction from before the command has not ended")
 
 // conflictError reports a job that has changed nothing, because a client has used its subject.
 type conflictError struct {
@@ -123,13 +128,32 @@ func (j *rewindJob) submitOperation(ctx context.Context, shard int, operation co
 func (j *rewindJob) beginShards(ctx context.Context) error {
 	j.needsAbort, j.stopRenewal = true, repeatUntilStopped(ctx, jobRenewalInterval, j.renewShards)
 	_, err := j.runShards(ctx, j.nodes.options.makeEntryOptions(), "prepared", func(ctx context.Context, shard int) (Totals, error) {
-		_, err := j.submitCommand(ctx, shard, &j.begin)
+		response, err := j.submitCommand(ctx, shard, &j.begin)
+		j.shards[shard].hasEarlierIntent = response.GetHasEarlierIntent()
 		return Totals{}, err
 	})
+	if err == nil {
+		_, err = j.runShards(ctx, j.nodes.options.makeEntryOptions(), "", j.awaitEarlierIntents)
+	}
 	if err != nil {
 		return fmt.Errorf("%w; no key was changed", err)
 	}
 	return nil
+}
+
+// awaitEarlierIntents returns once shard has written the parts that it had prepared at the begin. A part that is written after the
+// snapshot changes the version of its keys, which would fail the validation although no client has written since.
+func (j *rewindJob) awaitEarlierIntents(ctx context.Context, shard int) (Totals, error) {
+	if !j.shards[shard].hasEarlierIntent {
+		return Totals{}, nil
+	}
+	return Totals{}, j.nodes.options.retryAttempts(ctx, func() (isRetryable bool, _ error) {
+		response, err := j.submitOperation(ctx, shard, command.JobQuery)
+		if response.GetHasEarlierIntent() {
+			return true, errEarlierIntent
+		}
+		return false, err
+	})
 }
 
 // renewShards keeps the shards from taking the job for abandoned.

@@ -108,6 +108,9 @@ func (s *backupService) SubmitJob(ctx context.Context, request *adminpb.SubmitJo
 		if job.Phase == staging.PhaseRejected {
 			response.Conflict = []byte(job.State)
 		}
+	} else {
+		summary, _ := s.node.GetStore().GetTransactionSummary(shard)
+		response.HasEarlierIntent = summary.IntentCount > 0 && summary.OldestIntentEpoch <= job.BeginEpoch
 	}
 	return response, nil
 }

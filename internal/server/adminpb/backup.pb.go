@@ -1373,8 +1373,10 @@ type SubmitJobResponse struct {
 	// The command.Decision.Version of a command.JobDecision, and the epoch of its commit.
 	DecisionVersion uint64 `protobuf:"varint,6,opt,name=decision_version,json=decisionVersion,proto3" json:"decision_version,omitempty"`
 	DecisionEpoch   uint64 `protobuf:"varint,7,opt,name=decision_epoch,json=decisionEpoch,proto3" json:"decision_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The job is staging, and the shard may still have an intent from before its begin.
+	HasEarlierIntent bool `protobuf:"varint,8,opt,name=has_earlier_intent,json=hasEarlierIntent,proto3" json:"has_earlier_intent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitJobResponse) Reset() {
@@ -1454,6 +1456,13 @@ func (x *SubmitJobResponse) GetDecisionEpoch() uint64 {
 		return x.DecisionEpoch
 	}
 	return 0
+}
+
+func (x *SubmitJobResponse) GetHasEarlierIntent() bool {
+	if x != nil {
+		return x.HasEarlierIntent
+	}
+	return false
 }
 
 type RaiseTermRequest struct {
@@ -1869,7 +1878,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x11_failed_condition\"`\n" +
 	"\x10SubmitJobRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"\xfd\x01\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\"\xab\x02\n" +
 	"\x11SubmitJobResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x1a\n" +
 	"\bconflict\x18\x02 \x01(\fR\bconflict\x12\x19\n" +
@@ -1878,7 +1887,8 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\vis_salvaged\x18\x05 \x01(\bR\n" +
 	"isSalvaged\x12)\n" +
 	"\x10decision_version\x18\x06 \x01(\x04R\x0fdecisionVersion\x12%\n" +
-	"\x0edecision_epoch\x18\a \x01(\x04R\rdecisionEpoch\"a\n" +
+	"\x0edecision_epoch\x18\a \x01(\x04R\rdecisionEpoch\x12,\n" +
+	"\x12has_earlier_intent\x18\b \x01(\bR\x10hasEarlierIntent\"a\n" +
 	"\x10RaiseTermRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\rR\aminTerm\"\x80\x01\n" +

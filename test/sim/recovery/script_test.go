@@ -18,6 +18,8 @@ var scripts = map[string]func(*scenario){
 	"base-on-stopped-node":               func(s *scenario) { s.continueBackupAfterCrash(false) },
 	"apply-after-restore":                func(s *scenario) { s.applyAfterRewind(true) },
 	"apply-after-revert":                 func(s *scenario) { s.applyAfterRewind(false) },
+	"restore-after-transfer":             func(s *scenario) { s.rewindAfterTransfer(true) },
+	"revert-after-transfer":              func(s *scenario) { s.rewindAfterTransfer(false) },
 	"retry-after-promotion":              (*scenario).retryAfterRevertAndPromotion,
 	"finished-revert-with-lagging-shard": (*scenario).repeatFinishedRevert,
 	"revert-after-removal":               (*scenario).revertAfterRemoval,
@@ -57,6 +59,8 @@ func setScriptOptions(name string, options *sim.Options) {
 		}
 	case containsAny(name, "salvage-after", "import-after"):
 		options.NodeCount, options.ShardCount = 3, 1
+	case strings.HasSuffix(name, "-after-transfer"):
+		options.NodeCount, options.ShardCount = 4, 12
 	case name == "salvage-of-shared-range":
 		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 3, 6, time.Hour
 	case name == "export-without-current-replica":
