@@ -28,8 +28,10 @@ type SecondVoters struct {
 	Logs []byte `protobuf:"bytes,1,opt,name=logs,proto3" json:"logs,omitempty"`
 	// Parallel to logs: the recovery number of each forced configuration.
 	RecoveryNumbers []uint32 `protobuf:"varint,2,rep,packed,name=recovery_numbers,json=recoveryNumbers,proto3" json:"recovery_numbers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Running replicas have the chosen logs. It is unset for an import, whose source may still prove corrupt.
+	HasRunningSources bool `protobuf:"varint,3,opt,name=has_running_sources,json=hasRunningSources,proto3" json:"has_running_sources,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SecondVoters) Reset() {
@@ -76,14 +78,22 @@ func (x *SecondVoters) GetRecoveryNumbers() []uint32 {
 	return nil
 }
 
+func (x *SecondVoters) GetHasRunningSources() bool {
+	if x != nil {
+		return x.HasRunningSources
+	}
+	return false
+}
+
 var File_internal_failover_failoverpb_second_voter_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_second_voter_proto_rawDesc = "" +
 	"\n" +
-	"/internal/failover/failoverpb/second_voter.proto\x12\x0ftwinkv.recovery\"M\n" +
+	"/internal/failover/failoverpb/second_voter.proto\x12\x0ftwinkv.recovery\"}\n" +
 	"\fSecondVoters\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12)\n" +
-	"\x10recovery_numbers\x18\x02 \x03(\rR\x0frecoveryNumbersB7Z5github.com/puvela/twinkv/internal/failover/failoverpbb\x06proto3"
+	"\x10recovery_numbers\x18\x02 \x03(\rR\x0frecoveryNumbers\x12.\n" +
+	"\x13has_running_sources\x18\x03 \x01(\bR\x11hasRunningSourcesB7Z5github.com/puvela/twinkv/internal/failover/failoverpbb\x06proto3"
 
 var (
 	file_internal_failover_failoverpb_second_voter_proto_rawDescOnce sync.Once

@@ -62,6 +62,7 @@ func decodeSecondVoters(step *failoverpb.SecondVoters, shardCount int) ([]lineag
 		log.Committed.IsLogOnly = true
 		voters[index] = lineage.SecondVoter{
 			Shard: log.Shard, MinSerial: log.ID.GetSerial(), Start: log.Committed, Term: base.MakeRecoveryTerm(step.RecoveryNumbers[index]),
+			HasRunningSource: step.HasRunningSources,
 		}
 	}
 	return voters, nil

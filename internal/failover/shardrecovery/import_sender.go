@@ -43,7 +43,7 @@ func (s *importSender) createSecondVoters(logs ...lineage.ReplicaLog) {
 	for index := range logs {
 		log := &logs[index]
 		if term, err := lineage.ComputeImportTerm(log, s.view.Generation, s.recoveryNumbers[log.Shard]); err == nil { // The target reports the error.
-			needs = append(needs, &secondVoterNeed{log, term, s.plan.targets[log.Shard].ID, s.plan.copies[log.Shard].excludedHosts})
+			needs = append(needs, &secondVoterNeed{log, term, s.plan.targets[log.Shard].ID, s.plan.copies[log.Shard].excludedHosts, true})
 		}
 	}
 	maps.Copy(s.secondVoters, createSecondVoters(s.coordinator, s.view, needs))

@@ -25,6 +25,8 @@ type secondVoterNeed struct {
 	firstNode  base.NodeID
 	// excludedNodes have refused the shard, or have a log-only replica with entries that log lacks.
 	excludedNodes []base.NodeID
+	// isImport is equal in all needs of one call.
+	isImport bool
 }
 
 // chooseHost returns one of hosts, in another rack than the first voter if possible, or zero.
@@ -94,7 +96,7 @@ func requestSecondVoters(
 		starts[index] = lineage.ReplicaLog{Shard: need.log.Shard, ID: base.MakeReplicaID(host.GetStore(), latest.Config.NextSerial+lineage.SerialGap), Committed: latest}
 	}
 	for _, logs := range lineage.SplitLogs(starts) {
-		step := &failoverpb.SecondVoters{Logs: lineage.EncodeLogs(logs...)}
+		step := &failoverpb.SecondVoters{Logs: lineage.EncodeLogs(logs...), HasRunningSources: !needs[0].isImport}
 		for _, need := range needs[:len(logs)] {
 			step.RecoveryNumbers = append(step.RecoveryNumbers, need.forcedTerm.GetRecoveryNumber())
 		}
@@ -120,7 +122,7 @@ func addSecondVoters(c *failover.Coordinator, view *failover.ClusterView, choice
 	for index := range choices {
 		choice := &choices[index]
 		if node := choice.FindOnlyPrimaryVoter(view.Topology); node != 0 || choice.NeedsRepresentative {
-			needs = append(needs, &secondVoterNeed{&choice.Log, choice.ComputeTerm(view.Generation), node, choice.ExcludedHosts})
+			needs = append(needs, &secondVoterNeed{&choice.Log, choice.ComputeTerm(view.Generation), node, choice.ExcludedHosts, false})
 		}
 	}
 	voters := createSecondVoters(c, view, needs)

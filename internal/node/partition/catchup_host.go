@@ -11,7 +11,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
 // maxCatchUpBacklogSize is the unapplied entry data of one queue above which the node stops pulling.
@@ -68,9 +67,7 @@ func (h catchUpHost) GetReplica(shard base.ShardID) (catchup.ReplicaView, bool) 
 	view.NextEpoch = r.epochs.GetNextEpoch()
 	view.RepairIndex, view.RepairSources = r.describeRepair()
 	if view.Commit == 0 || view.Applied.IsLogOnly {
-		// An image from before the promotion can have removed writes, and no record of their undo. A replica that an import
-		// has detached can have records that its salvage dropped.
-		view.MinImageTerm = max(lineage.ComputeFirstTerm(h.identity.Generation), base.MakeRecoveryTerm(view.Term.GetRecoveryNumber()))
+		view.MinImageTerm = r.computeMinImageTerm()
 	}
 	return view, true
 }

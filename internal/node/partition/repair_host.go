@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
 // GetRepairManager returns the owner of the damaged replicas.
@@ -20,8 +21,17 @@ func (r *replica) markDamaged() *repair.Damage {
 // canApply reports whether the replica may hand committed entries to the store.
 func (r *replica) canApply() bool { return !r.damage.BlocksApply() && !r.isCopying() }
 
-// canCopy reports whether the replica can replace its applied state by that of another member.
-func (r *replica) canCopy() bool { return r.partition.repair.CanCopy(repairReplica{r}) }
+// canCopy reports whether the log-only replica can replace its applied state by that of another member. Before it has applied the
+// last forced configuration, no member may have an image for it, and the first commit may need the entries that it does not pull meanwhile.
+func (r *replica) canCopy() bool {
+	return r.group.GetAppliedMeta().Term >= r.computeMinImageTerm() && r.partition.repair.CanCopy(repairReplica{r})
+}
+
+// computeMinImageTerm applies to a replica without data. An image from before the promotion can have removed writes, and no record
+// of their undo. A replica that an import has detached can have records that its salvage dropped.
+func (r *replica) computeMinImageTerm() base.Term {
+	return max(lineage.ComputeFirstTerm(r.partition.identity.Generation), base.MakeRecoveryTerm(r.group.GetTerm().GetRecoveryNumber()))
+}
 
 // describeRepair returns the RepairIndex and RepairSources of a catchup.ReplicaView.
 func (r *replica) describeRepair() (index base.LogIndex, sources []base.NodeID) {

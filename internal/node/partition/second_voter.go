@@ -33,8 +33,8 @@ type secondVoterCreation struct {
 	done     func([]lineage.ReplicaLog)
 }
 
-// admitVoter reuses a log-only member of the chosen log, and replaces a replica that holds nothing. Any other replica of the
-// shard is kept, and the coordinator then asks another node.
+// admitVoter reuses a log-only member of the chosen log, and replaces a replica that holds nothing or that log supersedes. Any other
+// replica of the shard is kept, and the coordinator then asks another node.
 func (c *secondVoterCreation) admitVoter(voter lineage.SecondVoter) {
 	r := c.partition.findReplica(voter.Shard)
 	if r == nil {
@@ -45,7 +45,7 @@ func (c *secondVoterCreation) admitVoter(voter lineage.SecondVoter) {
 	log.FirstIndex = r.getFirstKeptIndex()
 	switch {
 	case r.hasData() || r.hasConflict || r.isInstalling || r.damage != nil:
-	case !hasState || log.IsUnusedSecondVoter():
+	case !hasState || log.IsUnusedSecondVoter() || voter.SupersedesLog(&log):
 		c.partition.deleteReplica(r)
 		c.pending = append(c.pending, voter)
 	case voter.Start.Config.FindMember(log.ID) != nil && !voter.Start.IsBehind(log.GetLastID()):

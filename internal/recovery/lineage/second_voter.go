@@ -17,6 +17,13 @@ type SecondVoter struct {
 	Start raft.ImageMeta
 	// Term precedes that of the forced configuration, in the same recovery number.
 	Term base.Term
+	// HasRunningSource is set if a running replica has the chosen log, and unset for an import.
+	HasRunningSource bool
+}
+
+// SupersedesLog reports whether the log-only log belongs to no member of the chosen log, which has all its committed entries.
+func (v *SecondVoter) SupersedesLog(log *ReplicaLog) bool {
+	return v.HasRunningSource && v.Start.Config.FindMember(log.ID) == nil && !v.Start.IsBehind(log.GetLastID())
 }
 
 // ListExcludedHosts returns the initial excludedNodes for the ranked logs of a shard.

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -80,6 +81,37 @@ func TestRecoveryBehindCutLinkResumesShard(t *testing.T) {
 		simtest.RecoverShards(c, t, deadNodes)
 		requireWriteOnTwoPrimaryDisks(c, t)
 	})
+}
+
+// The only other primary node still has the log-only replica of an earlier outage, which lacks the last entries.
+func TestNodeOfOutdatedThirdVoterHostsSecondVoter(t *testing.T) {
+	t.Parallel()
+	for name, delay := range map[string]time.Duration{"member of the chosen log": 0, "removed member": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+				c.AllowsRebuilds = true
+				c.WaitUntilSettled()
+				simtest.PreventOptionalCopies(c)
+				layout, heal := c.GetLayout(0), simtest.CutLinkUntilAsync(c)
+				thirdVoter := simtest.WaitForThirdVoter(c)
+				id := thirdVoter.GetGroup(0).GetID()
+				c.Network.Filter = func(frame *sim.Frame) bool {
+					return frame.To != thirdVoter || frame.Header.Kind != wire.KindShardMessages
+				}
+				heal()
+				c.WaitUntil("the removal of the third voter", time.Minute, func() bool { return simtest.GetLeaderConfig(c).FindMember(id) == nil })
+				c.RunFor(delay)
+				deadNodes := simtest.HoldDownNodes(layout[topology.SlotLeader], layout[topology.SlotSecondaryVoter])
+				c.RunFor(2 * time.Second)
+				c.Network.Filter = nil
+				require.Equal(t, id, thirdVoter.GetGroup(0).GetID())
+				require.Equal(t, delay == 0, layout[topology.SlotPrimaryVoter].GetGroup(0).GetConfig().FindMember(id) != nil)
+				simtest.RecoverShards(c, t, deadNodes)
+				c.Network.CutLink()
+				requireWriteOnTwoPrimaryDisks(c, t)
+			})
+		})
+	}
 }
 
 // Two voters die while a primary replica moves. Its successor has the data but no vote, and no other primary node is left.
