@@ -55,6 +55,11 @@ func (s *Segment) findSerialOrder(calls []Call) error {
 	for _, observer := range current.operations {
 		current.addDependencies(observer)
 	}
+	for _, o := range current.operations {
+		if o.Outcome == OutcomeUnknown && !o.isOptional {
+			current.addAbsenceDependencies(o)
+		}
+	}
 	for _, windowSize := range []int{3, 6, 10, len(calls)} {
 		if current.searchWindow(windowSize) {
 			return nil
@@ -126,6 +131,21 @@ func (s *search) addDependencies(observer *operation) {
 	}
 }
 
+// addAbsenceDependencies takes a transaction without an answer that a read shows. It precedes each write of a counter that it requires
+// to be absent, because no transaction deletes a counter.
+func (s *search) addAbsenceDependencies(applied *operation) {
+	for _, condition := range applied.Transaction.Conditions {
+		if condition.Version != 0 || strings.HasSuffix(condition.Key, registerSuffix) {
+			continue
+		}
+		for _, write := range s.operations {
+			if write.changesKeys() && write != applied && s.segment.ledger.findWriters(condition.Key).Contains(write.Transaction) {
+				write.predecessors = append(write.predecessors, applied)
+			}
+		}
+	}
+}
+
 // finalWriters are transactions that write one register. One of candidates follows all others.
 type finalWriters struct{ candidates, others Set }
 
@@ -152,7 +172,7 @@ func (s *search) mustStayAbsent(key string, writer *operation) bool {
 	for _, o := range s.operations {
 		if !o.isDone && o != writer && o.changesKeys() {
 			isDeletable = isDeletable || slices.Contains(o.Transaction.Writes, Write{Key: key})
-			isRequired = isRequired || o.Outcome == OutcomeOK &&
+			isRequired = isRequired || !o.isOptional &&
 				slices.ContainsFunc(o.Transaction.Conditions, func(condition Condition) bool { return condition.Key == key && condition.Version == 0 })
 		}
 	}
