@@ -41,18 +41,19 @@ repeated `revert` skipped shards without the flag. Locks, escrow, fences and hel
 
 ## Sweeps
 
-No random test has passed 3,000 new seeds on the final code. These recovery seeds fail on commit 0e2b9e3e, and are not fixed:
+Eleven of 3,000 recovery seeds from 96000000 failed on commit 0e2b9e3e. Each seed passes there with the corrections, and each bug has a directed test and a mutation.
 
-| Seeds | Failure | Diagnosis |
-|---|---|---|
-| 96000536, 96001681 | A `restore` refuses, because a client wrote a ledger's key meanwhile | Probably a transaction with an unknown outcome that was resolved late. The test should wait for the intents |
-| 96001257, 96002169 | The checker reports that the dry run of `apply` differs from the run | A checker error: both list the same conflicts, at a version that an attempt shares |
-| 96000027 | The run of `apply` lists a `possibly_rejected` conflict that the dry run does not | Real, cause unknown |
-| 96000845 | `possibly_deleted` after salvages is not predicted | Documented behavior that the model lacks |
-| 96002295, 96002614 | `possibly_rejected` after a second promotion is not predicted | Cause unknown. The conflicts are listed, so no write is lost silently |
-| 96001853 | Two forced shards have no majority behind a cut link | `dr recover` exits while they have one voter in each site and a learner. It has no ledgers |
-| 96002599 | `dr fence` refuses for the lack of a majority, during a stalled switchover whose old site still leads a shard | Not examined further |
-| 96000391 | The search reaches its limit | Whether an order exists is unknown |
+| Seeds | Failure | Cause | Correction |
+|---|---|---|---|
+| 96000027 | The run of `apply` lists a `possibly_rejected` that the dry run does not | A bug. After a salvage, the shard took the export's own rebased sum for a client's possible retry | Each rebased sum is recorded as renumbered, as the parts of transactions were |
+| 96000536, 96001681 | `restore` refuses, because a client wrote a key | A bug. The part of a transaction from before the command was written after its snapshot, which has the value but not that version | A restore or a revert waits for the intents from before its begin. A second snapshot would cost every restore a round, and the new version in the snapshot could hide a concurrent addition |
+| 96001853 | Two forced shards have no majority behind a cut link | A bug. The only other primary node had the log-only replica of a removed member, and refused the second voter | `dr recover` replaces such a replica. `dr import` does not, because its source may prove corrupt |
+| The directed test of that seed | The same | A bug. A reused log-only voter that lagged began to copy the data. It accepts only an image with the forced configuration, whose commit needed that voter | It copies only once it has applied that configuration |
+| 96002295, 96002614 | `possibly_rejected` after a second promotion | The model. The later export came from the history, which has no rejections, so a rejected debit could otherwise return | Predicted for `lacks_rejections` as for `merged`. Exporting the old site's tombstones would remove these conflicts; that is not built |
+| 96000845 | `possibly_deleted` after a salvage | The model predicted it only without a second promotion | Predicted |
+| 96001257, 96002169 | The dry run differs from the run | The checker could not tell a transfer from a transaction with the same version | The output has `multi_tag` |
+| 96002599 | A shard is unavailable after a refused fence | The model. The site was lost after the switchover had moved all shards, and the test had also stopped a second voter | The test starts that node, and still requires commits without the lost site |
+| 96000391 | The search reaches its limit | The checker. An order exists: its first transaction had no answer, and was tried last | One that a read shows precedes the writes of a counter that it requires to be absent |
 
 On an earlier commit, seed 95000447 of 600 had a `dr import` that left out a shard with a damaged record, which the model did not predict.
 

@@ -49,6 +49,7 @@ type applyConflict struct {
 	Shard       base.ShardID `json:"shard"`
 	Transaction base.Version `json:"transaction"`
 	WriteCount  int          `json:"write_count"`
+	IsMultiTag  bool         `json:"multi_tag,omitzero"`
 	// ID is empty unless the work list has the conflict.
 	ID     string           `json:"id,omitempty"`
 	Kind   reconcile.Kind   `json:"kind"`
@@ -177,7 +178,7 @@ func describeApplyOutcome(summary *reconcile.ApplySummary, err error) string {
 func printApplySummary(globals *cmdutil.Globals, command *cobra.Command, summary *reconcile.ApplySummary, isDryRun bool) error {
 	result := applyResult{isDryRun, summary.AppliedCount, summary.SkippedCount, []applyConflict{}, summary.HighestStateID}
 	for _, conflict := range summary.Conflicts {
-		listed := applyConflict{Shard: conflict.Shard, Transaction: conflict.Version, WriteCount: conflict.WriteCount, Reason: conflict.Reason}
+		listed := applyConflict{Shard: conflict.Shard, Transaction: conflict.Version, WriteCount: conflict.WriteCount, IsMultiTag: conflict.IsMultiTag, Reason: conflict.Reason}
 		if listed.Kind = conflict.Reason.GetKind(); conflict.ID != (reconcile.ConflictID{}) {
 			listed.ID = conflict.ID.String()
 		}

@@ -26,7 +26,8 @@
 //   - key_diverged: the key has a version that the export warned of.
 //   - restore_dropped: the transaction is a dropped restore, or follows one that raised the versions of the shard.
 //   - request_repeated: a retry was rejected, or is one of several requests in the transaction.
-//   - possibly_deleted, possibly_rejected: the shard has had a salvage, or over 100,000 deletes or rejected writes.
+//   - possibly_deleted, possibly_rejected: the shard has had a salvage, or over 100,000 deletes or rejected writes. The latter also
+//     applies if the export of the next promotion came from the history or the keys, which lack the rejected retries.
 //   - unproven: the disks do not show that the transaction committed, or that it is complete.
 //   - writes_not_held: the export had no history, so it can be applied only while writes are held.
 //   - parts_missing: the files of the run lack a part of a transaction across shards.

@@ -300,7 +300,7 @@ func (r *applyRun) reportConflict(m *multiTagTransaction, found multiTagConflict
 	listing, id := m.makeListing(found.status, found.partIndex, found.writeIndex), m.getID()
 	conflict := Conflict{
 		Shard: id.Shard, Version: m.parts[0].Version, WriteCount: listing.CountWrites(), Reason: cmp.Or(found.withheldReason, reasonsByStatus[found.status]),
-		IsRemoved: !slices.ContainsFunc(m.parts, func(part *Transaction) bool { return !part.IsRemoved }),
+		IsMultiTag: true, IsRemoved: !slices.ContainsFunc(m.parts, func(part *Transaction) bool { return !part.IsRemoved }),
 	}
 	if decision.Version != 0 {
 		item := WorkItem{Shard: id.Shard}

@@ -126,6 +126,8 @@ type Conflict struct {
 	Shard      base.ShardID
 	Version    base.Version
 	WriteCount int
+	// IsMultiTag is set if the transaction has several tags. It can then share Shard and Version with another one.
+	IsMultiTag bool
 	Reason     Reason
 	// Key is the first one with that reason, or nil.
 	Key []byte

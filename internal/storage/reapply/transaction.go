@@ -389,10 +389,11 @@ func (t *Transaction) installContents(part *command.Reapplication) error {
 	return nil
 }
 
-// planRenumbering is that method of recordSet for the writes of part that have a new version in installed.
+// planRenumbering is that method of recordSet for the writes of part that have a new version in installed. Without its record,
+// the later transactions would take a rebased sum for the write of a client.
 func (t *Transaction) planRenumbering(part, installed *command.Reapplication) (func(), error) {
 	var writes []command.ExportedWrite
-	for index := 0; index < len(part.Writes) && t.records.hasRenumberedKeys(); index++ {
+	for index := range part.Writes {
 		if installed.Writes[index].Version != part.Writes[index].Version {
 			writes = append(writes, part.Writes[index])
 		}

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -252,5 +253,47 @@ func TestEarlierExportHonorsDroppedRetries(t *testing.T) {
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonRequestRepeated}, s.ApplyExport(file))
 		require.Equal(t, []string{"100", "", "5", "7"},
 			[]string{readValue(s, "balance0"), readValue(s, "outbox0"), readValue(s, "retried0"), readValue(s, "untouched0")})
+	})
+}
+
+// The history has no rejections, so nothing shows that the debit must not return.
+func TestEarlierExportIsUncertainAfterExportFromHistory(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		s.CreateSnapshot(time.Minute)
+		file, debit, _ := dropTransactions(s, promotion.PromoteOptions{})
+		heal := rejoinAndCutLink(s)
+		require.Equal(t, command.StatusOutOfBounds, s.RetryTransaction(debit).Status)
+		s.CommitTransaction(s.MakeAddition("new0", 1))
+		discardLogEntries(s)
+		s.PromoteAfterLoss(simtest.West, promotion.PromoteOptions{})
+		heal()
+		secondFile, _ := s.ExportDisks(s.GetSiteNodes(simtest.West)...)
+		require.Contains(t, string(secondFile), `"lacks_rejections"`)
+		require.NotContains(t, string(secondFile), `"merged"`)
+		require.Empty(t, s.ApplyExport(secondFile))
+		s.IsLastPromotionSettled = true
+		require.Equal(t, slices.Repeat([]reconcile.Reason{reconcile.ReasonPossiblyRejected}, 4), s.ApplyExport(file))
+		require.Empty(t, readValue(s, "outbox0"))
+	})
+}
+
+// A salvage drops the records of retries. No retry can have changed a counter that only the export has added to.
+func TestRebasedSumIsNoPossibleRetryAfterSalvage(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		s.CommitTransaction(command.Write{Key: s.GetKey(0, 0), Value: []byte("damaged")})
+		commitPayment(s, "opening0", 100)
+		file := dropCommands(s, func() {
+			commitPayment(s, "changed0", 1)
+			commitPayment(s, "first0", 10)
+			commitPayment(s, "second0", 200)
+		})
+		s.RunFor(time.Second)
+		for _, p := range s.SelectProcesses(func(p *sim.Process) bool { return p.GetGroup(0) != nil && !p.GetGroup(0).IsLogOnly() }) {
+			p.DamageValue(0, 0)
+		}
+		require.True(t, s.RepairSite(simtest.West))
+		s.CommitTransaction(s.MakePut("changed0", 0))
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, s.ApplyExport(file))
+		require.Equal(t, "310", readValue(s, "balance0"))
 	})
 }

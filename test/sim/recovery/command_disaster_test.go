@@ -106,7 +106,6 @@ func (s *scenario) interruptApply() {
 	units, conflicts := s.readExports(paths), s.runApply(append(paths, "--dry-run"))
 	exitCode := o.destroyDuringCommand(append([]string{"dr", "reconcile", "apply"}, paths...)...).exitCode
 	s.promotion = nil
-	maps.DeleteFunc(conflicts, func(id unitID, _ string) bool { return s.usesLedgers && units[id] == nil }) // A dry run prints no ID of an attempt.
 	for id := range conflicts {
 		first.blockKeys(units[id])
 	}
@@ -137,9 +136,9 @@ func (s *scenario) interruptApply() {
 		s.applyExports()
 	}
 	isSettled := losses.IsSettled(losses.FindPromotion(s.GetSummary(), s.GetSummary().GetGeneration()))
-	mergedShards := map[base.ShardID]bool{}
-	for id, u := range s.readExports(s.promotion.listExports()) {
-		mergedShards[id.Shard] = mergedShards[id.Shard] || u.isMerged
+	lacksRejections := map[base.ShardID]bool{}
+	for _, line := range s.readExportLines(s.promotion.listExports()) {
+		lacksRejections[line.Shard] = lacksRejections[line.Shard] || line.Merged || line.LacksRejections
 	}
 	arguments := slices.Clone(paths)
 	if slices.ContainsFunc(listUnitIDs(units), func(id unitID) bool { return units[id].needsHeldWrites }) { // The refusal without it says so.
@@ -166,9 +165,9 @@ func (s *scenario) interruptApply() {
 			case reasons[id] == "" && isOnWorkList(e):
 			case reasons[id] == "":
 				first.reapplyExecution(units[id], e, getExpectedState(expected, e.account))
-			case reasons[id] == "possibly_rejected" && first.salvagedShards[id.Shard]: // As in predictConflicts.
+			case (reasons[id] == "possibly_rejected" || reasons[id] == "possibly_deleted") && first.salvagedShards[id.Shard]: // As in predictConflicts.
 			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
-			case reasons[id] == "possibly_rejected" && mergedShards[id.Shard]: // That omits the dropped rejections.
+			case reasons[id] == "possibly_rejected" && lacksRejections[id.Shard]:
 			case reasons[id] == "possibly_rejected" && units[id].isMerged && hasKeyIn(s.promotion.rejectedKeys): // A delayed call.
 			case len(units[id].ledgerKeys) > 0:
 			case reasons[id] == "earlier_conflict" && hasKeyIn(conflictKeys):

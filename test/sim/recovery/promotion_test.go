@@ -151,6 +151,9 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		result = s.runWithSignals(fence...)
 	}
 	if o.isDuringSwitchover && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
+		if p.missingNode != nil { // A shard with a voter in the lost site needs both others.
+			s.startMissingNode(p)
+		}
 		s.checkFinishedSwitchover(o, result, stoppedAt)
 		return
 	}

@@ -71,6 +71,8 @@ type exportLine struct {
 	Version    base.Version
 	Merged     bool
 	Command    bool
+	// LacksRejections is set if the line is from the history, which has no rejected request.
+	LacksRejections bool `json:"lacks_rejections"`
 	// Add is the amount of an addition.
 	Add          *int64
 	Commutative  bool
@@ -83,7 +85,9 @@ type exportLine struct {
 // conflict is an element of the output of `dr reconcile apply`.
 type conflict struct {
 	unitID
-	ID, Reason string
+	Reason string
+	// IsMultiTag is set if the conflict is of no unit, although it can have the unitID of one.
+	IsMultiTag bool `json:"multi_tag"`
 }
 
 // reconciliation is what decides the outcome of `dr reconcile apply`.
@@ -238,8 +242,8 @@ func (s *scenario) applyExports() {
 	}
 	watch := s.startWatch(s.accounts)
 	reasons, expected, wholeStates := s.runApply(paths), map[*account]state{}, []map[*account]map[string]string{watch.initialValues}
-	differsFromPreview := func(id unitID) bool { // A dry run prints no ID of an attempt, which can share its version with a unit.
-		return (preview[id] != "") != (reasons[id] != "" || slices.Contains(s.attemptConflicts, id)) && (len(units[id].keys) > 0 || !s.usesLedgers)
+	differsFromPreview := func(id unitID) bool {
+		return (preview[id] != "") != (reasons[id] != "") && (len(units[id].keys) > 0 || !s.usesLedgers)
 	}
 	hasOtherConflicts := !s.usesLedgers && !maps.EqualFunc(preview, reasons, func(string, string) bool { return true }) // Also outside units.
 	if preview != nil && (hasOtherConflicts || slices.ContainsFunc(listUnitIDs(units), differsFromPreview)) {
@@ -287,7 +291,7 @@ func (s *scenario) runApply(arguments []string) map[unitID]string {
 	reasons := map[unitID]string{}
 	s.attemptConflicts = nil
 	for _, listed := range output.Conflicts {
-		if strings.Contains(listed.ID, ".") {
+		if listed.IsMultiTag {
 			s.attemptConflicts = append(s.attemptConflicts, listed.unitID)
 			s.counts["conflict "+listed.Reason+" of a transfer"]++
 		} else {
