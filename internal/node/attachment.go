@@ -109,7 +109,7 @@ func (n *Node) mayDetach(p *peer) bool {
 	}
 	// Until a restarted replica has seen a commit, it and p may be the only holders of an entry. This disk may
 	// have lost that entry, and the restart may have erased the witness of p's acknowledgment.
-	return !n.partition.HasComparisonWith(p.ID)
+	return !n.partition.GetComparisons().HasComparisonWith(p.ID)
 }
 
 // startAttaching is called for each heartbeat of a peer that serves.

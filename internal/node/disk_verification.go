@@ -119,11 +119,11 @@ func (n *Node) advanceVerification() {
 	v.absentShards = slices.DeleteFunc(v.absentShards, n.partition.IsRefilled)
 	v.HasSeenSync = v.HasSeenSync || n.savedIdentity.StateID.GetMode() == base.ModeSync
 	n.publishVerification()
-	if n.partition.HasComparisons() {
+	if n.partition.GetComparisons().HasComparisons() {
 		n.partition.FinishComparisons()
 		n.updateUnverifiedAlarm()
 	}
-	if !n.partition.HasComparisons() && len(v.absentShards) == 0 && !v.IsVerified {
+	if !n.partition.GetComparisons().HasComparisons() && len(v.absentShards) == 0 && !v.IsVerified {
 		v.IsVerified = true
 		n.publishVerification()
 		v.watermark.MarkVerified()
@@ -138,7 +138,7 @@ func (n *Node) publishVerification() {
 func (n *Node) updateUnverifiedAlarm() {
 	v := &n.verification
 	var names []string
-	awaited, shardCount := n.partition.ListAwaitedNodes()
+	awaited, shardCount := n.partition.GetComparisons().ListAwaitedNodes()
 	for _, id := range awaited {
 		if node := n.topology.FindNode(id); node != nil && !slices.Contains(names, node.Name) {
 			names = append(names, node.Name)
@@ -168,7 +168,7 @@ func (n *Node) makeDiskReport() *controlpb.DiskReport {
 	}
 	if v.surveyID != 0 && n.isServing {
 		report.SurveyId = v.surveyID
-		n.partition.AnswerSurvey(v.surveyStartedAt, report)
+		n.partition.GetSurveyResponder().AnswerSurvey(v.surveyStartedAt, report)
 	}
 	return report
 }

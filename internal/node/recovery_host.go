@@ -100,28 +100,34 @@ func (h *recoveryHost) IsRolledBack(witness base.Witness) bool {
 func (h *recoveryHost) Fence(done func()) {
 	n := h.node
 	n.logger.Warn("fenced by an operator", "generation", n.identity.Generation, "state_id", n.identity.StateID)
-	n.fence(func() { h.partition.SaveCommitIndexes(done) })
+	n.fence(func() { h.partition.MakeForcingDriver().SaveCommitIndexes(done) })
 }
 
-func (h *recoveryHost) FindHighestEpoch() base.Epoch { return h.partition.FindHighestEpoch() }
+func (h *recoveryHost) FindHighestEpoch() base.Epoch {
+	return h.partition.MakeForcingDriver().FindHighestEpoch()
+}
 
-func (h *recoveryHost) ListRemovedShards() []base.ShardID { return h.partition.ListRemovedShards() }
+func (h *recoveryHost) ListRemovedShards() []base.ShardID {
+	return h.partition.MakeForcingDriver().ListRemovedShards()
+}
 
 func (h *recoveryHost) DescribeUnerasedReplicas() *failoverpb.UnerasedReplicas {
 	if h.node.verification.isNewDisk {
 		return nil
 	}
-	return h.partition.DescribeUnerasedReplicas()
+	return h.partition.MakeForcingDriver().DescribeUnerasedReplicas()
 }
 
-func (h *recoveryHost) ListLogs() []lineage.ReplicaLog { return h.partition.ListLogs() }
+func (h *recoveryHost) ListLogs() []lineage.ReplicaLog {
+	return h.partition.MakeForcingDriver().ListLogs()
+}
 
 func (h *recoveryHost) ReadLogStarts(done func([]*failoverpb.LogStart)) {
-	h.partition.ReadLogStarts(done)
+	h.partition.MakeForcingDriver().ReadLogStarts(done)
 }
 
 func (h *recoveryHost) SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult)) {
-	h.partition.SurveyEpochs(request, done)
+	h.partition.MakeForcingDriver().SurveyEpochs(request, done)
 }
 
 func (h *recoveryHost) ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error)) {
@@ -137,7 +143,7 @@ func (h *recoveryHost) ReapplyCommands(commands []*failoverpb.ShardCommand, done
 }
 
 func (h *recoveryHost) ForceShards(choices []*lineage.Choice, done func(error)) {
-	h.partition.ForceShards(choices, done)
+	h.partition.MakeForcingDriver().ForceShards(choices, done)
 }
 
 func (h *recoveryHost) ProvideSecondVoters(voters []lineage.SecondVoter, done func([]lineage.ReplicaLog)) {
@@ -150,7 +156,7 @@ func (h *recoveryHost) BeginImport(shard lineage.ImportedShard) participant.Shar
 
 func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*lineage.Choice, done func(error)) {
 	n := h.node
-	if err := h.partition.ApplyPromotion(choices, promotion.Topology); err != nil {
+	if err := h.partition.MakeForcingDriver().ApplyPromotion(choices, promotion.Topology); err != nil {
 		done(err)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/verification"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -66,18 +67,18 @@ func (n *Node) PauseKeyExpiry(duration time.Duration) {
 }
 
 // StartVerification watches for the token in those shards that have a replica here, and returns their number.
-func (n *Node) StartVerification(verification *partition.Verification, shards []base.ShardID) (int, error) {
-	return n.partition.StartVerification(verification, shards)
+func (n *Node) StartVerification(run *verification.Run, shards []base.ShardID) (int, error) {
+	return n.partition.GetVerifications().StartVerification(run, shards)
 }
 
 // ProposeVerification appends the token to the logs of the pending shards that this node leads.
-func (n *Node) ProposeVerification(verification *partition.Verification) {
-	n.partition.ProposeVerification(verification)
+func (n *Node) ProposeVerification(run *verification.Run) {
+	n.partition.GetVerifications().ProposeVerification(run)
 }
 
 // EndVerification stops watching. Deliver may still be called for entries that are being applied.
-func (n *Node) EndVerification(verification *partition.Verification) {
-	n.partition.EndVerification(verification)
+func (n *Node) EndVerification(run *verification.Run) {
+	n.partition.GetVerifications().EndVerification(run)
 }
 
 // GetGroup returns the Raft state of the node's replica of shard, or nil. The caller must not change it.

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -120,7 +121,7 @@ func (r openReplica) applyEntries(entries []raft.Entry) error {
 func (r openReplica) replayEntry(entry *raft.Entry) error {
 	if entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
 		effect, err := r.state.ReadEffect(r.shard, entry.Index)
-		if err == nil && effect.HasWritten && hasSteps(*entry) {
+		if err == nil && effect.HasWritten && intents.HasSteps(*entry) {
 			err = r.exportSteps(entry)
 		} else if err == nil && (effect.HasWritten || effect.Installed != nil) {
 			decidingIndex := entry.Index
@@ -154,7 +155,7 @@ func (r openReplica) listEntries() error {
 		for index := 0; index < len(entries) && err == nil; index++ {
 			switch entry := &entries[index]; {
 			case entry.Kind != raft.EntryNormal || r.isRetained(entry.GetID()):
-			case hasSteps(*entry):
+			case intents.HasSteps(*entry):
 				err = r.listPrepares(entry)
 			default:
 				err = r.exportEntry(entry, r.computeUnsharedEffect(entry))

@@ -48,7 +48,7 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	r.findSharedVersions(image)
 	end := image.GetMeta()
 	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, Rules: command.ReapplicationRules{IsMerged: true}}
-	template.LacksConditions = !r.hasVersion4
+	template.LacksConditions = !r.historyHasConditions
 	difference := keyDifference{openReplica: r, start: r.findMergeStart(image), image: image, template: template}
 	visitWrites, isDivided := difference.visitWrites, kind == mergeByHistory && difference.isDivisible()
 	if !isDivided && r.partial == nil && difference.mayHaveParts() {

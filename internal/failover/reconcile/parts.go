@@ -142,7 +142,3 @@ func (t *shardTask) emitIntent(intent *transaction.Intent, end raft.EntryID, tem
 	}
 	return t.emitWrites(listPartWrites(part, template), end)
 }
-
-func hasSteps(entry raft.Entry) bool {
-	return entry.Kind == raft.EntryNormal && command.HasSteps(entry.Data)
-}

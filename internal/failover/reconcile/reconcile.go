@@ -134,7 +134,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
 			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()), firstVersion: firstVersions[shard],
 			listsRejections: plan.Report.Generation > 2 && affectedShards[shard] != nil,
-			resumedAt:       resumptions[shard].End, hasVersion4: version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) >= version.V4,
+			resumedAt:       resumptions[shard].End, historyHasConditions: version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) >= version.V4,
 		}
 		if choices[shard] != nil {
 			task.retained = choices[shard].Log

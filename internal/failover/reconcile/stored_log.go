@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -60,7 +61,7 @@ func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID
 	summary, _ := store.State.GetTransactionSummary(shard)
 	if log.usesTransactions = summary.IsUsed; !summary.IsUsed && max(log.appliedIndex, log.logPrevious.Index) < group.GetLastID().Index {
 		unapplied := group.GetEntries(max(log.appliedIndex, log.logPrevious.Index)+1, group.GetLastID().Index, math.MaxInt)
-		log.usesTransactions = slices.ContainsFunc(unapplied, hasSteps)
+		log.usesTransactions = slices.ContainsFunc(unapplied, intents.HasSteps)
 	}
 	if state.ArchiveFirst != 0 && state.ArchiveLast+1 >= log.firstIndex {
 		log.firstIndex = min(log.firstIndex, state.ArchiveFirst)

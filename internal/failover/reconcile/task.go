@@ -82,8 +82,8 @@ type shardTask struct {
 	firstTime, lastTime time.Time
 	// resumedAt is Write.ResumedAt.
 	resumedAt base.Version
-	// hasVersion4 is set if the cluster had that version at the promotion, so that the history lists conditions.
-	hasVersion4 bool
+	// historyHasConditions is set if the cluster had version.V4 at the promotion.
+	historyHasConditions bool
 	// isCovered is the result of coversEveryMajority.
 	isCovered bool
 

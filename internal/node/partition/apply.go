@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -136,7 +137,7 @@ func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
 	for i := range entries {
 		committed.size += len(entries[i].Data)
 		committed.hasJobEntry = committed.hasJobEntry || isJobEntry(entries[i])
-		r.hasQueuedSteps = r.hasQueuedSteps || hasTransactionSteps(entries[i])
+		r.hasQueuedSteps = r.hasQueuedSteps || intents.HasSteps(entries[i])
 	}
 	return committed
 }
@@ -170,7 +171,7 @@ func (p *Partition) queueCommittedEntries(committed *committedEntries) {
 	if committed.hasLargeCommand {
 		p.isolateShard(committed.shard)
 	}
-	if len(p.verifications) > 0 {
+	if !p.verifications.IsEmpty() {
 		committed.replica.applyWithVerifications(committed.entries)
 	} else {
 		p.getApplyQueue(committed.shard).addEntries(*committed)

@@ -27,7 +27,7 @@ type applyRoute struct {
 
 // setLed follows the start and the end of a leadership.
 func (r *replica) setLed(isLed bool) {
-	getGrownElement(&r.partition.applyRoutes, int(r.shard)).isLed = isLed
+	base.GetGrownElement(&r.partition.applyRoutes, int(r.shard)).isLed = isLed
 }
 
 // getApplyQueue returns the queue for the next operation of shard. It is valid until the partition's next input.
@@ -35,7 +35,7 @@ func (p *Partition) getApplyQueue(shard base.ShardID) *applyQueue {
 	if slices.Contains(p.isolation.shards, shard) {
 		return p.getIsolationQueue()
 	}
-	route := getGrownElement(&p.applyRoutes, int(shard))
+	route := base.GetGrownElement(&p.applyRoutes, int(shard))
 	q := p.getWorkerQueue(shard, route.usesLeaderQueue)
 	if route.usesLeaderQueue != route.isLed && q.hasFinished(route.lastTaskNumber) {
 		route.usesLeaderQueue = route.isLed

@@ -54,3 +54,13 @@ func (p *Partition) saveCommitIndexes() {
 	p.log.CallAfterSync(func() {})
 	c.savedAt, c.shards = p.now, c.shards[:0]
 }
+
+// saveCommittedMembers logs the commit index of a secondary replica if a configuration or a recovery marker has committed
+// since previous. A verdict needs every member from the commit index on, so a restart must not return to earlier ones.
+// Nothing waits for the record: the node's next lease makes it durable.
+func (r *replica) saveCommittedMembers(previous *raft.ImageMeta) {
+	applied := r.group.GetAppliedMeta()
+	if (applied.Config != previous.Config || applied.Marker != previous.Marker) && r.partition.isInSecondarySite() {
+		r.SaveHardState(r.group.GetHardState())
+	}
+}

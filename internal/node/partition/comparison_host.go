@@ -9,12 +9,15 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// comparisonHost implements logcomparison.Host.
-type comparisonHost struct{ *replica }
+// comparisonHost implements logcomparison.Host and logcomparison.Replica.
+type comparisonHost struct{ replicaView }
 
-func (h comparisonHost) IsStoreGone(store base.StoreID) bool { return h.partition.isStoreGone(store) }
-func (h comparisonHost) MarkDirty()                          { h.markDirty() }
-func (h comparisonHost) InvalidateNeighbors()                { h.invalidateNeighbors() }
+func (h comparisonHost) IsStoreGone(store base.StoreID) bool      { return h.partition.isStoreGone(store) }
+func (h comparisonHost) GetComparison() *logcomparison.Comparison { return h.comparison }
+func (h comparisonHost) FinishComparison()                        { h.finishComparison() }
+func (h comparisonHost) IsDetached() bool                         { return h.detached != nil }
+func (h comparisonHost) IsRemoved() bool                          { return h.isRemoved }
+func (h comparisonHost) InvalidateNeighbors()                     { h.invalidateNeighbors() }
 
 func (h comparisonHost) GetPeer(id base.NodeID) logcomparison.Peer {
 	remote := h.partition.getPeer(id)
@@ -33,11 +36,17 @@ func (h comparisonHost) SkipForgottenEpochs() {
 	h.partition.epochs.SkipForgottenEpochs(h.partition.disk.ReservedEpoch)
 }
 
+// GetComparisons returns the unfinished comparisons. Only FinishComparisons may finish them.
+func (p *Partition) GetComparisons() *logcomparison.Tracker { return p.comparisons }
+
+// FinishComparisons calls that method of GetComparisons.
+func (p *Partition) FinishComparisons() { p.comparisons.FinishComparisons(p.isInSecondarySite()) }
+
 // startComparison is called for each replica that the disk holds at the start, or that a leader's message creates.
 func (r *replica) startComparison(isCreated bool) {
-	p := r.partition
-	r.comparison = logcomparison.Start(comparisonHost{r}, &r.group, p.options.Self.Site, &p.disk, isCreated || r.group.GetLastID().Index == 0)
-	p.restarted = append(p.restarted, r)
+	p, host := r.partition, comparisonHost{replicaView{r}}
+	r.comparison = logcomparison.Start(host, &r.group, p.options.Self.Site, &p.disk, isCreated || r.group.GetLastID().Index == 0)
+	p.comparisons.AddReplica(host)
 }
 
 // finishComparison ends the comparison once the replica has committed an entry of the current leader. It then
@@ -90,4 +99,22 @@ func (p *Partition) answerForAbsentReplica(shard base.ShardID, request *raft.Mes
 			Index: 1, LogTerm: 1, Reject: true,
 		}, urgencyLazy)
 	}
+}
+
+// ListAbsentShards returns the shards whose layout names this node, and of which it has no replica.
+func (p *Partition) ListAbsentShards() (shards []base.ShardID) {
+	for shard := range base.ShardID(len(p.topology.Layouts)) {
+		if p.findReplica(shard) == nil && p.isAssigned(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// IsRefilled reports whether an absent shard has since received all committed entries, or has left this node.
+func (p *Partition) IsRefilled(shard base.ShardID) bool {
+	if r := p.findReplica(shard); r != nil {
+		return r.hasSeenLeaderCommit()
+	}
+	return !p.isAssigned(shard)
 }

@@ -15,7 +15,14 @@
 // The node calls SetInstant before an input, and FlushReplicas, SendFrames and SubmitApplyTasks after each group
 // of inputs.
 //
-// The other packages below internal/node reach the replicas only through the adapters in the *_host.go files.
+// Each mechanism with a state of its own is another package below internal/node. It reaches the replicas only through an
+// adapter in a *_host.go file, which may embed those of views.go:
+//
+//	responsegate, snapshotserver, retention   delayed responses, the requests for snapshots, and the expiry of history
+//	txcoordinator, txparticipant, jobdriver   changes of several shards or entries
+//	logcomparison, disksurvey, verification   what the disks hold
+//	catchup, repair, checkpoint               copies of a replica's state
+//	shardforcing, removaldriver, markergate   promotions, forced recoveries and the return to sync
 //
 // A large group of inputs is handled on several threads (parallel_step.go). Code that parallel_rules.go admits to such
 // a step may change only its replica and that replica's stripe, and uses runSerially for anything else.

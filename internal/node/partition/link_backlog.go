@@ -5,18 +5,8 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/markergate"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-)
-
-// Outside sync mode no commit waits for the other site, so writes above the link's capacity pile up in the connections.
-// After its marker, a shard's writes would wait behind that backlog, which belongs to all shards of the node.
-
-const (
-	// maxSmallBacklogSize is the node's backlog that never defers a marker.
-	maxSmallBacklogSize = 512 << 10
-	// maxBacklogDelay, plus the round trip, is how long a member may lack a committed entry before it is overdue.
-	maxBacklogDelay = timing.CongestedAfter / 3
 )
 
 // backlogSample is a commit index that a member in the other site lacked at sampledAt.
@@ -26,7 +16,7 @@ type backlogSample struct {
 }
 
 // measureLinkBacklog describes the committed entries that the leader pipelines to the other site. size ends near
-// maxSmallBacklogSize, and is zero unless the mode is sync-recover.
+// markergate.MaxSmallBacklogSize, and is zero unless the mode is sync-recover.
 func (r *replica) measureLinkBacklog() (size int, isOverdue bool) {
 	p, sample, mode := r.partition, &r.leadership.backlogSample, r.GetStateID().GetMode()
 	if mode == base.ModeSync {
@@ -51,28 +41,13 @@ func (r *replica) measureLinkBacklog() (size int, isOverdue bool) {
 		*sample = backlogSample{commit, p.now}
 	}
 	if mode == base.ModeSyncRecover {
-		entries := r.group.GetEntries(match+1, commit, maxSmallBacklogSize)
+		entries := r.group.GetEntries(match+1, commit, markergate.MaxSmallBacklogSize)
 		for i := range entries {
 			size += len(entries[i].Data)
 		}
 		if len(entries) < int(commit-match) {
-			size = maxSmallBacklogSize + 1
+			size = markergate.MaxSmallBacklogSize + 1
 		}
 	}
-	return size, p.now.Sub(sample.sampledAt) > maxBacklogDelay+roundTrip
-}
-
-// linkBacklog follows the sum of measureLinkBacklog over a partition's leaders.
-type linkBacklog struct {
-	// resetAt is the last tick at which the sum was at most maxSmallBacklogSize, or a member was overdue.
-	resetAt       env.Instant
-	defersMarkers bool
-}
-
-// observeTick accepts a large backlog once no member has been overdue for long enough: it is then in flight on a wide link.
-func (b *linkBacklog) observeTick(now env.Instant, size, overdueCount int) {
-	if size <= maxSmallBacklogSize || overdueCount > 0 {
-		b.resetAt = now
-	}
-	b.defersMarkers = size > maxSmallBacklogSize && now.Sub(b.resetAt) < 2*maxBacklogDelay
+	return size, p.now.Sub(sample.sampledAt) > markergate.MaxBacklogDelay+roundTrip
 }

@@ -24,10 +24,10 @@ func (r *replica) advanceMarker() bool {
 		}
 		return false
 	}
-	if !p.markerGate.allowsMarker(stateID) || !r.hasCurrentRemoteVoter() {
+	if !p.markerGate.AllowsMarker(stateID) || !r.hasCurrentRemoteVoter() {
 		return false
 	}
-	if !p.linkBacklog.defersMarkers && p.takeStep(1, budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
+	if !p.linkBacklog.DefersMarkers() && p.takeStep(1, budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
 		r.markDirty()
 	}
 	return true
@@ -35,8 +35,8 @@ func (r *replica) advanceMarker() bool {
 
 // advanceMarkerGate follows the visits of a tick, which update the count that it reads.
 func (p *Partition) advanceMarkerGate() {
-	p.linkBacklog.observeTick(p.now, p.statuses.GetBacklogSize(), p.statuses.GetCount(shardstatus.Backlogged))
-	if p.markerGate.observeCount(p.now, p.identity.StateID, p.statuses.GetCount(shardstatus.Pulled)) {
+	p.linkBacklog.ObserveTick(p.now, p.statuses.GetBacklogSize(), p.statuses.GetCount(shardstatus.Backlogged))
+	if p.markerGate.ObserveCount(p.now, p.identity.StateID, p.statuses.GetCount(shardstatus.Pulled)) {
 		p.isWatchAllDue = true
 	}
 }

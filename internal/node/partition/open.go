@@ -12,13 +12,16 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/node/disksurvey"
 	"github.com/puvela/twinkv/internal/node/keyexpiry"
 	"github.com/puvela/twinkv/internal/node/leaseproof"
+	"github.com/puvela/twinkv/internal/node/logcomparison"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/node/removalexport"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/node/traffic"
+	"github.com/puvela/twinkv/internal/node/verification"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -67,6 +70,9 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		traffic: traffic.MakeCounters(), heldAppends: heldAppends{},
 	}
 	p.archive.partition = p
+	p.verifications = verification.MakeTable(verificationHost{p})
+	p.comparisons = logcomparison.NewTracker(p.log, &p.disk)
+	p.surveys = disksurvey.NewResponder(surveyHost{nodeView{p}}, options.Self.Site, &p.disk)
 	p.removalReader = removalexport.NewReader(exportHost{p}, p.environment, p.store)
 	p.transactions = newTransactionHost(p)
 	p.keyExpiry = keyexpiry.NewDriver(expiryHost{nodeView{p}}, p.store)

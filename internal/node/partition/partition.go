@@ -11,11 +11,15 @@ import (
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/node/checkpoint"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
+	"github.com/puvela/twinkv/internal/node/disksurvey"
 	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/node/keyexpiry"
 	"github.com/puvela/twinkv/internal/node/leaseproof"
+	"github.com/puvela/twinkv/internal/node/logcomparison"
 	"github.com/puvela/twinkv/internal/node/maintenance"
+	"github.com/puvela/twinkv/internal/node/neighbors"
+	"github.com/puvela/twinkv/internal/node/proposalclock"
 	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/node/removalexport"
 	"github.com/puvela/twinkv/internal/node/repair"
@@ -23,6 +27,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/retention"
 	"github.com/puvela/twinkv/internal/node/snapshotserver"
 	"github.com/puvela/twinkv/internal/node/traffic"
+	"github.com/puvela/twinkv/internal/node/verification"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/overload"
@@ -50,7 +55,7 @@ type Partition struct {
 	// proposalTime and proposalStamp are the results of readProposalClocks.
 	proposalTime  uint32
 	proposalStamp command.Stamp
-	proposalClock proposalClock
+	proposalClock proposalclock.Clock
 	round         proposalRound
 	hedges        hedgeQueue
 	// contendedRoundInterval is the result of measureContention.
@@ -61,9 +66,7 @@ type Partition struct {
 	// peers is sorted by ID; peersByID is indexed by it.
 	peers     []*peer
 	peersByID []*peer
-	neighbors neighborTable
-	// restarted lists the replicas that have had a comparison since the last FinishComparisons.
-	restarted []*replica
+	neighbors neighbors.Table
 	// heldAppends has the messages that wait for the sync of a configuration entry.
 	heldAppends heldAppends
 
@@ -91,7 +94,9 @@ type Partition struct {
 	keyExpiry     *keyexpiry.Driver
 	jobs          jobdriver.Driver
 	transactions  *transactionHost
-	verifications []*Verification
+	verifications verification.Table
+	comparisons   *logcomparison.Tracker
+	surveys       *disksurvey.Responder
 	missedCommits missedCommitState
 	commits       commitRecorder
 	removalReader *removalexport.Reader

@@ -131,7 +131,7 @@ func (p *Partition) getPeer(id base.NodeID) *peer {
 	}
 	remote := &peer{id: id, deadline: env.Never}
 	p.updatePeerSite(remote)
-	*getGrownElement(&p.peersByID, int(id)) = remote
+	*base.GetGrownElement(&p.peersByID, int(id)) = remote
 	index, _ := slices.BinarySearchFunc(p.peers, remote, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
 	p.peers = slices.Insert(p.peers, index, remote)
 	return remote

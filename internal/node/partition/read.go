@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/node/inheritedwrites"
 	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/txparticipant"
 	"github.com/puvela/twinkv/internal/protocol/overload"
@@ -66,7 +67,7 @@ func (r *replica) acceptRead(w responsegate.Waiter, request *command.Request) co
 	queueIndex := len(l.unstartedReads)
 	if r.group.HasCommittedInTerm() {
 		read.index, l.inheritedWrites = r.group.GetCommitIndex(), nil
-	} else if !r.getInheritedWrites().affectsQuery(&read.query) {
+	} else if !r.getInheritedWrites().AffectsQuery(&read.query) {
 		read.index = r.group.GetCommitIndex()
 		for queueIndex > 0 && l.unstartedReads[queueIndex-1].index != read.index { // Those wait for the first commit.
 			queueIndex--
@@ -208,4 +209,12 @@ func (r *replica) finishRead(read *pendingRead) {
 		return
 	}
 	p.gate.SendResponse(&read.Waiter, response, r.group.GetAppliedEpoch())
+}
+
+// getInheritedWrites requires a leader that has not committed in its term.
+func (r *replica) getInheritedWrites() *inheritedwrites.Set {
+	if r.leadership.inheritedWrites == nil {
+		r.leadership.inheritedWrites = inheritedwrites.Collect(&r.group)
+	}
+	return r.leadership.inheritedWrites
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/markergate"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/detachment"
 	"github.com/puvela/twinkv/internal/protocol/placement"
@@ -28,7 +29,6 @@ type replicaTable struct {
 	removedSerials map[base.ShardID]uint32
 	// interruptedImport is set from Open to Start if the last process has left one.
 	interruptedImport *importIntent
-	lastCopySurvey    lastCopySurvey
 	// copying lists the log-only replicas that are copying their data.
 	copying []*replica
 	// thirdVoterHosts is nil until a shard needs it in the current topology.
@@ -55,8 +55,8 @@ type replicaTable struct {
 	statuses   shardstatus.Table
 	// recoveredShards have the marker of the active state ID in both sites.
 	recoveredShards []base.ShardID
-	markerGate      markerGate
-	linkBacklog     linkBacklog
+	markerGate      markergate.Gate
+	linkBacklog     markergate.LinkBacklog
 }
 
 // findReplicaIncludingRemoved returns the replica of shard, even one that is being deleted, or nil.

@@ -33,7 +33,7 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		WriteLatencies:           p.traffic.GetRecentLatencies(),
 		UnprotectedCount:         p.statuses.GetCount(shardstatus.Unprotected),
 		ThirdVoterCount:          p.statuses.GetCount(shardstatus.ThirdVoter),
-		TemporaryCount:           p.neighbors.temporaryCount,
+		TemporaryCount:           p.neighbors.CountTemporaryReplicas(),
 		UnconfirmedCount:         p.statuses.GetCount(shardstatus.Unconfirmed),
 		ConditionsVersion:        p.statuses.GetVersion(),
 		ArchiveSize:              p.archive.size,

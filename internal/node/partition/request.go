@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/feedserver"
+	"github.com/puvela/twinkv/internal/node/inheritedwrites"
 	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/node/snapshotserver"
@@ -40,7 +41,7 @@ type requestQueues struct {
 	// A new read is in both of these queues, which it leaves with its confirmation and the start of its lookup.
 	unconfirmedReads, unstartedReads []*pendingRead
 	// inheritedWrites caches the result of getInheritedWrites.
-	inheritedWrites *inheritedWrites
+	inheritedWrites *inheritedwrites.Set
 	// costlyReads wait for their turn in the readQueue, which also ends them.
 	costlyReads []*pendingRead
 	// isAwaitingApply is set while unstartedReads wait for a barrier in the apply queue.

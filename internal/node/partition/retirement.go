@@ -74,11 +74,3 @@ func (r *replica) awaitsEchoAfterPause() bool {
 	}
 	return false
 }
-
-// announcesSurvey reports whether the heartbeats of remote list all surveyed nodes.
-func (p *Partition) announcesSurvey(remote *peer) bool {
-	return !slices.ContainsFunc(p.disk.SurveyedNodes, func(id base.NodeID) bool {
-		node := p.topology.FindNode(id)
-		return node == nil || !remote.announcesRetirement(node.GetStore())
-	})
-}

@@ -10,7 +10,7 @@ import (
 type shardSet []uint64
 
 func (s *shardSet) addShard(shard base.ShardID) {
-	*getGrownElement((*[]uint64)(s), int(shard/64)) |= 1 << (shard % 64)
+	*base.GetGrownElement((*[]uint64)(s), int(shard/64)) |= 1 << (shard % 64)
 }
 
 // removeShard requires an earlier addShard of shard.

@@ -4,18 +4,14 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/intents"
 )
 
 // A secondary node reports a snapshot only once it knows the outcome of each prepare below it. It can then serve that snapshot
 // without the primary site, and every promotion keeps all parts of the transactions below the floor (I15).
-
-func hasTransactionSteps(entry raft.Entry) bool {
-	return entry.Kind == raft.EntryNormal && command.HasSteps(entry.Data)
-}
 
 // stepRun describes the entries of one epoch that have steps of transactions.
 type stepRun struct {
@@ -33,7 +29,7 @@ func (r *replica) observeSteps(previous base.LogIndex, entries []raft.Entry) {
 	}
 	for index := range entries {
 		entry := &entries[index]
-		if !hasTransactionSteps(*entry) {
+		if !intents.HasSteps(*entry) {
 			continue
 		}
 		if last := len(r.unappliedSteps) - 1; last >= 0 && r.unappliedSteps[last].epoch == entry.Epoch {

@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/txcoordinator"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 	"github.com/puvela/twinkv/internal/node/txparticipant"
+	"github.com/puvela/twinkv/internal/storage/intents"
 )
 
 // transactionHost connects the packages of transactions across shards to the partition. It implements txmessage.Network,
@@ -230,7 +231,7 @@ func (r *replica) resumeTransactions() {
 	state, _ := p.store.GetShardState(r.shard) // The summary is read later, so it is at least as new.
 	summary, _ := p.store.GetTransactionSummary(r.shard)
 	isUnknown := state.Applied.Index+1 < r.group.GetFirstIndex() && r.hasQueuedSteps
-	hasSteps := isUnknown || slices.ContainsFunc(r.listUnappliedEntries(&state), hasTransactionSteps)
+	hasSteps := isUnknown || slices.ContainsFunc(r.listUnappliedEntries(&state), intents.HasSteps)
 	if !summary.IsUsed && !hasSteps {
 		return
 	}

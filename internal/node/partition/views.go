@@ -27,6 +27,9 @@ type replicaView struct{ *replica }
 
 func (v replicaView) GetShard() base.ShardID    { return v.shard }
 func (v replicaView) GetGroup() *raft.Group     { return &v.group }
+func (v replicaView) IsLeader() bool            { return v.leadership != nil }
+func (v replicaView) HasReachableLeader() bool  { return v.hasReachableLeader() }
+func (v replicaView) MarkDirty()                { v.markDirty() }
 func (v replicaView) GetEpochs() *epoch.Replica { return &v.epochs }
 
 func (v replicaView) ApplyCommittedEntries() {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/verification"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -76,13 +76,13 @@ func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksum
 	}
 	queue := &captureQueue{captures: make(chan capture, len(shards))}
 	defer queue.closeSnapshots()
-	verification := &partition.Verification{Token: request.Token, Deliver: queue.addSnapshot}
-	defer s.thread.Post(func() { s.node.EndVerification(verification) })
+	run := &verification.Run{Token: request.Token, Deliver: queue.addSnapshot}
+	defer s.thread.Post(func() { s.node.EndVerification(run) })
 
 	var replicaCount int
 	var startError error
 	if err := s.thread.Call(ctx,
-		func() { replicaCount, startError = s.node.StartVerification(verification, shards) }); err != nil {
+		func() { replicaCount, startError = s.node.StartVerification(run, shards) }); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	} else if startError != nil {
 		return status.Error(codes.ResourceExhausted, startError.Error())
@@ -93,7 +93,7 @@ func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksum
 	if _, err := stream.Recv(); err != nil {
 		return err
 	}
-	s.thread.Post(func() { s.node.ProposeVerification(verification) })
+	s.thread.Post(func() { s.node.ProposeVerification(run) })
 	response, err := s.hashCaptures(ctx, queue, replicaCount, time.Duration(request.ApplyTimeoutMs)*time.Millisecond)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
@@ -153,7 +154,7 @@ func (m *Merger) listPossibleRecords() recordloss.Loss {
 
 // loadUnknownRecords takes from source what the target cannot read and what entries read, except for excluded.
 func (m *Merger) loadUnknownRecords(source *Source, excluded recordloss.Loss, entries []raft.Entry) error {
-	if len(m.listExecutedJobs(entries)) > 0 || slices.ContainsFunc(entries, hasSteps) { // Only the stored parts tell which keys they read.
+	if len(m.listExecutedJobs(entries)) > 0 || slices.ContainsFunc(entries, intents.HasSteps) { // Only the stored parts tell which keys they read.
 		if err := m.loadInputs(source, excluded, entries); err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -34,10 +33,6 @@ type stepReplay struct {
 func listPartKeys(part []byte) (keys partKeys) {
 	keys.addPart(command.JobReapplication, part) // Both are encoded commands.
 	return keys
-}
-
-func hasSteps(entry raft.Entry) bool {
-	return entry.Kind == raft.EntryNormal && command.HasSteps(entry.Data)
 }
 
 // listStepInputs returns the records that the steps in decoded may read. It needs the records of the intents.

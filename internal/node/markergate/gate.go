@@ -1,4 +1,4 @@
-package partition
+package markergate
 
 import (
 	"github.com/puvela/twinkv/internal/core/base"
@@ -6,12 +6,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 )
 
-// markerGate defers the recovery markers of a partition's leaders until the bulk of the catch-up is over.
-//
-// After its marker a shard commits in both sites, so its writes would wait for a secondary node whose log and
-// processors are busy with the backlog of the other shards. They would gain no guarantee: sync starts only after the
-// last marker, and until then every write is acknowledged as one that may be lost.
-type markerGate struct {
+// Gate defers the recovery markers of a partition's leaders until the bulk of the catch-up is over.
+type Gate struct {
 	// stateID is the state that the other fields belong to.
 	stateID base.StateID
 	// lowestCount is the fewest shards that were catching up at any tick, first at progressAt.
@@ -21,19 +17,20 @@ type markerGate struct {
 	isOpen bool
 }
 
-// observeCount takes the number of led shards that a member in the other site is pulling. It reports whether this
+// ObserveCount takes the number of led shards that a member in the other site is pulling. It reports whether this
 // call opened the gate. Only a new minimum counts as progress, so the gate opens even if catch-up never ends.
 // Progress closes it again: a long backlog is pulled in slices, so its shards all finish in the last of them.
-func (g *markerGate) observeCount(now env.Instant, stateID base.StateID, pulledCount int) (hasOpened bool) {
+func (g *Gate) ObserveCount(now env.Instant, stateID base.StateID, pulledCount int) (hasOpened bool) {
 	if stateID.GetMode() != base.ModeSyncRecover {
 		return false
 	}
-	wasOpen := g.allowsMarker(stateID)
+	wasOpen := g.AllowsMarker(stateID)
 	if stateID != g.stateID || pulledCount < g.lowestCount {
-		*g = markerGate{stateID: stateID, lowestCount: pulledCount, progressAt: now}
+		*g = Gate{stateID: stateID, lowestCount: pulledCount, progressAt: now}
 	}
 	g.isOpen = g.lowestCount == 0 || now.Sub(g.progressAt) >= timing.MarkerDeferralTimeout
 	return g.isOpen && !wasOpen
 }
 
-func (g *markerGate) allowsMarker(stateID base.StateID) bool { return g.isOpen && g.stateID == stateID }
+// AllowsMarker reports whether a leader may append the marker of stateID.
+func (g *Gate) AllowsMarker(stateID base.StateID) bool { return g.isOpen && g.stateID == stateID }

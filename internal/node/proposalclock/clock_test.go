@@ -1,4 +1,4 @@
-package partition
+package proposalclock
 
 import (
 	"testing"
@@ -12,12 +12,12 @@ import (
 
 func TestProposalClockStepsForwardOncePerWindow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var clock proposalClock
+		var clock Clock
 		now, wallTime := env.Instant(time.Hour), time.Unix(1_800_000_000, 0)
-		previous, stepCount := clock.getTimestamp(now, wallTime), 0
+		previous, stepCount := clock.GetTimestamp(now, wallTime), 0
 		for _, step := range rapid.SliceOfN(rapid.Int64Range(-100_000, 100_000), 1, 500).Draw(t, "stepMilliseconds") {
 			now, wallTime = now.Add(time.Second), wallTime.Add(time.Second+time.Duration(step)*time.Millisecond)
-			timestamp := clock.getTimestamp(now, wallTime)
+			timestamp := clock.GetTimestamp(now, wallTime)
 			if timestamp > previous+1 {
 				stepCount++
 			}
@@ -26,6 +26,6 @@ func TestProposalClockStepsForwardOncePerWindow(t *testing.T) {
 		require.LessOrEqual(t, stepCount, 1)
 
 		now, wallTime = now.Add(forwardStepInterval), wallTime.Add(forwardStepInterval)
-		require.InDelta(t, wallTime.Unix(), clock.getTimestamp(now, wallTime), 1, "the clock converges to a stable wall clock")
+		require.InDelta(t, wallTime.Unix(), clock.GetTimestamp(now, wallTime), 1, "the clock converges to a stable wall clock")
 	})
 }
