@@ -62,7 +62,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Jobs: changes that span several entries](design/jobs.md)
 - [Key expiry](design/key-expiry.md)
 - [Lookups of absent keys](design/key-filter.md)
-- [Splitting the controller, and one place for timeouts](design/layout.md)
+- [Splitting the controller, the partition and the store, and one place for timeouts](design/layout.md)
 - [What a learner answers to a pre-vote](design/learner-pre-vote.md)
 - [Leases across a controller failover](design/lease-failover.md)
 - [Lowering async_after](design/lease-release.md)

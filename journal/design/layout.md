@@ -99,3 +99,43 @@ The first unit test of a restart of all controllers found no leader after 1 s. T
 trace showed the cause: the campaign stagger counts only peers that have been heard, and the first election timeout is set before any has. Three voters that start in the same
 instant split the first vote, and the second campaign starts 500 ms later. That needs starts within one sync of each other and delays only a cold start, so the code is unchanged and
 the test allows two elections.
+
+## Types out of the partition, the leader and the store
+
+Fixes had added methods to three large types, and each method could reach every field. The second column is 4398858a.
+
+| | Before | After |
+|---|---|---|
+| Methods of `partition.Partition` | 238 | 189 |
+| Methods of `partition.replica` | 217 | 209 |
+| Methods of `leader.Leader` | 134 | 46 |
+| Lines of `node/partition`, without tests | 10,670 | 9,666 |
+| Lines of `controller/leader` | 3,310 | 1,323 |
+| Lines of `storage/kv` | 13,214 | 11,463 |
+
+The last column includes the change feed, which was added meanwhile.
+
+| From | New packages and types | Simulations with equal digests |
+|---|---|---|
+| `node/partition` | `responsegate`, `snapshotserver`, `retention.Expirer` | 303 of 303 |
+| `controller/leader` | `roster`, `moveplanner`, `promotionrecord`, `lossrecorder`, `recoveryplanner`, `readiness` | 303 of 303 |
+| `storage/kv` | `replicamerge` | 308 of 308 |
+| `storage/kv` | `legacyreapply` | 308 of 308 |
+| `node/partition` | `disksurvey`, `shardforcing`, `verification`, `logcomparison.Tracker`, `neighbors`, `markergate`, `proposalclock`, `inheritedwrites` | 308 of 308 |
+
+The simulations are the tests of `requests`, `promotion`, `availability`, `disks` and `transactions` that match
+`Random|BothSites|Barrier|Snapshot|Floor|Salvage|Damage|Delta`, with `-seeds 2`, and with a line in `sim.Run` that prints each digest.
+`legacyreapply` also reproduces the digest that the release with cluster version 4 computes from 400 logs. No speed was measured.
+
+- **The gate is a value in the partition, with copies of three facts.** An acknowledgment therefore makes no dynamic call. Only a delayed response calls the `Host`.
+- **`replicamerge` and `legacyreapply` are below `kv`, which implements their interfaces.** Above it, they would have needed about 130 and 60 of its internals to be exported.
+  `replicamerge.Shard` still has 27 methods, because a salvage must know every kind of state that it can abandon.
+- **`shardforcing` and `lossrecorder` have no state.** They gain only a boundary.
+- **Not moved:** peers, outboxes, apply queues and read queues, which are the write and read paths. Records and deltas in `kv` read its record formats throughout, and their
+  algorithms are in `schema`, `staging` and `delta` already.
+
+Moving the survey of a removal from the operation to `roster` exposed a panic. `repeatNodeChange` ran that survey without a waiting operation, for a node that
+the fenced generation had removed, that was then admitted, and that was down when a controller of that generation returned. Such a node now stays a member until an operator removes it.
+
+A search for repeated runs of five lines in the handwritten code without tests found imports, field lists and idioms, and no algorithm. The one repeated
+function, in three packages, is now `intents.HasSteps`.
