@@ -55,7 +55,7 @@ Eleven of 3,000 recovery seeds from 96000000 failed on commit 0e2b9e3e. Each see
 | 96002599 | A shard is unavailable after a refused fence | The model. The site was lost after the switchover had moved all shards, and the test had also stopped a second voter | The test starts that node, and still requires commits without the lost site |
 | 96000391 | The search reaches its limit | The checker. An order exists: its first transaction had no answer, and was tried last | One that a read shows precedes the writes of a counter that it requires to be absent |
 
-On an earlier commit, seed 95000447 of 600 had a `dr import` that left out a shard with a damaged record, which the model did not predict.
+On commit b9b89923, seed 95000447 of 600 had a `dr import` that left out a shard with a damaged record. That was right: the test damages a key only if a running replica has it, and took a log-only one for that.
 
 ## Not covered
 

@@ -45,7 +45,11 @@ func (s *scenario) damageDeadDisks(l *majorityLoss) {
 			})
 		})
 		layout := l.layouts[shard]
-		if isDamaged[shard] || len(keys) == 0 || !slices.ContainsFunc(layout[:], func(p *sim.Process) bool { return p.GetGroup(shard) != nil }) {
+		hasData := func(p *sim.Process) bool { // A node can have returned as a log-only member, or as one that is still empty.
+			group := p.GetGroup(shard)
+			return group != nil && !group.IsLogOnly() && group.GetCommitIndex() > 0
+		}
+		if isDamaged[shard] || len(keys) == 0 || !slices.ContainsFunc(layout[:], hasData) {
 			continue
 		}
 		key := sim.DrawItem(s.Cluster, keys)
