@@ -2344,8 +2344,10 @@ type Plan struct {
 	Choices           *Choices            `protobuf:"bytes,3,opt,name=choices,proto3" json:"choices,omitempty"`
 	Report            *v1.PromotionReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
 	RetainedSnapshots *RetainedSnapshots  `protobuf:"bytes,20,opt,name=retained_snapshots,json=retainedSnapshots,proto3" json:"retained_snapshots,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set only within Proposal.packed_plan, from cluster version 5 on; see toggleRangeEnds.
+	HasToggledRangeEnds bool `protobuf:"varint,21,opt,name=has_toggled_range_ends,json=hasToggledRangeEnds,proto3" json:"has_toggled_range_ends,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -2411,6 +2413,13 @@ func (x *Plan) GetRetainedSnapshots() *RetainedSnapshots {
 		return x.RetainedSnapshots
 	}
 	return nil
+}
+
+func (x *Plan) GetHasToggledRangeEnds() bool {
+	if x != nil {
+		return x.HasToggledRangeEnds
+	}
+	return false
 }
 
 // RetainedSnapshots has, for each shard, the epochs of the first and the last snapshot of the fenced generation whose
@@ -2949,7 +2958,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\vpacked_plan\x18\x03 \x01(\fR\n" +
 	"packedPlan\x12!\n" +
 	"\vcertificate\x18\xaa\x01 \x01(\tR\vcertificate\x12,\n" +
-	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\"\x9b\x02\n" +
+	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\"\xd0\x02\n" +
 	"\x04Plan\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2 .twinkv.control.MembershipRecordR\n" +
@@ -2957,7 +2966,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x122\n" +
 	"\achoices\x18\x03 \x01(\v2\x18.twinkv.recovery.ChoicesR\achoices\x122\n" +
 	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x12Q\n" +
-	"\x12retained_snapshots\x18\x14 \x01(\v2\".twinkv.recovery.RetainedSnapshotsR\x11retainedSnapshots\"=\n" +
+	"\x12retained_snapshots\x18\x14 \x01(\v2\".twinkv.recovery.RetainedSnapshotsR\x11retainedSnapshots\x123\n" +
+	"\x16has_toggled_range_ends\x18\x15 \x01(\bR\x13hasToggledRangeEnds\"=\n" +
 	"\x11RetainedSnapshots\x12\x14\n" +
 	"\x05first\x18\x01 \x03(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x03(\x04R\x04last\"\x94\x02\n" +

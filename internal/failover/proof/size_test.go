@@ -6,15 +6,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
@@ -50,13 +49,7 @@ func TestPlanFitsInOneRequest(t *testing.T) {
 
 // Each log in a plan has its shard's earlier recoveries, and so do its retained versions in the report.
 func TestPlanWithEveryRecordedRecoveryFitsInStorage(t *testing.T) {
-	require.LessOrEqual(t, estimatePackedPlanSize(t, 80_000, 2*base.RecoveriesPerGeneration), plantransfer.MaxPlanSize)
-	require.LessOrEqual(t, estimatePackedPlanSize(t, config.MaxShardCount, 24), plantransfer.MaxPlanSize)
-}
-
-func TestKnownIssueLargestPlanExceedsStorage(t *testing.T) {
-	size := estimatePackedPlanSize(t, config.MaxShardCount, 2*base.RecoveriesPerGeneration)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, size, plantransfer.MaxPlanSize) })
+	require.LessOrEqual(t, estimatePackedPlanSize(t, config.MaxShardCount, 2*base.RecoveriesPerGeneration), plantransfer.MaxPlanSize)
 }
 
 // estimatePackedPlanSize extrapolates from a sample of the shards, and verifies the limit of the unpacked size.
@@ -77,10 +70,15 @@ func estimatePackedPlanSize(t *testing.T, shardCount int, recoveryCount uint32) 
 	}
 	facts := siteFacts{stateBounds: stateBounds{last: 3, highestUsed: 5, highestAcked: 5}, site: lineagetest.SecondarySite}
 	plan := &failoverpb.Plan{
-		Membership: &controlpb.MembershipRecord{}, Choices: failoverpb.AddChoices(&failoverpb.Choices{}, choices),
-		Report: facts.computeVerdict(logsByShard, func(base.NodeID) string { return "west-100" }),
+		Membership: &controlpb.MembershipRecord{Topology: &controlpb.TopologyUpdate{ShardCount: uint32(len(choices))}},
+		Choices:    failoverpb.AddChoices(&failoverpb.Choices{}, choices),
+		Report:     facts.computeVerdict(logsByShard, func(base.NodeID) string { return "west-100" }),
 	}
+	plan.Report.Fence = &twinkvv1.Fence{}
 	proposal := failoverpb.NewProposal(1, plan)
+	unpacked, err := proposal.UnpackPlan()
+	require.NoError(t, err)
+	require.True(t, proto.Equal(plan, unpacked), "packing has changed the plan")
 	t.Logf("sample size=%d, packed size=%d", proto.Size(plan), len(proposal.PackedPlan))
 	require.LessOrEqual(t, sampleDivisor*proto.Size(plan), failoverpb.MaxUnpackedPlanSize)
 	return sampleDivisor * len(proposal.PackedPlan)
