@@ -716,8 +716,8 @@ type Removal struct {
 	ByteCount uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// The file with the removed writes, on the machine of the operator.
 	ExportPath string `protobuf:"bytes,7,opt,name=export_path,json=exportPath,proto3" json:"export_path,omitempty"`
-	// The shards whose removed writes are exported after the other shards have started to serve. key_count and byte_count
-	// cover only about the first 8 MiB of each. A dry run counts everything, and lists none.
+	// The shards whose removed writes key_count and byte_count may omit: each with more than 8 MiB, and all after the first
+	// 32 MiB in total. If there is one, the export follows the start of the shards. A dry run counts everything, and lists none.
 	LargeShards []uint32 `protobuf:"varint,20,rep,packed,name=large_shards,json=largeShards,proto3" json:"large_shards,omitempty"`
 	// Identifies the last removed version of each shard. Zero in a report of cluster version 4.
 	Checksum      uint64 `protobuf:"fixed64,21,opt,name=checksum,proto3" json:"checksum,omitempty"`

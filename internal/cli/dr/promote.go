@@ -120,6 +120,9 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		options.Exports, options.KeepsAllWrites = exports, command.Flags().Changed("consistent") && !*isConsistent
 		options.WaitForRetry = retry.MakeWaitFunc(command.Context(), removalRetryInterval, removalTimeout)
+		options.OnExportStart = func(path string) {
+			command.PrintErrf("The site is promoted, and clients need not wait for the export of the removed writes to %s.\n", path)
+		}
 		report, err := promotion.PromoteSecondary(coordinator, options)
 		if errors.Is(err, proof.ErrInconsistent) {
 			return fmt.Errorf("%w\n'twinkv dr promote --hold-writes' needs no such proof, and lets no client write", err)
@@ -214,7 +217,7 @@ func addConsistencyRows(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 		t.AddRow(label, fmt.Sprintf("%s to %d keys (%d bytes) in %d shards", writes, removal.KeyCount, removal.ByteCount, removal.ShardCount))
 	}
 	if shards := removal.GetLargeShards(); len(shards) > 0 {
-		t.AddRow("", fmt.Sprintf("and further writes of %d large shards, which are not counted", len(shards)))
+		t.AddRow("", fmt.Sprintf("and further writes in %d of those shards, which are not counted", len(shards)))
 	}
 	if path := removal.GetExportPath(); path != "" {
 		t.AddRow("Exported to:", path)

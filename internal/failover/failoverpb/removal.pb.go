@@ -28,7 +28,11 @@ type ReadChanges struct {
 	// The size at which a page ends.
 	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Omits ChangePage.pieces.
-	CountOnly     bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	CountOnly bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	// The node reads no further cursor once its pages have this total size.
+	TotalSize uint32 `protobuf:"varint,5,opt,name=total_size,json=totalSize,proto3" json:"total_size,omitempty"`
+	// Requests pages without writes, which take constant time and cannot be continued.
+	StartOnly     bool `protobuf:"varint,6,opt,name=start_only,json=startOnly,proto3" json:"start_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +84,20 @@ func (x *ReadChanges) GetPageSize() uint32 {
 func (x *ReadChanges) GetCountOnly() bool {
 	if x != nil {
 		return x.CountOnly
+	}
+	return false
+}
+
+func (x *ReadChanges) GetTotalSize() uint32 {
+	if x != nil {
+		return x.TotalSize
+	}
+	return 0
+}
+
+func (x *ReadChanges) GetStartOnly() bool {
+	if x != nil {
+		return x.StartOnly
 	}
 	return false
 }
@@ -181,8 +199,12 @@ type ChangePage struct {
 	Damaged bool `protobuf:"varint,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The lowest version of a request ID in the page that `dr reconcile apply` had put back, or zero.
 	FirstReappliedVersion uint64 `protobuf:"varint,11,opt,name=first_reapplied_version,json=firstReappliedVersion,proto3" json:"first_reapplied_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// `dr reconcile apply` has decided a transaction from the cursor's epoch on. Otherwise no page has first_reapplied_version.
+	HasReapplication bool `protobuf:"varint,12,opt,name=has_reapplication,json=hasReapplication,proto3" json:"has_reapplication,omitempty"`
+	// kv.RemovalPage.Size.
+	Size          uint64 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangePage) Reset() {
@@ -281,6 +303,20 @@ func (x *ChangePage) GetDamaged() bool {
 func (x *ChangePage) GetFirstReappliedVersion() uint64 {
 	if x != nil {
 		return x.FirstReappliedVersion
+	}
+	return 0
+}
+
+func (x *ChangePage) GetHasReapplication() bool {
+	if x != nil {
+		return x.HasReapplication
+	}
+	return false
+}
+
+func (x *ChangePage) GetSize() uint64 {
+	if x != nil {
+		return x.Size
 	}
 	return 0
 }
@@ -622,19 +658,23 @@ var File_internal_failover_failoverpb_removal_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"\n" +
-	"*internal/failover/failoverpb/removal.proto\x12\x0ftwinkv.recovery\"\x88\x01\n" +
+	"*internal/failover/failoverpb/removal.proto\x12\x0ftwinkv.recovery\"\xc6\x01\n" +
 	"\vReadChanges\x127\n" +
 	"\acursors\x18\x01 \x03(\v2\x1d.twinkv.recovery.ChangeCursorR\acursors\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x03 \x01(\bR\tcountOnlyJ\x04\b\x04\x10\x05\"\x98\x01\n" +
+	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x1d\n" +
+	"\n" +
+	"total_size\x18\x05 \x01(\rR\ttotalSize\x12\x1d\n" +
+	"\n" +
+	"start_only\x18\x06 \x01(\bR\tstartOnlyJ\x04\b\x04\x10\x05\"\x98\x01\n" +
 	"\fChangeCursor\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x05 \x01(\rR\tpageIndex\x12!\n" +
-	"\flast_version\x18\x06 \x01(\x04R\vlastVersionJ\x04\b\x04\x10\x05\"\xe2\x02\n" +
+	"\flast_version\x18\x06 \x01(\x04R\vlastVersionJ\x04\b\x04\x10\x05\"\xa3\x03\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -651,7 +691,9 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"unreadable\x12\x18\n" +
 	"\adamaged\x18\n" +
 	" \x01(\bR\adamaged\x126\n" +
-	"\x17first_reapplied_version\x18\v \x01(\x04R\x15firstReappliedVersionB\f\n" +
+	"\x17first_reapplied_version\x18\v \x01(\x04R\x15firstReappliedVersion\x12+\n" +
+	"\x11has_reapplication\x18\f \x01(\bR\x10hasReapplication\x12\x12\n" +
+	"\x04size\x18\r \x01(\x04R\x04sizeB\f\n" +
 	"\n" +
 	"_key_countJ\x04\b\x02\x10\x03\"k\n" +
 	"\x04Undo\x12\x14\n" +

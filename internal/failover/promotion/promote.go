@@ -47,11 +47,14 @@ type PromoteOptions struct {
 	// CreateExport, unless it is nil, requests a consistent promotion. name is unique to one attempt.
 	CreateExport func(name string, cluster *topology.Topology) (RemovalExport, error)
 	// Exports, unless it is nil, lets the promotion create its export from the shards after they have started. It does
-	// so if a shard is large, or the export of an earlier run is missing.
+	// so if the removed writes are large, or the export of an earlier run is missing.
 	Exports ExportLocation
+	// OnExportStart, unless it is nil, is called before that export, when the site is already promoted.
+	OnExportStart func(path string)
 	// WaitForRetry must be set with Exports; see RemovedWritesOptions.
 	WaitForRetry func(failureCount int) bool
-	// RemovalPageSize is the size of removed writes from which a shard is large. The default is MaxRemovalPageSize.
+	// RemovalPageSize is the size of removed writes from which a shard is large; see also surveyPageCount.
+	// The default is MaxRemovalPageSize.
 	RemovalPageSize int
 }
 

@@ -17,6 +17,10 @@ import (
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
+// surveyPageCount bounds the total size of the removed writes that a promotion reads before its plan, in pages. Of the
+// remaining shards it reads only the first version, so the time until the plan does not grow with the removed writes.
+const surveyPageCount = 4
+
 // errUnreadable reports a page of removed writes that no retry at the same replica can read.
 var errUnreadable = errors.New("the chosen replica is damaged or lacks the history")
 
@@ -75,10 +79,24 @@ type removalReader struct {
 	options     PromoteOptions
 	export      RemovalExport
 	summary     *twinkvv1.Removal
+	// totalSize is the sum of failoverpb.ChangePage.Size.
+	totalSize uint64
+}
+
+func (r *removalReader) getPageSize() uint64 {
+	return uint64(cmp.Or(r.options.RemovalPageSize, failoverpb.MaxRemovalPageSize))
+}
+
+// canDeferExport reports whether the export can follow the plan.
+func (r *removalReader) canDeferExport() bool { return !r.options.DryRun && r.options.Exports != nil }
+
+func (r *removalReader) hasReachedLimit() bool {
+	return r.canDeferExport() && r.totalSize >= surveyPageCount*r.getPageSize()
 }
 
 // surveyRemovals reads the writes that the promotion will remove, counts them in summary, and returns the removals that
-// have any. Except in a dry run it also exports them, which saves reading them twice, unless a shard is large.
+// have any. Except in a dry run it also exports them, which saves reading them twice, unless they exceed the
+// limit of a shard or that of surveyPageCount.
 func surveyRemovals(
 	c *failover.Coordinator, view *failover.ClusterView, survivors []failover.NodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal, options PromoteOptions,
 ) (_ []*shardRemoval, err error) {
@@ -116,7 +134,7 @@ func (r *removalReader) readRemovals(removals []*shardRemoval) error {
 		removalsByShard[removal.cursor.Shard] = removal
 	}
 	for pending := slices.Clone(removals); len(pending) > 0; {
-		pages, err := r.readPages(r.nodes, pending)
+		pages, err := r.readPages(r.nodes, pending, r.hasReachedLimit())
 		if err != nil {
 			return err
 		}
@@ -127,14 +145,17 @@ func (r *removalReader) readRemovals(removals []*shardRemoval) error {
 		}
 		pending = slices.DeleteFunc(pending, func(removal *shardRemoval) bool { return removal.versions != nil })
 	}
-	slices.Sort(r.summary.LargeShards)
+	r.summary.LargeShards = slices.Compact(slices.Sorted(slices.Values(r.summary.LargeShards)))
 	return nil
 }
 
 // readPages returns the page at the cursor of one or more of removals.
-func (r *removalReader) readPages(nodes []failover.NodeResponse, removals []*shardRemoval) (pages []*failoverpb.ChangePage, err error) {
+func (r *removalReader) readPages(nodes []failover.NodeResponse, removals []*shardRemoval, isStartOnly bool) (pages []*failoverpb.ChangePage, err error) {
 	step := &failoverpb.ReadChanges{
-		PageSize: uint32(cmp.Or(r.options.RemovalPageSize, failoverpb.MaxRemovalPageSize)), CountOnly: r.export == nil,
+		PageSize: uint32(r.getPageSize()), TotalSize: failoverpb.MaxRemovalPageSize, CountOnly: r.export == nil, StartOnly: isStartOnly,
+	}
+	if r.canDeferExport() {
+		step.TotalSize = uint32(surveyPageCount * r.getPageSize() / uint64(len(nodes)))
 	}
 	for _, removal := range removals {
 		last := removal.choice.Log.GetLastID()
@@ -155,13 +176,17 @@ func (r *removalReader) readPages(nodes []failover.NodeResponse, removals []*sha
 // be read instead.
 func (r *removalReader) addFirstPage(removal *shardRemoval, page *failoverpb.ChangePage) (err error) {
 	keyCount, byteCount := r.summary.KeyCount, r.summary.ByteCount
-	if !page.HasMore {
-		err = r.addPage(removal, page)
-	} else if !r.options.DryRun && r.options.Exports != nil && !page.Damaged { // Its export would delay every other shard.
+	isDeferred := r.canDeferExport() && !page.Damaged && (page.HasMore || r.hasReachedLimit() && page.FirstVersion != 0)
+	if isDeferred { // Its export would delay every shard.
 		r.export, r.summary.LargeShards = nil, append(r.summary.LargeShards, page.Shard)
+	}
+	switch {
+	case !page.HasMore || isDeferred && !page.HasReapplication:
 		err = r.addPage(removal, page)
-	} else {
-		err = r.readAllPages(removal)
+	case isDeferred: // The retained versions of the report depend on firstReapplied.
+		err = r.readPagesUntil(removal, func() bool { return removal.firstReapplied != 0 })
+	default:
+		err = r.readPagesUntil(removal, func() bool { return false })
 	}
 	switch {
 	case !errors.Is(err, errUnreadable):
@@ -178,15 +203,16 @@ func (r *removalReader) addFirstPage(removal *shardRemoval, page *failoverpb.Cha
 	return r.export.DiscardShard(base.ShardID(page.Shard))
 }
 
-// readAllPages reads a removal from the start, because a node continues only a request with one cursor.
-func (r *removalReader) readAllPages(removal *shardRemoval) error {
+// readPagesUntil reads a removal from the start, because a node continues only a request with one cursor. It ends at the
+// last page, or once isDone returns true.
+func (r *removalReader) readPagesUntil(removal *shardRemoval, isDone func() bool) error {
 	isOther := func(node failover.NodeResponse) bool { return node.State.Store != removal.cursor.Store }
 	for nodes := slices.DeleteFunc(slices.Clone(r.nodes), isOther); ; removal.cursor.PageIndex++ {
-		pages, err := r.readPages(nodes, []*shardRemoval{removal})
+		pages, err := r.readPages(nodes, []*shardRemoval{removal}, false)
 		if err != nil {
 			return err
 		}
-		if err := r.addPage(removal, pages[0]); err != nil || !pages[0].HasMore {
+		if err := r.addPage(removal, pages[0]); err != nil || !pages[0].HasMore || isDone() {
 			return err
 		}
 	}
@@ -203,6 +229,7 @@ func (r *removalReader) addPage(removal *shardRemoval, page *failoverpb.ChangePa
 		return err
 	}
 	removal.firstReapplied = cmp.Or(removal.firstReapplied, page.FirstReappliedVersion)
+	r.totalSize += page.Size
 	r.summary.KeyCount += page.GetKeyCount()
 	r.summary.ByteCount += page.ByteCount
 	if r.export == nil {

@@ -91,6 +91,9 @@ func completeExport(c *failover.Coordinator, plan *failoverpb.Plan, options Prom
 	if !options.lacksExport(plan) {
 		return nil
 	}
+	if options.OnExportStart != nil {
+		options.OnExportStart(plan.Report.Removal.ExportPath)
+	}
 	summary, err := exportStoredWrites(c, plan, RemovedWritesOptions{
 		Generation: base.Generation(plan.Report.Generation), WaitForRetry: options.WaitForRetry,
 		CreateExport: func(base.ClusterID, base.Generation) (RemovalExport, error) {

@@ -83,7 +83,7 @@ func (r *Reader) ReadChanges(request *failoverpb.ReadChanges, done func([]*failo
 			for index, page := range pages {
 				session := sessions[index]
 				page.Damaged = r.host.IsDamaged(session.shard)
-				if page.HasMore && len(request.Cursors) == 1 {
+				if page.HasMore && len(request.Cursors) == 1 && !request.StartOnly {
 					r.keepSession(session)
 				}
 			}
@@ -120,7 +120,7 @@ func (r *Reader) ExpireSessions(now env.Instant) {
 	})
 }
 
-// readChangePages returns a page for each of the first sessions, until their total size reaches that of one full page.
+// readChangePages returns a page for each of the first sessions, until their total size reaches request.TotalSize.
 func readChangePages(
 	store *kv.Store, request *failoverpb.ReadChanges, sessions []*removalSession,
 ) (pages []*failoverpb.ChangePage, err error) {
@@ -130,9 +130,10 @@ func readChangePages(
 			return nil, err
 		}
 	}
-	for totalSize := 0; len(pages) < len(sessions) && totalSize < failoverpb.MaxRemovalPageSize; {
+	maxTotalSize := min(max(uint64(request.TotalSize), 1), failoverpb.MaxRemovalPageSize)
+	for totalSize := uint64(0); len(pages) < len(sessions) && totalSize < maxTotalSize; {
 		session := sessions[len(pages)]
-		page, size, err := session.readPage(overlay, request)
+		page, err := session.readPage(overlay, request)
 		// HistoryStart exceeds the surveyed one if an unapplied entry overwrites an unreadable value, or if the disk has
 		// become full.
 		if errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrHistoryExpired) {
@@ -140,23 +141,25 @@ func readChangePages(
 		} else if err != nil {
 			return nil, fmt.Errorf("read the changes of shard=%d from epoch=%d: %w", session.shard, session.epoch, err)
 		}
-		pages, totalSize = append(pages, page), totalSize+size
+		pages, totalSize = append(pages, page), totalSize+page.Size
 	}
 	return pages, nil
 }
 
-func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadChanges) (_ *failoverpb.ChangePage, size int, err error) {
+func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadChanges) (_ *failoverpb.ChangePage, err error) {
+	if request.StartOnly && s.reader == nil {
+		start, err := overlay.ReadRemovalStart(s.shard, s.unapplied, s.epoch)
+		return s.makePage(start, start.FirstVersion != 0), err
+	}
 	if s.reader == nil {
 		if s.reader, err = overlay.OpenRemoval(s.shard, s.unapplied, s.epoch, s.lastVersion); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 	}
 	page, err := s.reader.ReadPage(int(request.PageSize))
 	s.pageIndex++
-	encoded := &failoverpb.ChangePage{
-		Shard: uint32(s.shard), FirstVersion: uint64(s.reader.FirstVersion), FirstEpoch: uint64(s.reader.FirstEpoch),
-		HasMore: page.HasMore, KeyCount: new(uint64(0)),
-	}
+	encoded := s.makePage(s.reader.RemovalStart, page.HasMore)
+	encoded.Size = uint64(page.Size)
 	for index := range page.Pieces {
 		for _, write := range page.Pieces[index].Writes {
 			if !write.IsCondition {
@@ -173,5 +176,12 @@ func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadCha
 	if !request.CountOnly {
 		encoded.Pieces = page.EncodePieces()
 	}
-	return encoded, page.Size, err
+	return encoded, err
+}
+
+func (s *removalSession) makePage(start kv.RemovalStart, hasMore bool) *failoverpb.ChangePage {
+	return &failoverpb.ChangePage{
+		Shard: uint32(s.shard), FirstVersion: uint64(start.FirstVersion), FirstEpoch: uint64(start.FirstEpoch),
+		HasReapplication: start.HasReapplication, HasMore: hasMore, KeyCount: new(uint64(0)),
+	}
 }

@@ -23,13 +23,19 @@ func (s *Store) OpenOverlay() (*Store, error) {
 	return overlay, err
 }
 
-// RemovalReader reads what an undo would remove from a shard, as units in the order of their versions. It has the keys of
-// one epoch in memory, and needs no closing.
-type RemovalReader struct {
+// RemovalStart is what an undo's plan needs. Reading it takes constant time.
+type RemovalStart struct {
 	// FirstVersion and FirstEpoch are those of the first removed command, or zero if there is none.
 	FirstVersion base.Version
 	FirstEpoch   base.Epoch
+	// HasReapplication is unset if the shard has decided no exported transaction in the removed epochs.
+	HasReapplication bool
+}
 
+// RemovalReader reads what an undo would remove from a shard, as units in the order of their versions. It has the keys of
+// one epoch in memory, and needs no closing.
+type RemovalReader struct {
+	RemovalStart
 	*unitReader
 	// readsValues is unset if each put with needsValue has a RemovalPage.replacedEpochs element instead of its value.
 	readsValues bool
@@ -64,6 +70,38 @@ func (p *RemovalPage) EncodePieces() [][]byte {
 func (s *Store) OpenRemoval(
 	shard base.ShardID, unapplied []raft.Entry, epoch base.Epoch, lastVersion base.Version,
 ) (*RemovalReader, error) {
+	image, err := s.openAppliedView(shard, unapplied)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := newRemovalReader(image, epoch, lastVersion, true)
+	if err != nil {
+		return nil, err
+	}
+	reader.HasReapplication = image.mayHaveDecisionFrom(epoch)
+	return reader, nil
+}
+
+// ReadRemovalStart returns the RemovalStart of OpenRemoval, and reads no value and no request ID of the removed writes.
+func (s *Store) ReadRemovalStart(shard base.ShardID, unapplied []raft.Entry, epoch base.Epoch) (RemovalStart, error) {
+	image, err := s.openAppliedView(shard, unapplied)
+	if err != nil {
+		return RemovalStart{}, err
+	}
+	units, err := openUnitReader(image, epoch, 0)
+	if err != nil {
+		return RemovalStart{}, err
+	}
+	return RemovalStart{FirstVersion: units.next.version, FirstEpoch: units.next.epoch, HasReapplication: image.mayHaveDecisionFrom(epoch)}, nil
+}
+
+// mayHaveDecisionFrom is reapply.State.HasDecisionFrom, and true if the progress is unreadable.
+func (s *Image) mayHaveDecisionFrom(epoch base.Epoch) bool {
+	state := s.record.copyReapplyState()
+	return state.ConvertLegacyProgress(imageRecords{s}, computeEndedGeneration(s.record.Applied.Term)) != nil || state.HasDecisionFrom(epoch)
+}
+
+func (s *Store) openAppliedView(shard base.ShardID, unapplied []raft.Entry) (*Image, error) {
 	batch := s.NewBatch()
 	if err := errors.Join(batch.Apply(shard, unapplied, nil), batch.Commit()); err != nil {
 		return nil, err
@@ -71,11 +109,7 @@ func (s *Store) OpenRemoval(
 	if err := s.CompleteRunningJob(shard); err != nil {
 		return nil, err
 	}
-	image, err := s.OpenView(shard)
-	if err != nil {
-		return nil, err
-	}
-	return newRemovalReader(image, epoch, lastVersion, true)
+	return s.OpenView(shard)
 }
 
 func newRemovalReader(image *Image, epoch base.Epoch, lastVersion base.Version, readsValues bool) (*RemovalReader, error) {
@@ -83,7 +117,8 @@ func newRemovalReader(image *Image, epoch base.Epoch, lastVersion base.Version, 
 	if err != nil {
 		return nil, err
 	}
-	r := &RemovalReader{FirstVersion: units.next.version, FirstEpoch: units.next.epoch, readsValues: readsValues, unitReader: units}
+	start := RemovalStart{FirstVersion: units.next.version, FirstEpoch: units.next.epoch}
+	r := &RemovalReader{RemovalStart: start, readsValues: readsValues, unitReader: units}
 	return r, r.advanceEpoch()
 }
 

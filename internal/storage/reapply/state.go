@@ -1,6 +1,8 @@
 package reapply
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 )
@@ -61,6 +63,11 @@ func (s *State) StartProgress(generation base.Generation, retryPeriodEnd uint32)
 	if s.FindProgress(generation) == nil {
 		s.putProgress(Progress{Generation: generation, RetryPeriodEnd: retryPeriodEnd})
 	}
+}
+
+// HasDecisionFrom reports whether a transaction of any generation was decided in epoch or later.
+func (s *State) HasDecisionFrom(epoch base.Epoch) bool {
+	return slices.ContainsFunc(s.slots[:], func(progress Progress) bool { return progress.Position != 0 && progress.LastEpoch >= epoch })
 }
 
 // MarkStored must accompany each record that is stored for generation.

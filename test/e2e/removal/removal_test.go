@@ -43,6 +43,8 @@ type workload struct {
 	keyCount, valueSize int
 	// shardCount is defaultShardCount if it is zero. Each other shard gets one write.
 	shardCount int
+	// otherKeyCount is the number of further keys of valueSize in each other shard.
+	otherKeyCount int
 	// hasOldValues writes the keys before the snapshot too. With deletesKeys, the removed writes are deletes.
 	hasOldValues, deletesKeys bool
 }
@@ -85,6 +87,7 @@ func prepareRemoval(tb testing.TB, load workload) *fixture {
 	})
 	require.NoError(tb, f.Cluster.CutLink(f.Context, link.Cut{Nodes: cutNodes}))
 	f.writeOtherShards()
+	f.fillOtherShards()
 	if f.deletesKeys {
 		f.writeKeys(nil)
 	} else {
@@ -148,6 +151,23 @@ func (f *fixture) writeOtherShards() {
 	writers.SetLimit(maxWriterCount)
 	for _, key := range f.otherKeys {
 		writers.Go(func() error { return f.commitWithRetries(client.NewPut([]byte(key), nil)) })
+	}
+	require.NoError(f.T, writers.Wait())
+}
+
+func (f *fixture) fillOtherShards() {
+	const batchSize = 10
+	var writers errgroup.Group
+	writers.SetLimit(maxWriterCount)
+	for first := 0; first < f.otherKeyCount; first += batchSize {
+		for _, prefix := range f.otherKeys {
+			transaction := &client.Transaction{}
+			for index := first; index < first+batchSize; index++ {
+				key := fmt.Appendf(nil, "%s/%09d", prefix, index)
+				transaction.Writes = append(transaction.Writes, client.Write{Key: key, Value: f.makeValue('n')})
+			}
+			writers.Go(func() error { return f.commitWithRetries(transaction) })
+		}
 	}
 	require.NoError(f.T, writers.Wait())
 }
@@ -225,7 +245,7 @@ func TestLargeShardIsRemovedAndPutBack(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(output), "the site is promoted")
 	f.runPromotion()
-	require.Contains(t, f.RunCommand("dr", "report"), "1 large shards")
+	require.Contains(t, f.RunCommand("dr", "report"), "further writes in 1 of those shards")
 	f.requireValues(f.keyCount, 'o')
 	f.waitForReplicas()
 	paths, err := filepath.Glob(filepath.Join(f.exportDirectory, "*"))
@@ -283,6 +303,30 @@ func measureRemoval(b *testing.B, load workload) {
 		f.requireValues(load.keyCount, 'o')
 	} else {
 		f.requireValues(0, 'o')
+	}
+}
+
+// BenchmarkManyKeys needs -benchtime 1x. No shard is large, but their total is.
+func BenchmarkManyKeys(b *testing.B) {
+	const shardCount = 500
+	for _, keyCount := range []int{300_000, 1_200_000} {
+		b.Run(fmt.Sprint(keyCount), func(b *testing.B) {
+			f := prepareRemoval(b, workload{keyCount: 1, valueSize: 300, shardCount: shardCount, otherKeyCount: keyCount / shardCount})
+			start := time.Now()
+			var probe sync.WaitGroup
+			probe.Go(func() {
+				f.writeOtherShards()
+				b.ReportMetric(time.Since(start).Seconds(), "all-shards-stall-s")
+			})
+			commandDuration, _ := f.runPromotion()
+			probe.Wait()
+			b.ReportMetric(commandDuration.Seconds(), "command-s")
+			paths, err := filepath.Glob(filepath.Join(f.exportDirectory, "*"))
+			require.NoError(b, err)
+			export, err := os.ReadFile(paths[0])
+			require.NoError(b, err)
+			b.ReportMetric(float64(bytes.Count(export, []byte(`"key":`))), "exported-keys")
+		})
 	}
 }
 

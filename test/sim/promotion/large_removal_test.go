@@ -82,6 +82,44 @@ func TestKnownDamageOfLargeShardRefusesPromotion(t *testing.T) {
 	})
 }
 
+// No shard is large, but their total is.
+func TestPlanPrecedesReadOfManyRemovals(t *testing.T) {
+	t.Parallel()
+	const shardCount, pageSize = 48, 1 << 10
+	simtest.RunScenario(t, sim.Options{ShardCount: shardCount, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		c.RunFor(4 * time.Second)
+		c.WaitBetweenSnapshotRounds()
+		var writes []*sim.Operation
+		for shard := range base.ShardID(shardCount) {
+			writes = append(writes, c.NewPut(shard, 0))
+		}
+		c.RunOperations(time.Minute, writes...)
+		c.RunFor(100 * time.Millisecond)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
+		require.NoError(t, err)
+		removals, readCount := sim.RemovalRecorder{}, 0
+		options := c.MakePartOptions(removals, pageSize)
+		options.CreateExport = removals.CreateExport
+		options.OnExportStart = func(string) { require.Empty(t, removals) }
+
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetReadChanges() != nil {
+				readCount++
+			}
+			return false
+		}), options)
+
+		require.NoError(t, err)
+		require.EqualValues(t, shardCount, report.Removal.ShardCount)
+		require.Less(t, report.Removal.KeyCount, uint64(shardCount/3), "keys read before the plan")
+		require.LessOrEqual(t, readCount, 3*len(c.GetSiteNodes(simtest.West)))
+		require.GreaterOrEqual(t, len(report.Removal.LargeShards), shardCount-int(report.Removal.KeyCount))
+		removals.CheckExport(c, report)
+		require.Len(t, removals[report.Removal.ExportPath], shardCount)
+	})
+}
+
 func TestRemovalExportRestartsAtPartnerAfterFirstPage(t *testing.T) {
 	simtest.RunUnevenScenario(t, func(u *simtest.UnevenCluster) {
 		u.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -315,7 +316,7 @@ func TestApplyBehindCutLinkReturnsItsStateID(t *testing.T) {
 // A retry of a reapplied write is acknowledged with its first version, so a second report must decide that version.
 func TestReportDecidesVersionsOfReappliedWrites(t *testing.T) {
 	t.Parallel()
-	for _, outcome := range []string{"retained", "dropped", "removed"} {
+	for _, outcome := range []string{"retained", "dropped", "removed", "removed after the first page"} {
 		t.Run(fmt.Sprint("outcome=", outcome), func(t *testing.T) {
 			runForEachExportKind(t, func(s *simtest.ReconciledShard, loseWrites writeLoss) {
 				earlier, payment := s.CommitTransaction(s.MakePut("earlier0", 0)), (*sim.Operation)(nil)
@@ -328,11 +329,15 @@ func TestReportDecidesVersionsOfReappliedWrites(t *testing.T) {
 				if s.WaitBetweenSnapshotRounds(); outcome == "dropped" {
 					s.Network.CutLink()
 				}
+				var options promotion.PromoteOptions
+				if outcome == "removed after the first page" {
+					s.CommitTransaction(s.MakePut("removed0", 0))
+					options = s.MakePartOptions(sim.RemovalRecorder{}, 1)
+				}
 				require.Empty(s.T, s.ApplyExport(file))
 				require.True(s.T, s.RetryTransaction(payment).Replayed)
 				s.RunFor(100 * time.Millisecond)
-				var options promotion.PromoteOptions
-				if outcome == "removed" {
+				if strings.HasPrefix(outcome, "removed") {
 					options.CreateExport = sim.RemovalRecorder{}.CreateExport
 				}
 				s.PromoteAfterLoss(simtest.West, options)
