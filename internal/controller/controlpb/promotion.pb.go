@@ -49,8 +49,10 @@ type PromotionRecord struct {
 	// A request's part of the plan, and the offset of the part that a response asks for; see package plantransfer.
 	PlanPart            *PlanPart `protobuf:"bytes,43,opt,name=plan_part,json=planPart,proto3" json:"plan_part,omitempty"`
 	RequestedPlanOffset *uint64   `protobuf:"varint,44,opt,name=requested_plan_offset,json=requestedPlanOffset,proto3,oneof" json:"requested_plan_offset,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Sent with plan_part; see Change.promoted_stores. is_plan_missing is also set until the table of stores has them.
+	PromotedStores []uint32 `protobuf:"varint,45,rep,packed,name=promoted_stores,json=promotedStores,proto3" json:"promoted_stores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PromotionRecord) Reset() {
@@ -165,6 +167,13 @@ func (x *PromotionRecord) GetRequestedPlanOffset() uint64 {
 		return *x.RequestedPlanOffset
 	}
 	return 0
+}
+
+func (x *PromotionRecord) GetPromotedStores() []uint32 {
+	if x != nil {
+		return x.PromotedStores
+	}
+	return nil
 }
 
 // PlanPart is a range of a packed plan. Without data it only offers the plan.
@@ -503,7 +512,7 @@ var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescript
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
-	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xf3\x04\n" +
+	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\x9c\x05\n" +
 	"\x0fPromotionRecord\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x124\n" +
 	"\n" +
@@ -519,7 +528,8 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x11is_plan_requested\x18) \x01(\bR\x0fisPlanRequested\x12&\n" +
 	"\x0fis_plan_missing\x18* \x01(\bR\risPlanMissing\x125\n" +
 	"\tplan_part\x18+ \x01(\v2\x18.twinkv.control.PlanPartR\bplanPart\x127\n" +
-	"\x15requested_plan_offset\x18, \x01(\x04H\x00R\x13requestedPlanOffset\x88\x01\x01B\x18\n" +
+	"\x15requested_plan_offset\x18, \x01(\x04H\x00R\x13requestedPlanOffset\x88\x01\x01\x12'\n" +
+	"\x0fpromoted_stores\x18- \x03(\rR\x0epromotedStoresB\x18\n" +
 	"\x16_requested_plan_offsetJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x15\x10\x16\"S\n" +
 	"\bPlanPart\x12\x1b\n" +
 	"\tplan_size\x18\x01 \x01(\x04R\bplanSize\x12\x16\n" +

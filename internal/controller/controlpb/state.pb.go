@@ -546,8 +546,10 @@ type NodeRecord struct {
 	UnconfirmedRetirementId uint64 `protobuf:"varint,172,opt,name=unconfirmed_retirement_id,json=unconfirmedRetirementId,proto3" json:"unconfirmed_retirement_id,omitempty"`
 	// The node's last store of whose retirement every majority of its site knows, or zero.
 	ConfirmedRetiredStore uint32 `protobuf:"varint,173,opt,name=confirmed_retired_store,json=confirmedRetiredStore,proto3" json:"confirmed_retired_store,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The node is draining because the fenced generation had removed it. The leader removes it once it has no replica.
+	RemovalPending bool `protobuf:"varint,174,opt,name=removal_pending,json=removalPending,proto3" json:"removal_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -662,6 +664,13 @@ func (x *NodeRecord) GetConfirmedRetiredStore() uint32 {
 		return x.ConfirmedRetiredStore
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetRemovalPending() bool {
+	if x != nil {
+		return x.RemovalPending
+	}
+	return false
 }
 
 type Witness struct {
@@ -1536,7 +1545,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12(\n" +
 	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\x12+\n" +
-	"\x11promotable_serial\x18G \x01(\rR\x10promotableSerial\"\x98\x04\n" +
+	"\x11promotable_serial\x18G \x01(\rR\x10promotableSerial\"\xc2\x04\n" +
 	"\n" +
 	"NodeRecord\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.twinkv.control.NodeR\x04node\x12\x17\n" +
@@ -1550,7 +1559,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x0ereserved_epoch\x18\xaa\x01 \x01(\x04R\rreservedEpoch\x122\n" +
 	"\x14reserved_incarnation\x18\xab\x01 \x01(\x06R\x13reservedIncarnation\x12;\n" +
 	"\x19unconfirmed_retirement_id\x18\xac\x01 \x01(\x04R\x17unconfirmedRetirementId\x127\n" +
-	"\x17confirmed_retired_store\x18\xad\x01 \x01(\rR\x15confirmedRetiredStore\"\xab\x01\n" +
+	"\x17confirmed_retired_store\x18\xad\x01 \x01(\rR\x15confirmedRetiredStore\x12(\n" +
+	"\x0fremoval_pending\x18\xae\x01 \x01(\bR\x0eremovalPending\"\xab\x01\n" +
 	"\aWitness\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12 \n" +

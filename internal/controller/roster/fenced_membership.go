@@ -40,15 +40,37 @@ func (r *Roster) repeatNodeChange(fenced *controlpb.Node) (change *controlpb.Cha
 	record := proto.CloneOf(r.State.FindRecord(node.ID))
 	hasAllShards := !r.State.HasUnplacedShards() && len(r.State.Stored.Promotion.GetUnimportedShards()) == 0
 	isInPrimarySite := node.Site == r.State.Topology.PrimarySite
-	if isInPrimarySite && (record.DiskId != 0 || !r.State.IsLate(node) || !hasAllShards) {
+	if isInPrimarySite && (!r.State.IsLate(node) || !hasAllShards) {
 		return nil, ""
 	}
-	// A node of the fenced site can be admitted before any of its controllers returns. Unless it is up, its removal needs
-	// a survey, which only an operator's request can start.
-	isUpWithoutLayout := node.Role == topology.RoleStorage && r.Sessions.IsUp(r.Sessions.Get(node.ID)) && !r.State.IsAssigned(node.ID)
-	if record.DiskId != 0 && (!isUpWithoutLayout || r.checkStorageRemoval(node, "") != nil) {
+	// A node can be admitted before any controller of the fenced generation returns.
+	switch {
+	case record.DiskId == 0:
+	case node.Role == topology.RoleController:
+		if r.checkControllerRemoval(node) != nil {
+			return nil, ""
+		}
+	case record.RemovalPending || r.requireReplacements(node, false) != nil:
 		return nil, ""
+	default:
+		record.Node.State, record.RemovalPending = uint32(topology.NodeDraining), true
+		return makeNodeChange(record), "started to drain " + node.Name + " for its removal"
 	}
 	record.Node.State = uint32(topology.NodeRemoved)
 	return makeNodeChange(record), "removed " + node.Name
+}
+
+// DecidePendingRemovals removes a node that repeatNodeChange has drained. A node that is down needs a survey, which only
+// an operator's request can start.
+func (r *Roster) DecidePendingRemovals() *controlpb.Change {
+	for node, s := range r.Sessions.IterateStorageNodes {
+		isEmpty := r.Sessions.IsUp(s) && s.Report.Load.GetReplicaCount() == 0
+		if !isEmpty || node.State != topology.NodeDraining || !r.State.FindRecord(node.ID).RemovalPending {
+			continue
+		}
+		if change, detail, err := r.RemoveNode(node.Name, ""); err == nil {
+			return r.Audit.AddEvent(change, controlpb.EventNode, "%s, as in an earlier generation", detail)
+		}
+	}
+	return nil
 }

@@ -130,7 +130,7 @@ func (r *Roster) DrainNode(name string, cancel bool) (*controlpb.Change, string,
 	case cancel && node.State == topology.NodeActive:
 		return nil, name + " is not draining", nil
 	case cancel:
-		record.Node.State = uint32(topology.NodeActive)
+		record.Node.State, record.RemovalPending = uint32(topology.NodeActive), false
 		return makeNodeChange(record), "stopped draining " + name, nil
 	case node.State == topology.NodeDraining:
 		return nil, name + " is already draining", nil

@@ -185,30 +185,40 @@ func TestShardPromotedFromOneReplicaRaisesAlarmAndGainsVoter(t *testing.T) {
 }
 
 func TestRejoinRepeatsNodeChangesOfOutage(t *testing.T) {
-	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
-		restoreLink := simtest.CutLinkUntilAsync(s.Cluster)
-		removed := simtest.WaitForThirdVoter(s.Cluster)
-		removed.HoldDown()
-		s.RunFor(5 * time.Second)
-		s.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name})
-		require.Equal(t, topology.NodeRemoved, s.GetTopology().FindNode(removed.Spec.ID).State)
-		added := s.AddProcess(topology.RoleStorage, simtest.East)
-		s.HasChangedNodes = true
-		s.RunAdmin(&twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&added.Spec)})
-		added.Start()
-		s.RunFor(5 * time.Second)
-		s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
-		s.RunFor(sim.RecordDelay)
-		require.Nil(t, s.GetTopology().FindNode(added.Spec.ID))
-		restoreLink()
-		// A node that is admitted before a controller of its site returns the node table stays a member.
-		reconnect := s.Network.Block([]*sim.Process{removed}, simtest.ListSiteControllers(s.Cluster, simtest.West))
-		s.Rejoin(simtest.East)
-		s.RunFor(time.Second)
-		reconnect()
-		s.RunFor(time.Minute)
-		require.Equal(t, topology.NodeRemoved, s.GetTopology().FindNode(removed.Spec.ID).State)
-		require.True(t, added.GetNode().IsServing())
-		require.EqualValues(t, 2, added.GetNode().GetIdentity().Generation)
-	})
+	for _, first := range []string{"controllers", "removed node"} {
+		t.Run("first="+first, func(t *testing.T) {
+			simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+				restoreLink := simtest.CutLinkUntilAsync(s.Cluster)
+				removed := simtest.WaitForThirdVoter(s.Cluster)
+				removed.HoldDown()
+				s.RunFor(5 * time.Second)
+				s.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name})
+				require.Equal(t, topology.NodeRemoved, s.GetTopology().FindNode(removed.Spec.ID).State)
+				added := s.AddProcess(topology.RoleStorage, simtest.East)
+				s.HasChangedNodes = true
+				s.RunAdmin(&twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&added.Spec)})
+				added.Start()
+				s.RunFor(5 * time.Second)
+				s.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+				s.RunFor(sim.RecordDelay)
+				require.Nil(t, s.GetTopology().FindNode(added.Spec.ID))
+				restoreLink()
+				delayed, delay := []*sim.Process{removed}, time.Second
+				if first == "removed node" {
+					others := slices.DeleteFunc(slices.Clone(s.GetSiteNodes(simtest.East)), func(p *sim.Process) bool { return p == removed })[1:]
+					delayed, delay = append(others, simtest.ListSiteControllers(s.Cluster, simtest.East)...), 30*time.Second
+				}
+				reconnect := s.Network.Block(delayed, simtest.ListSiteControllers(s.Cluster, simtest.West))
+				s.Rejoin(simtest.East)
+				s.RunFor(delay)
+				require.Equal(t, first == "removed node", removed.GetGroup(0) != nil && removed.GetNode().GetIdentity().Generation == 2)
+				reconnect()
+				s.RunFor(time.Minute)
+				require.Equal(t, topology.NodeRemoved, s.GetTopology().FindNode(removed.Spec.ID).State)
+				require.True(t, added.GetNode().IsServing())
+				require.EqualValues(t, 2, added.GetNode().GetIdentity().Generation)
+				s.WaitUntilSettled()
+			})
+		})
+	}
 }
