@@ -333,9 +333,11 @@ type Change struct {
 	// Each replaces the witness in the record of its node.
 	Witnesses []*Witness `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// If not zero, the raised cluster version.
-	ClusterVersion uint32           `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	Promotion      *PromotionState  `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
-	PromotionPlan  []byte           `protobuf:"bytes,40,opt,name=promotion_plan,json=promotionPlan,proto3" json:"promotion_plan,omitempty"`
+	ClusterVersion uint32          `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Promotion      *PromotionState `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	PromotionPlan  []byte          `protobuf:"bytes,40,opt,name=promotion_plan,json=promotionPlan,proto3" json:"promotion_plan,omitempty"`
+	// The stores in that plan's node table, if the table of stores lacks them. It needs cluster version 5.
+	PromotedStores []uint32         `protobuf:"varint,41,rep,packed,name=promoted_stores,json=promotedStores,proto3" json:"promoted_stores,omitempty"`
 	Losses         *lossespb.Ledger `protobuf:"bytes,50,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -437,6 +439,13 @@ func (x *Change) GetPromotion() *PromotionState {
 func (x *Change) GetPromotionPlan() []byte {
 	if x != nil {
 		return x.PromotionPlan
+	}
+	return nil
+}
+
+func (x *Change) GetPromotedStores() []uint32 {
+	if x != nil {
+		return x.PromotedStores
 	}
 	return nil
 }
@@ -1527,7 +1536,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
 	"AuditFacts\x12?\n" +
 	"\x1cprevious_generation_state_id\x18\x01 \x01(\x04R\x19previousGenerationStateId\x127\n" +
-	"\x18has_only_client_requests\x18\x02 \x01(\bR\x15hasOnlyClientRequests\"\xa7\x04\n" +
+	"\x18has_only_client_requests\x18\x02 \x01(\bR\x15hasOnlyClientRequests\"\xd0\x04\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1538,7 +1547,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\twitnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12<\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
-	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12-\n" +
+	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12'\n" +
+	"\x0fpromoted_stores\x18) \x03(\rR\x0epromotedStores\x12-\n" +
 	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"\xbf\x01\n" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +

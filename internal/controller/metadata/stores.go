@@ -51,9 +51,21 @@ func (s *State) updateStores(change *controlpb.Change) {
 		return
 	}
 	s.Stored.Stores = s.loadStores()
+	s.GetStores().RecordPromotion(controlpb.ConvertIDs[base.StoreID](change.PromotedStores), base.Generation(s.Stored.Generation))
 	for _, record := range change.Nodes {
 		s.recordNodeChange(s.GetStores(), s.FindRecord(base.NodeID(record.Node.Spec.Id)), record)
 	}
+}
+
+// LacksPromotedStores reports whether Change.PromotedStores would change the table. That follows a promotion whose audit
+// event named no stores, or was trimmed before the finalization of version 5.
+func (s *State) LacksPromotedStores(promotedStores []uint32) bool {
+	if s.Stored.Stores == nil || len(promotedStores) == 0 {
+		return false
+	}
+	extended := proto.CloneOf(s.Stored.Stores)
+	stores.NewTable(extended).RecordPromotion(controlpb.ConvertIDs[base.StoreID](promotedStores), base.Generation(s.Stored.Generation))
+	return !proto.Equal(extended, s.Stored.Stores)
 }
 
 // recordNodeChange adds to table what follows if next replaces previous, which may be nil.

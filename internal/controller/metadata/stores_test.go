@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 var fencedStore = base.MakeStoreID(1, 2)
@@ -74,17 +72,21 @@ func TestFinalizationConvertsAdmissionEvents(t *testing.T) {
 }
 
 // `dr readmit` refuses a store with stores.StatusUnknown.
-func TestKnownIssueTrimmedAuditLogLosesStoreStatus(t *testing.T) {
+func TestPlanRestoresStoreStatusAfterTrimmedAuditLog(t *testing.T) {
 	state := makeStateAfterPromotion(t, version.V4)
+	promotedStores := ListCurrentStores(state.Topology.Nodes)
 	state.Stored.Audit[0].CurrentStores = nil // A controller of cluster version 3 records none.
 	admitNextStore(t, state, &twinkvv1.AuditEvent{Kind: controlpb.EventNode, Generation: 2, Detail: "west-1 joined with a new disk, epoch 11"})
 	admitNextStore(t, state)
 	require.Equal(t, stores.StatusCurrent, state.GetStores().ClassifyStore(fencedStore, 1))
 	state = trimAuditLog(t, state)
 	require.NoError(t, state.ApplyChange(&controlpb.Change{ClusterVersion: uint32(version.V5)}))
-	status := state.GetStores().ClassifyStore(fencedStore, 1)
-	require.NotEqual(t, stores.StatusSuperseded, status)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, stores.StatusCurrent, status) })
+	require.Equal(t, stores.StatusUnknown, state.GetStores().ClassifyStore(fencedStore, 1))
+	require.True(t, state.LacksPromotedStores(promotedStores))
+	require.NoError(t, state.ApplyChange(&controlpb.Change{PromotedStores: promotedStores}))
+	require.False(t, state.LacksPromotedStores(promotedStores))
+	require.Equal(t, stores.StatusCurrent, state.GetStores().ClassifyStore(fencedStore, 1))
+	require.Equal(t, stores.StatusSuperseded, state.GetStores().ClassifyStore(fencedStore-1, 1))
 }
 
 func TestPromotionCopiesStoresWithoutAuditLog(t *testing.T) {

@@ -44,6 +44,8 @@ type Keeper struct {
 	// receivedRecord merges the promotion records that nodes have sent since the last decision.
 	receivedRecord *controlpb.PromotionRecord
 	planReceiver   plantransfer.Receiver
+	// receivedStores is the next controlpb.Change.PromotedStores.
+	receivedStores []uint32
 }
 
 // New returns the Keeper of a new term.
@@ -67,6 +69,9 @@ func (k *Keeper) ExchangePromotionRecord(from base.NodeID, received *controlpb.P
 		if response.IsPlanMissing {
 			response.RequestedPlanOffset = k.planReceiver.ReceivePart(k.Sessions.GetNow(), from, received.PlanPart)
 		}
+		if k.State.LacksPromotedStores(received.PromotedStores) {
+			k.receivedStores, response.IsPlanMissing = received.PromotedStores, true
+		}
 		k.RequestDecision()
 	}
 	proto.Merge(response, k.State.GetPromotionRecord())
@@ -89,7 +94,8 @@ func (k *Keeper) DecidePromotionRecord() *controlpb.Change {
 	if !k.isPlanMissing() {
 		k.planReceiver = plantransfer.Receiver{}
 	}
-	plan := k.planReceiver.TakePlan()
+	plan, promotedStores := k.planReceiver.TakePlan(), k.receivedStores
+	k.receivedStores = nil
 	if record == nil {
 		return nil
 	}
@@ -101,10 +107,10 @@ func (k *Keeper) DecidePromotionRecord() *controlpb.Change {
 	}
 	if len(observed.Amendments)+len(observed.ExportedStores) > 0 {
 		record, _ = verdict.MergePromotionRecords(record, observed)
-	} else if !isChanged && plan == nil {
+	} else if !isChanged && plan == nil && promotedStores == nil {
 		return nil
 	}
-	change := &controlpb.Change{Promotion: k.State.ClonePromotionState(), PromotionPlan: plan}
+	change := &controlpb.Change{Promotion: k.State.ClonePromotionState(), PromotionPlan: plan, PromotedStores: promotedStores}
 	change.Promotion.Record = record
 	for _, amendment := range record.Amendments[len(committed.GetAmendments()):] {
 		k.Audit.AddEvent(change, controlpb.EventAmendment, "amended the promotion report: %s; %s",

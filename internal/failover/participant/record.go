@@ -8,6 +8,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -32,6 +33,8 @@ type recordReplica struct {
 	// isPlanShared is isShared for the plan. requestedPlanOffset is that of the last response.
 	isPlanShared        bool
 	requestedPlanOffset *uint64
+	// promotedStores are those of the plan's node table.
+	promotedStores []uint32
 }
 
 // findRecord returns the record of the promotion that started generation, which must be the node's own. It
@@ -49,9 +52,13 @@ func (p *Participant) findRecord(generation base.Generation) *controlpb.Promotio
 	if err != nil || proto.Unmarshal(p.host.LoadRecord(promotionRecordKey), stored) != nil {
 		return nil
 	}
+	promoted, err := failoverpb.DecodeTopology(plan.Membership)
+	if err != nil {
+		return nil
+	}
 	plan.Report.Shards = nil
 	record, _ := verdict.MergePromotionRecords(&controlpb.PromotionRecord{Report: plan.Report}, stored)
-	p.promotion = recordReplica{record: record}
+	p.promotion = recordReplica{record: record, promotedStores: metadata.ListCurrentStores(promoted.Nodes)}
 	return record
 }
 
@@ -117,6 +124,7 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 		ExportedStores: local.ExportedStores, ExportedFingerprints: local.ExportedFingerprints,
 		SkippedRemovalShards: local.SkippedRemovalShards}
 	if sendsPlan {
+		request.PromotedStores = p.promotion.promotedStores
 		request.PlanPart, p.promotion.requestedPlanOffset = plantransfer.MakePart(p.proposal.PackedPlan, p.promotion.requestedPlanOffset), nil
 	}
 	controllers.SubmitAdmin("", request, func(response proto.Message, _ error) {
