@@ -15,7 +15,8 @@ import (
 // The promoted disks can all be replaced before the fenced site is exported. So the controllers
 // store the plan beside the record. A Coordinator uses their copies only if no promoted disk answers.
 
-var errPlanNotStored = fmt.Errorf("%w, and the controllers store no plan", failoverpb.ErrNoPromotion)
+// ErrPlanNotStored reports that only the disks that took part in the last promotion can have its plan.
+var ErrPlanNotStored = fmt.Errorf("%w, and the controllers store no plan", failoverpb.ErrNoPromotion)
 
 func (v *ClusterView) needsControllerRecord() bool {
 	return v.Generation > 1 && len(v.ListPromoted()) == 0
@@ -53,7 +54,7 @@ func (c *Coordinator) ReadStoredPlan(view *ClusterView) (*failoverpb.Plan, error
 		return c.ReadPromotedPlan(view)
 	}
 	if !view.needsControllerRecord() {
-		return nil, errPlanNotStored
+		return nil, ErrNeverPromoted
 	}
 	nodes, err := c.readControllerRecords(view)
 	if err == nil {
@@ -64,7 +65,7 @@ func (c *Coordinator) ReadStoredPlan(view *ClusterView) (*failoverpb.Plan, error
 	}
 	record := nodes[0].CommittedRecord
 	if len(record.GetPackedPlan()) == 0 {
-		return nil, errPlanNotStored
+		return nil, ErrPlanNotStored
 	}
 	return unpackPlanWithRecord(&failoverpb.Proposal{Generation: uint32(view.Generation), PackedPlan: record.PackedPlan}, record)
 }

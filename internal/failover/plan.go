@@ -184,7 +184,7 @@ func (c *Coordinator) ReadPlanOrMembership() (*failoverpb.Plan, error) {
 	if view.Generation == 1 {
 		return nil, ErrNeverPromoted
 	}
-	if plan, err := c.ReadStoredPlan(view); !errors.Is(err, errPlanNotStored) {
+	if plan, err := c.ReadStoredPlan(view); !errors.Is(err, ErrPlanNotStored) {
 		return plan, err
 	}
 	return &failoverpb.Plan{

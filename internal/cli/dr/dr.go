@@ -108,6 +108,9 @@ func explainRecoveryError(err error) error {
 		return fmt.Errorf("%w\nTo keep every surviving write anyway, pass --confirm-data-loss CLUSTER_NAME, and then run 'twinkv dr audit'", err)
 	case errors.Is(err, failover.ErrUnreachable):
 		return cmdutil.AttachExitCode(cmdutil.ExitUnreachable, err)
+	case errors.Is(err, failover.ErrPlanNotStored):
+		return fmt.Errorf("%w\nStart a node that took part in the promotion, on its disk of that time. If all those disks are replaced, "+
+			"nothing shows which writes it dropped; 'twinkv inspect' reads the keys of the old disks", err)
 	case errors.Is(err, promotion.ErrNotFenced):
 		return fmt.Errorf("%w\nRun 'twinkv dr fence' first", err)
 	case errors.Is(err, promotion.ErrNodesMissing):

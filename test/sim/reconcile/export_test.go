@@ -15,7 +15,9 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -308,6 +310,22 @@ func TestExportAfterPromotedDisksAreReplaced(t *testing.T) {
 		response, err := s.CallLeader(&controlpb.PromotionRecord{})
 		require.NoError(t, err)
 		require.Contains(t, response.(*controlpb.PromotionRecord).ExportedStores, uint32(unrecordedStore))
+	})
+}
+
+// The controllers of cluster version 3 stored no plan. Here they never receive it.
+func TestLimitExportNeedsPlanOfReplacedDisks(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
+		zstdMagic := []byte{0x28, 0xb5, 0x2f, 0xfd}
+		s.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.To.Spec.Role != topology.RoleController || !bytes.Contains(frame.Payload, zstdMagic)
+		}
+		dropTransactions(s, promotion.PromoteOptions{})
+		replacePromotedDisks(s)
+		s.Network.Filter = nil
+		s.RunFor(time.Minute)
+		_, err := s.NewCoordinator(nil).ReadPlan() // This is the first step of `dr reconcile`.
+		require.ErrorIs(t, err, failover.ErrPlanNotStored)
 	})
 }
 
