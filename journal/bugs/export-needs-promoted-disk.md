@@ -8,6 +8,6 @@
   and records an export or an amendment there.
 - **Elsewhere.** `dr report`, `apply`, `dr resume-writes`, a salvage's skipped removal and the amendment of `dr recover` and `dr import` use the same path. Nodes never passed skipped removals to the controllers, and now do.
   Without a promoted disk, `dr recover` and `dr import` still ask that a silent fenced site is named as dead.
-- **Still open** before `upgrade finalize`, because earlier controllers would drop the plan, and for a compressed plan above 8 MiB. The nodes send it after the finalization.
-- **Tests.** `TestExportAfterPromotedDisksAreReplaced`, `TestKnownIssueVersion3ExportNeedsPromotedDisk`.
+- **A [limit](../design/limits.md) remains** if all those disks were replaced under cluster version 3, whose controllers store no plan. The error names the remaining options.
+- **Tests.** `TestExportAfterPromotedDisksAreReplaced`, `TestLimitExportNeedsPlanOfReplacedDisks`.
 - **Cost.** The controllers' snapshot grows by the plan, and each promoted node sends it after the promotion and after each restart. Without a promoted disk, `apply --dry-run` needs a controller leader.

@@ -9,7 +9,7 @@
 **Fix.** With its log, a survivor reports the position that `apply` has reached in it. The ranges omit the versions from there, or from the last one that the earlier promotion kept, to the start of the next generation.
 The record of a consistent promotion therefore has its first removed version.
 
-**Elsewhere.** A consistent promotion that removes the `apply` shortens the ranges too, unless that starts after the first page of a large shard. `dr recover` and `dr import` read the position as well.
+**Elsewhere.** A consistent promotion that removes the `apply` shortens the ranges too. It reads the pages of a large shard up to that `apply`, if the shard has decided a transaction after the point. `dr recover` and `dr import` read the position as well.
 A position that is unreadable, or lost in a salvage, leaves the ranges inexact for reapplied writes.
 
 **Test.** `TestReportDecidesVersionsOfReappliedWrites`.

@@ -16,3 +16,9 @@ checked them by reading, and looked for a third action or an earlier decision th
 | [A rolled-back controller without witnesses](../bugs/controller-forgets-async-state.md) | Wait for the dead machines, or skip the ID | The first stops a cluster after any power loss that destroys them. A skip needs a new async state at every staggered start, which the manual policy forbids. It holds |
 | A third voter's log with a gap. Two histories that differ only in the gap leave the same disks | Apply the later entries without the gap | Their conditions and additions depend on it, so they could give results that no client saw. It holds |
 | A late `apply` of version 3. One small transaction, and the last part of a large one whose first part has expired, leave the same disks | Accept the snapshot | In the second history it has half of a transaction. It holds |
+
+This argument has had no such check:
+
+| Case and argument | Way out | Result |
+|---|---|---|
+| [An export without the plan of version 3](../bugs/export-needs-promoted-disk.md). The last entry of an old disk adds to a counter. In one history the promotion retained it, and in the other it dropped it and the new leader used that index for an empty entry. A client then overwrites the counter, the request ID and the history expire, and all promoted disks are replaced from images. Only the second history has a write to export | Derive the end of the retained log from the shards | A shard records its promotions only from version 4 on, and the replacement of its members overwrites the forced configuration. Versions of keys give only a lower bound. Exporting everything above it would add twice. It holds |

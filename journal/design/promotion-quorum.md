@@ -51,5 +51,13 @@ The pace of 32 copies for each target still limits it to about 55 shards a secon
 ## Large plans
 
 A plan repeats each shard's last 32 recoveries. A sample of 4,000 such shards packs to 2.05 MB, which is 41 MB for 80,000 shards. The limit of a node's log batch and
-a controller's checkpoint leaves 48 MiB, which 100,000 such shards exceed by 2%. Raising the limit of an admin request would have had every promoted node send the whole plan four times a second,
+a controller's checkpoint leaves 48 MiB, which 100,000 such shards exceeded by 2%. Raising the limit of an admin request would have had every promoted node send the whole plan four times a second,
 so the leader pulls it from one node in parts of 1 MiB.
+
+| Packing of 100,000 such shards, from a sample of 5,000 | Size |
+|---|---|
+| Before | 51.3 MB |
+| The next level of Zstandard | 50.4 MB |
+| The start of each retained range relative to the end of the previous one. The wrong guess was that they are adjacent | 67.9 MB |
+| The end relative to the start | 52.7 MB |
+| **The end XOR the same number in the shard's log** | 38.0 MB |

@@ -23,6 +23,26 @@ A new leader repeats the current phase, so the state has no cursor. The old undo
 
 The promotion must read each shard's first page anyway, for the report. It still writes the export in that pass, unless a shard is large. Otherwise 20,000 small shards would be read twice.
 
+## Many small shards
+
+That limit applied to each shard. [One run](../runs/national.md#second-run) removed 4.3 million keys from 20,000 shards, none of them large, and nothing served for 83 s.
+
+| Option | Judgment |
+|---|---|
+| Always export afterwards | Not built. A small promotion would lose its exact counts, and its refusal of unknown damage |
+| Defer the export by the total size, but count every first page | Not built. Counting reads every value and scans the request IDs of each shard |
+| **Read 32 MiB, and then only the first version of each remaining shard** | Chosen. The plan needs nothing else, except for a removed `apply`, which the shard's progress record reveals |
+
+`BenchmarkManyKeys`, on 8 nodes with 500 shards and values of 300 bytes. Each figure is one run, at a load average of 15 to 25 on 32 cores.
+
+| Removed keys | All shards serve: before | After | Command exits: before | After |
+|---|---|---|---|---|
+| 250,000 | 6.1 s | 2.9 s | 4.7 s | 7.2 s |
+| 1,000,000 | 37.1 s | 4.6 s | 30.9 s | 23.4 s |
+
+The time until the plan is now bounded. Each shard still undoes its own writes before it serves, in parallel on all nodes, and that part is linear. Removing it would need reads from the history
+during the undo. The export is one stream of JSON, so the command of that run would still need over a minute.
+
 ## Logs of version 4
 
 The first idea was to apply a held undo as the start of a removal, and its release as the undo. But a leader could append a client's write before the held entry committed, and that

@@ -18,7 +18,8 @@ the promotion's plan, although the promoted site's controllers can know of a rep
 
 The controller that starts the promoted generation copies its table. The plan does not hold it, because storage nodes write the plan without a controller.
 The loss ledger records exports. Open recovery plans remain in `PromotionState`, which is not trimmed.
-An event that was trimmed before finalization cannot be converted. Its store is then unknown, and needs `dr import`.
+An event that was trimmed before finalization cannot be converted. The promotion's plan names the same stores, so each promoted node sends those with its offer of the plan,
+and the leader commits them if the table lacks any.
 
 ## Typed events
 

@@ -8,14 +8,13 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Random recoveries | No sweep of 3,000 seeds has passed. [Eleven seeds](transaction-checks.md#sweeps) of the last one are open. The model runs no resolutions |
 | Catch-up | It misses the factor of 2 in its worst 10 s, and missed it near the peak when that was last measured. [Garbage collections](isolation.md) make the tail and slow the source. The puller keeps its own limiter beside `maintenance.Pacer`. The stall at a drop has not been measured on 60 nodes since the [relay](relay.md) |
 | `apply` | It [misses the target](apply-speed.md) of 50,000 transactions/s at 20,000 shards. Overlapping its send windows is untried, and transactions across shards are not tuned |
-| Consistent promotion | It surveys and exports every removed write before any shard serves, unless one shard is large. Defer the export by its total size too: [83 s](../runs/national.md#second-run) against a target of 60 |
 | Transfers | The leaders' event loops limit them, because the coordinator and the participant run serially. Beyond the peak the rate collapses. No random test gives them a `ttl` or a recovery token, where a tester and a review found five wrong answers. The second pass of `dr audit` has all parts of the unbalanced epochs in memory |
 | Slow machines | In both national runs, a node that had lost half of its cores to its host refused writes |
 | Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |
 | Layout | `partition.Partition` still has about 230 methods, and `leader.Leader` about 130. Salvage, jobs and replay remain in `storage/kv` |
 | Request IDs | One run of the promise check flagged two `request-id-applies-once` cases, which were read as errors of the checker but not confirmed |
 | Tests that depend on the random stream | `TestOrdinaryJitterChangesNoRole`, `TestSwitchoverWithoutMajorityInNewSitePermitsPromotion` and `TestPlannedStopOfAllNodesAddsNoThirdVoter` each failed on one commit. Of 40 seeds the first fails in 2, and the others in none. `TestMergedExportKeepsKeysThatOnlyPromotedSiteRetained` fails in 7 of 16, in which its first payments are exported unmerged |
-| No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile. 800 simulations with slow disks and a late activation did not repeat it, nor did 40 real runs with both nodes forced to be slow |
+| No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile. 800 simulations with slow disks and a late activation did not repeat it, nor did 40 real runs with both nodes forced to be slow, or 52 at a load average of 50 to 140 on 32 cores |
 | Unexplained failures under load | `TestSimultaneousDialsConverge` once counted a third connection, probably because a node saw the losing connection end before it adopted its own. `TestProxyCallsSucceedWhileNodeHangs` failed once |
 | A link process that did not listen | In one CI run on 7ebb1220, the link emulator of release 3 ran for 2 minutes without accepting a connection, before any server of `TestCopiedDisksRefuseLaterToken` had started. 25,719 starts of that binary under load did not repeat it, and its start has no blocking call. The error now includes the last dial error and the log |
 | The manual | The figures under "Measured on an earlier release" in performance.md have not been repeated on cluster version 5 |

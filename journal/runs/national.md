@@ -42,7 +42,7 @@ to their hosts, and one client machine fell 7 s behind its schedule.
 | The primary site is killed in sync-recover | **`dr promote` took 83 s**, and the load had ended by then. No answer was wrong |
 
 The transfers had made the consistent promotion the default. It removed 13 s of writes, 4.3 million keys, and wrote their export of 5.4 GB in 79 s before any shard served. No shard was large, so nothing
-deferred that export. The fix is to defer it by the total size as well, and to bound the survey before it. Neither is built.
+deferred that export. The total size [now defers it too](../design/removed-writes.md#many-small-shards). That has not run at this scale.
 
 Three nodes with a third of their cores withheld fail writes for the whole run, because no leadership moves for good from a node that is slow without being overloaded all the time. That is a guess from the
 counters and the logs.

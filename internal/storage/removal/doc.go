@@ -31,12 +31,12 @@
 //   - One that precedes cluster version 4, and may be part of a revert whose request IDs have expired, is merged with all
 //     later ones up to the upgrade.
 //
-// # Large shards
+// # Large removals
 //
-// A shard is large if its removed writes exceed 8 MiB, where each key and each request ID counts for 256 bytes more.
-// Reading it first would delay all other shards, so "dr promote" then writes the export after the shards serve. The report
-// lists it in removal.large_shards. Only the dry run counts all of its keys, and finds unknown damage in advance. A replica
-// with known damage is read completely before anything is promoted.
+// "dr promote" writes the export after it has started the shards if the removed writes exceed 8 MiB in one shard or 32 MiB in
+// total, where each key and each request ID counts for 256 bytes more. The report lists the shards that it has not counted in
+// removal.large_shards. Only the dry run counts all keys, and finds unknown damage in advance. A replica with known damage is
+// read completely before anything is promoted.
 //
 // The export needs about 1.4 times the size of the removed values, up to 6 times for text with control characters, plus 250
 // bytes for each write. The command waits for --shard-timeout for a replica that has completed the removal, and "dr
