@@ -27,8 +27,15 @@ func makeSlotID(requestID []byte, slot uint32) []byte {
 	if slot == 0 && len(requestID) > 0 {
 		return requestID
 	}
-	padded := make([]byte, command.MaxRequestIDSize, paddedSlotIDSize)
-	copy(padded, requestID)
+	return appendSlotID(make([]byte, 0, paddedSlotIDSize), requestID, slot)
+}
+
+// appendSlotID appends the result of makeSlotID.
+func appendSlotID(buffer, requestID []byte, slot uint32) []byte {
+	if buffer = append(buffer, requestID...); slot == 0 && len(requestID) > 0 {
+		return buffer
+	}
+	padded := append(buffer, make([]byte, command.MaxRequestIDSize-len(requestID))...)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(padded, uint16(len(requestID))), slot)
 }
 
@@ -84,6 +91,48 @@ func (b *Batch) appendPeriodSlots(records []command.RequestRecord, handle *shard
 		}
 		records = append(records, record)
 	}
+}
+
+// listPeriodSlotsOfRecords returns the result of appendPeriodSlots for the ID of each of records. Its lookups share the
+// reads of their blocks, because a backup has its IDs in order.
+func (b *Batch) listPeriodSlotsOfRecords(handle *shardHandle, records []command.RequestRecord, distance int) ([][]command.RequestRecord, error) {
+	p, prefix := &b.prefetch, schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, handle.clock.period-uint32(distance))
+	slots, pending := make([][]command.RequestRecord, len(records)), make([]int, len(records))
+	for index := range pending {
+		pending[index] = index
+	}
+	for slot := uint32(0); len(pending) > 0; slot++ {
+		p.keys, p.keyData = p.keys[:0], p.keyData[:0]
+		pending = slices.DeleteFunc(pending, func(index int) bool {
+			start := len(p.keyData)
+			p.keyData = appendSlotID(append(p.keyData, prefix...), records[index].RequestID, slot)
+			isAbsent := !handle.filters[distance].mayContain(xxhash.Sum64(p.keyData[start+len(prefix):]))
+			if isAbsent {
+				p.keyData = p.keyData[:start]
+			} else {
+				p.keys = append(p.keys, p.keyData[start:])
+			}
+			return isAbsent
+		})
+		b.lastLookup.isValid = false
+		b.knownRecords.Reset()
+		b.store.engine.CollectRecords(p.keys, &b.knownRecords)
+		for keyIndex, key := range p.keys {
+			value, err := b.readValue(key)
+			if err != nil {
+				return nil, err
+			} else if len(value) == 0 {
+				continue
+			}
+			record, err := decodeSlot(key[len(prefix):], value)
+			if err != nil {
+				return nil, schema.MakeRecordError(key)
+			}
+			slots[pending[keyIndex]] = append(slots[pending[keyIndex]], record)
+		}
+		pending = slices.DeleteFunc(pending, func(index int) bool { return len(slots[index]) == int(slot) })
+	}
+	return slots, nil
 }
 
 // storeSlot stores record in the current period and epoch.

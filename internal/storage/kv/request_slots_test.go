@@ -1,18 +1,22 @@
 package kv
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // keyWrite is the part of one request that goes to one key.
@@ -190,4 +194,53 @@ func TestRestoreInPlaceKeepsUnknownPresence(t *testing.T) {
 		retry := command.Command{RequestID: []byte("id"), Writes: []command.Write{{Key: []byte("key")}}}
 		require.Equal(t, command.StatusPartlyReverted, m.applyData(command.AppendCommand(nil, &retry)).Status)
 	})
+}
+
+// stageKnownRequests gives the shard count request IDs, and stages a job that imports them and needs its validation.
+func stageKnownRequests(f *jobFixture, database engine.Engine, count int) *command.JobWriter {
+	const partRequestCount = 4000
+	var entries []raft.Entry
+	var records []command.RequestRecord
+	for index := range count {
+		id := fmt.Sprintf("%016x", xxhash.Sum64String(fmt.Sprint(index)))
+		entries = append(entries, makePut(base.LogIndex(index+1), 0, id, "key", nil))
+		records = append(records, command.RequestRecord{RequestID: []byte(id), Result: command.Result{Status: command.StatusApplied, Version: 1}})
+	}
+	f.store, f.log = buildStore(f.t, database, Options{}, 0, entries), entries
+	slices.SortFunc(records, func(a, b command.RequestRecord) int { return bytes.Compare(a.RequestID, b.RequestID) }) // As in a backup.
+	writer := f.beginJob(1)
+	for part := range slices.Chunk(records, partRequestCount) {
+		f.stageParts(writer, command.RewindPart{ComparedEpoch: f.epoch, Requests: part})
+	}
+	f.writeKey("other", "other", "value")
+	require.NoError(f.t, database.Flush())
+	return writer
+}
+
+// lookupCounter counts the lookups that share no read with another one.
+type lookupCounter struct {
+	engine.Engine
+	count int
+}
+
+func (c *lookupCounter) GetRecord(key, buffer []byte) (engine.Record, error) {
+	c.count++
+	return c.Engine.GetRecord(key, buffer)
+}
+
+func TestJobLooksUpImportedRequestIDsTogether(t *testing.T) {
+	const requestCount = 10_000
+	f, database := newJobFixture(t), &lookupCounter{Engine: newTestEngine()}
+	writer := stageKnownRequests(f, database, requestCount)
+	database.count = 0
+	require.Equal(t, command.StatusApplied, f.runJob(writer))
+	require.Less(t, database.count, requestCount/100)
+}
+
+// BenchmarkRequestImport needs -benchtime 1x. It measures the lock of a shard that imports the request IDs that it has.
+func BenchmarkRequestImport(b *testing.B) {
+	f := newJobFixture(b)
+	writer := stageKnownRequests(f, openFileEngine(b, b.TempDir(), 64<<20), 500_000)
+	b.ResetTimer()
+	require.Equal(b, command.StatusApplied, f.runJob(writer))
 }

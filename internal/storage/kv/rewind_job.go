@@ -79,14 +79,19 @@ func (h rewindHandler) ValidatePart(job *staging.Job, data []byte) (isValid bool
 			return false, err
 		}
 	}
-	for _, imported := range part.Requests {
-		existing, _, err := h.batch.listSlots(h.handle, imported.RequestID)
-		isRetry := func(other command.RequestRecord) bool {
-			return other.Fingerprint == imported.Fingerprint && other.Epoch >= part.ComparedEpoch && !other.IsImported
-		}
-		if err != nil || slices.ContainsFunc(existing, isRetry) { // That write would be present twice, or rejected although present.
-			reject(command.StatusRequestIDReused, imported.RequestID)
+	for distance := range periodCount {
+		existing, err := h.batch.listPeriodSlotsOfRecords(h.handle, part.Requests, distance)
+		if err != nil {
 			return false, err
+		}
+		for index, imported := range part.Requests {
+			isRetry := func(other command.RequestRecord) bool {
+				return other.Fingerprint == imported.Fingerprint && other.Epoch >= part.ComparedEpoch && !other.IsImported
+			}
+			if slices.ContainsFunc(existing[index], isRetry) { // That write would be present twice, or rejected although present.
+				reject(command.StatusRequestIDReused, imported.RequestID)
+				return false, nil
+			}
 		}
 	}
 	return true, nil
@@ -178,14 +183,16 @@ type slottedRecord struct {
 // assignSlots omits each record that the job has stored before, such as one from several shards of a backup. No period
 // ends during a job.
 func (h rewindHandler) assignSlots(records []command.RequestRecord) (slotted []slottedRecord, err error) {
+	stored, err := h.batch.listPeriodSlotsOfRecords(h.handle, records, 0)
+	if err != nil {
+		return nil, err
+	}
 	recordsByID := make(map[string][]command.RequestRecord, len(records))
 	for index := range records {
 		record := &records[index]
 		existing, isKnown := recordsByID[string(record.RequestID)]
 		if !isKnown {
-			if existing, err = h.batch.appendPeriodSlots(nil, h.handle, record.RequestID, 0); err != nil {
-				return nil, err
-			}
+			existing = stored[index]
 		}
 		record.Epoch = h.batch.epoch
 		if !slices.ContainsFunc(existing, func(other command.RequestRecord) bool {

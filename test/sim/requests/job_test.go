@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -12,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -288,5 +290,28 @@ func TestShardsKeepTheirOrderBetweenApplyQueues(t *testing.T) {
 			clear(p.HungQueues)
 		}
 		c.Converge()
+	})
+}
+
+// The duration of the lock is proportional to the number of steps.
+func TestKnownIssueImportOfRequestIDsLocksShard(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		const partCount = 120
+		writer := command.JobWriter{ID: 1}
+		runJobCommand(s, &command.JobCommand{
+			Operation: command.JobBegin, ID: writer.ID, Kind: command.JobRewind, Prefix: s.MakeKey("restored"),
+			Descriptor: command.RewindDescriptor{ShardCount: 1}.Encode(),
+		})
+		comparedEpoch := s.CreateSnapshot(time.Minute).Epoch
+		for index := range partCount {
+			record := command.RequestRecord{RequestID: fmt.Append(nil, index), Result: command.Result{Status: command.StatusApplied, Version: 1}}
+			part := &command.RewindPart{ComparedEpoch: comparedEpoch, Requests: []command.RequestRecord{record}}
+			runJobCommand(s, writer.MakeStage(command.AppendRewindPart(nil, part), false))
+		}
+		commitUntilStep(s, writer.MakeCommit(), partCount-1)
+		code := simtest.RunAttempt(s.Cluster, s.NewRead(0, command.Query{Kind: command.QueryGet, Key: s.MakeKey("other0")}))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code, "a get outside the prefix") })
+		s.RunFor(time.Second)
+		require.Equal(t, command.StatusApplied, runJobCommand(s, writer.MakeCommit()).Status)
 	})
 }
