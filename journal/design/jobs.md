@@ -33,3 +33,17 @@ The variants did not alternate, so the ratios are rough.
 
 Lookups of request IDs were 53% of the profile of the third row. The installation now makes one instead of two; with the validation, that took 4.9 s at load 26.
 The whole restore of the last row takes 3.4 to 4.8 s, and 3.2 to 3.4 s in version 4, whose longest gap is 50 ms.
+
+## The lock while request IDs are imported
+
+`BenchmarkRequestImport` validates and installs 500,000 IDs that the shard has. The figures are CPU time, from three alternating runs on a busy machine.
+
+| Lookups | Time |
+|---|---|
+| One for each ID | 5.1, 4.8, 4.8 s |
+| A prefetch before those | 4.4 s, in one run against 5.5 s. It tested each filter twice |
+| **All IDs of a part together, one slot at a time** | 3.3, 3.2, 3.1 s |
+
+On real processes at a load average of 50 on 32 cores, a restore of 500,000 keys with their IDs stalled a put for 19 s before, and for 12 s with the prefetch.
+The lock stays linear (`TestKnownIssueImportOfRequestIDsLocksShard`). Ending it before the IDs are installed needs an index of the staged IDs that each write consults, and steps between
+other commands. Exports, salvage and the change feed all rely on a job being one entry, so that was not built.

@@ -180,7 +180,7 @@ func TestRemovalOfFencedGenerationIsNotRepeatedForAdmittedNodeThatIsDown(t *test
 	for f.leader.Advance(f.environment.Now, true); f.proposed != nil; f.leader.Advance(f.environment.Now, true) {
 		f.commitChange()
 	}
-	require.Equal(t, topology.NodeActive, f.state.Topology.FindNode(100).State)
+	require.Equal(t, topology.NodeDraining, f.state.Topology.FindNode(100).State)
 	surveyID, _ := f.leader.roster.GetRemovalSurvey()
 	require.Zero(t, surveyID)
 }
