@@ -240,3 +240,16 @@ func DescribeSettingsChange(previous, next *twinkvv1.Settings) (changes []string
 	}
 	return changes
 }
+
+// ListCurrentStores returns the twinkvv1.AuditEvent.CurrentStores of an event that results in nodes.
+func ListCurrentStores(nodes []topology.Node) (stores []uint32) {
+	for _, node := range nodes {
+		if node.State == topology.NodeRemoved {
+			node.StoreSerial++
+		}
+		if node.Role == topology.RoleStorage {
+			stores = append(stores, uint32(node.GetStore()))
+		}
+	}
+	return stores
+}

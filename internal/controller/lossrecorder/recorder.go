@@ -241,5 +241,5 @@ func (r *Recorder) listCurrentStores(change *controlpb.Change) []uint32 {
 			nodes[nodeIndex] = controlpb.DecodeNode(change.Nodes[index].Node)
 		}
 	}
-	return metadata.ListCurrentStores(nodes)
+	return controlpb.ListCurrentStores(nodes)
 }

@@ -67,23 +67,10 @@ func (s *Spec) MakeBootstrapState(
 func (s *Spec) MakePromotedState(promoted *topology.Topology, promotion *controlpb.Promotion) *controlpb.ClusterState {
 	modeState := &mode.State{ActiveID: base.StateID(promotion.Event.StateId)}
 	event := proto.CloneOf(promotion.Event)
-	event.CurrentStores = ListCurrentStores(promoted.Nodes)
+	event.CurrentStores = controlpb.ListCurrentStores(promoted.Nodes)
 	state := s.makeState(promoted, promotion.Settings, modeState, event)
 	state.Roles.AwaitingRejoin, state.FormerLayouts = true, promotion.FormerLayouts
 	return state
-}
-
-// ListCurrentStores returns the twinkvv1.AuditEvent.CurrentStores of an event that results in nodes.
-func ListCurrentStores(nodes []topology.Node) (stores []uint32) {
-	for _, node := range nodes {
-		if node.State == topology.NodeRemoved {
-			node.StoreSerial++
-		}
-		if node.Role == topology.RoleStorage {
-			stores = append(stores, uint32(node.GetStore()))
-		}
-	}
-	return stores
 }
 
 func (s *Spec) makeState(

@@ -74,7 +74,7 @@ func TestFinalizationConvertsAdmissionEvents(t *testing.T) {
 // `dr readmit` refuses a store with stores.StatusUnknown.
 func TestPlanRestoresStoreStatusAfterTrimmedAuditLog(t *testing.T) {
 	state := makeStateAfterPromotion(t, version.V4)
-	promotedStores := ListCurrentStores(state.Topology.Nodes)
+	promotedStores := controlpb.ListCurrentStores(state.Topology.Nodes)
 	state.Stored.Audit[0].CurrentStores = nil // A controller of cluster version 3 records none.
 	admitNextStore(t, state, &twinkvv1.AuditEvent{Kind: controlpb.EventNode, Generation: 2, Detail: "west-1 joined with a new disk, epoch 11"})
 	admitNextStore(t, state)

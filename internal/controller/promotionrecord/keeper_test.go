@@ -35,7 +35,7 @@ func TestPromotedNodeSuppliesMissingStores(t *testing.T) {
 		ClusterVersion: uint32(version.V5), PromotionPlan: []byte("plan"), Promotion: &controlpb.PromotionState{Record: record},
 	}))
 	keeper := New(Options{State: state, Sessions: session.NewTable(state, 0), Group: emptyGroup{}, RequestDecision: func() {}})
-	request := &controlpb.PromotionRecord{Report: record.Report, PromotedStores: metadata.ListCurrentStores(promoted.Nodes)}
+	request := &controlpb.PromotionRecord{Report: record.Report, PromotedStores: controlpb.ListCurrentStores(promoted.Nodes)}
 	require.Equal(t, stores.StatusUnknown, state.GetStores().ClassifyStore(base.MakeStoreID(1, 2), 1))
 
 	require.True(t, keeper.ExchangePromotionRecord(1, request).IsPlanMissing)

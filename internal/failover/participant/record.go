@@ -8,7 +8,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -58,7 +57,7 @@ func (p *Participant) findRecord(generation base.Generation) *controlpb.Promotio
 	}
 	plan.Report.Shards = nil
 	record, _ := verdict.MergePromotionRecords(&controlpb.PromotionRecord{Report: plan.Report}, stored)
-	p.promotion = recordReplica{record: record, promotedStores: metadata.ListCurrentStores(promoted.Nodes)}
+	p.promotion = recordReplica{record: record, promotedStores: controlpb.ListCurrentStores(promoted.Nodes)}
 	return record
 }
 
