@@ -30,7 +30,7 @@ func newConflictsCommand(globals *cmdutil.Globals) *cobra.Command {
 
 // openWorkList also returns the coordinator of the list.
 func (f *coordinatorFlags) openWorkList(command *cobra.Command) (*reconcile.WorkList, *failover.Coordinator, error) {
-	coordinator, plan, err := f.readPlanOrOutline(command)
+	coordinator, plan, err := f.readPlanOrMembership(command)
 	if err != nil {
 		return nil, nil, err
 	}

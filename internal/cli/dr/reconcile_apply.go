@@ -73,7 +73,7 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 	var identities agefile.Identities
 	cmdutil.AddDecryptFlag(command, &identities)
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		coordinator, plan, err := flags.readPlanOrOutline(command)
+		coordinator, plan, err := flags.readPlanOrMembership(command)
 		if err != nil {
 			return err
 		}
@@ -144,7 +144,7 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 	return command
 }
 
-func (f *coordinatorFlags) readPlanOrOutline(command *cobra.Command) (*failover.Coordinator, *failoverpb.Plan, error) {
+func (f *coordinatorFlags) readPlanOrMembership(command *cobra.Command) (*failover.Coordinator, *failoverpb.Plan, error) {
 	coordinator, err := f.newCoordinator(command)
 	if err != nil {
 		return nil, nil, err

@@ -56,7 +56,7 @@ func newResumeWritesCommand(globals *cmdutil.Globals) *cobra.Command {
 }
 
 func (f *coordinatorFlags) newReapplier(command *cobra.Command) (*reapplier.Reapplier, *failoverpb.Plan, error) {
-	coordinator, plan, err := f.readPlanOrOutline(command)
+	coordinator, plan, err := f.readPlanOrMembership(command)
 	if err != nil {
 		return nil, nil, err
 	}
