@@ -10,3 +10,5 @@
   An operator gets that result with `node drain`.
 - **Test.** sim: `TestKnownIssueOneFullDiskRefusesPuts`.
 - **Larger sites** now [route around it](../design/disk-aware-placement.md).
+- **Untried for two nodes.** Below one reserve, a replica that is behind blocks no put and still catches up through deletes. A full node could fall behind on purpose. It would then alternate between
+  catching up and falling behind, with a failover each time, until its backlog no longer fits.

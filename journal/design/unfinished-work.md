@@ -11,7 +11,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Transfers | The leaders' event loops limit them, because the coordinator and the participant run serially. Beyond the peak the rate collapses. No random test gives them a `ttl` or a recovery token, where a tester and a review found five wrong answers. The second pass of `dr audit` has all parts of the unbalanced epochs in memory |
 | Slow machines | In both national runs, a node that had lost half of its cores to its host refused writes |
 | Repair | It ran at about 55 shards/s with empty shards. `countCurrentReplicas` may subtract a temporary replica that is catching up twice |
-| Layout | `partition.Partition` still has about 230 methods, and `leader.Leader` about 130. Salvage, jobs and replay remain in `storage/kv` |
+| Layout | `partition.Partition` still has 189 methods, and its `replica` 209: peers, outboxes, apply, reads, the archive limit and membership steps. `kv.Store` still names three flags after versions. See [layout.md](layout.md) |
 | Request IDs | One run of the promise check flagged two `request-id-applies-once` cases, which were read as errors of the checker but not confirmed |
 | Tests that depend on the random stream | `TestOrdinaryJitterChangesNoRole`, `TestSwitchoverWithoutMajorityInNewSitePermitsPromotion` and `TestPlannedStopOfAllNodesAddsNoThirdVoter` each failed on one commit. Of 40 seeds the first fails in 2, and the others in none. `TestMergedExportKeepsKeysThatOnlyPromotedSiteRetained` fails in 7 of 16, in which its first payments are exported unmerged |
 | No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile. 800 simulations with slow disks and a late activation did not repeat it, nor did 40 real runs with both nodes forced to be slow, or 52 at a load average of 50 to 140 on 32 cores |

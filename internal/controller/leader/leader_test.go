@@ -160,13 +160,14 @@ func TestLeaderBehindNodesIsNotReady(t *testing.T) {
 	}
 }
 
-// Only a survey could prove that no shard needs the node, and only an operation can wait for one.
-func TestRemovalOfFencedGenerationIsNotRepeatedForAdmittedNodeThatIsDown(t *testing.T) {
+// returnRemovalOfAdmittedNode has a controller of the fenced generation report the removal of the node with ID 100, which is down.
+func returnRemovalOfAdmittedNode(t *testing.T, role string) *testTerm {
 	f := startTestTerm(t)
 	stored := f.state.Encode()
 	added := proto.CloneOf(stored.Nodes[len(stored.Nodes)-1])
 	added.Node.Spec.Id, added.Node.Spec.Name, added.DiskId, added.StoreSerialUnused = 100, "unassigned", 99, false
 	added.Node.Spec.Site = uint32(f.state.Topology.PrimarySite.GetOther())
+	added.Node.Spec.Role = role
 	stored.Generation, stored.Nodes = 2, append(stored.Nodes, added)
 	promoted, err := metadata.DecodeState(stored)
 	require.NoError(t, err)
@@ -180,7 +181,18 @@ func TestRemovalOfFencedGenerationIsNotRepeatedForAdmittedNodeThatIsDown(t *test
 	for f.leader.Advance(f.environment.Now, true); f.proposed != nil; f.leader.Advance(f.environment.Now, true) {
 		f.commitChange()
 	}
+	return f
+}
+
+// Only a survey could prove that no shard needs the node, and only an operation can wait for one.
+func TestRemovalOfFencedGenerationIsNotRepeatedForAdmittedNodeThatIsDown(t *testing.T) {
+	f := returnRemovalOfAdmittedNode(t, controlpb.RoleStorage)
 	require.Equal(t, topology.NodeDraining, f.state.Topology.FindNode(100).State)
 	surveyID, _ := f.leader.roster.GetRemovalSurvey()
 	require.Zero(t, surveyID)
+}
+
+func TestRemovalOfFencedGenerationIsRepeatedForAdmittedController(t *testing.T) {
+	f := returnRemovalOfAdmittedNode(t, controlpb.RoleController)
+	require.Equal(t, topology.NodeRemoved, f.state.Topology.FindNode(100).State)
 }
