@@ -10,4 +10,5 @@
 //   - Ledger.CheckCalls requires strict serializability of transactions, rejections, gets and scans, and one outcome per request ID.
 //   - Segment.CheckCut takes all keys of a snapshot, a backup or a recovery. It requires whole transactions, each at most once, a total
 //     of zero, the bounds, every protected transaction, no rejected one, and a serial order that produces these values.
+//   - A transaction may also write a counter with a ttl (quota.go), and a call may require a recovery token (token.go).
 package bank

@@ -42,6 +42,8 @@ type Ledger struct {
 	Calls        []*Call
 	// Segments is never empty.
 	Segments []*Segment
+	// QuotaTTLs are the choices for QuotaWrite.TTL. Without any, no transaction has a QuotaWrite.
+	QuotaTTLs []time.Duration
 }
 
 // NewLedger ignores the answers with a state ID below firstStateID, which come from a fenced site.
@@ -57,6 +59,7 @@ type Transaction struct {
 	RequestID  string      `json:"request_id"`
 	Conditions []Condition `json:"conditions,omitempty"`
 	Writes     []Write     `json:"writes,omitempty"`
+	Quota      *QuotaWrite `json:"quota,omitempty"`
 }
 
 // Condition requires that Key has Version, or is absent if Version is zero. The other fields describe the scan that returned it.
@@ -93,6 +96,7 @@ const (
 	OutcomeConditionFailed Outcome = "condition_failed"
 	OutcomeOutOfBounds     Outcome = "out_of_bounds"
 	OutcomePartlyApplied   Outcome = "partly_applied"
+	OutcomeTokenChanged    Outcome = "recovery_token_changed"
 )
 
 // Call is one attempt of Transaction or, if that is nil, a get of Key or a scan of the account with the prefix Key.
@@ -100,6 +104,11 @@ type Call struct {
 	Transaction *Transaction  `json:"transaction,omitempty"`
 	Key         string        `json:"key,omitempty"`
 	Start       time.Duration `json:"start"`
+	// Token is the recovery token that the call requires, or zero. HasOutdatedToken is set if its receiver knew a later one.
+	Token            uint64 `json:"token,omitempty"`
+	HasOutdatedToken bool   `json:"has_outdated_token,omitempty"`
+	// IsReapplication is set if the call stands for a run of `apply`.
+	IsReapplication bool `json:"is_reapplication,omitempty"`
 	Answer
 }
 
@@ -119,6 +128,7 @@ type Answer struct {
 	Counters []int64           `json:"counters,omitempty"`
 	Values   Values            `json:"values,omitempty"`
 	Versions map[string]uint64 `json:"versions,omitempty"`
+	Quota    Quota             `json:"quota,omitzero"`
 }
 
 // IsScan reports whether c reads a whole account.
@@ -137,9 +147,9 @@ func (c *Call) String() string {
 	}
 	text := fmt.Sprintf("[%s, %s] outcome=%q stateID=%d", c.Start, end, c.Outcome, c.StateID)
 	if c.Transaction == nil {
-		return fmt.Sprintf("%s read %s: %v", text, c.Key, c.Values)
+		return fmt.Sprintf("%s read %s: %v quota=%#x hasTTL=%t", text, c.Key, c.Values, uint64(c.Quota.Reflected), c.Quota.HasTTL)
 	}
-	return fmt.Sprintf("%s failedIndex=%d counters=%v %s", text, c.FailedIndex, c.Counters, c.Transaction)
+	return fmt.Sprintf("%s token=%d failedIndex=%d counters=%v %s", text, c.Token, c.FailedIndex, c.Counters, c.Transaction)
 }
 
 func (t *Transaction) getBit() Set { return 1 << t.Index }
@@ -158,6 +168,9 @@ func (t *Transaction) String() string {
 		default:
 			text += fmt.Sprintf(" %s=%q", write.Key, write.Value)
 		}
+	}
+	if t.Quota != nil {
+		text += fmt.Sprintf(" %s%s %#x ttl=%s", t.Quota.Account, QuotaSuffix, t.GetQuotaAmount(), t.Quota.TTL)
 	}
 	return text + "}"
 }

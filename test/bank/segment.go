@@ -116,8 +116,8 @@ func (l *Ledger) PermitReapplication(start time.Duration) {
 		hasOutcome := func(outcome Outcome) bool {
 			return slices.ContainsFunc(l.Calls, func(call *Call) bool { return call.Transaction == t && call.Start < start && call.Outcome == outcome })
 		}
-		if hasOutcome(OutcomeOK) && !hasOutcome(OutcomeUnknown) { // An unknown outcome already permits that.
-			l.StartCall(t, "", start)
+		if hasOutcome(OutcomeOK) { // A first call with an unknown outcome already permits that.
+			l.StartCall(t, "", start).IsReapplication = true
 		}
 	}
 }
@@ -143,14 +143,14 @@ type request struct {
 }
 
 func (s *Segment) collectRequest(t *Transaction) request {
-	r := request{start: Never}
+	r, rejectedToken := request{start: Never}, s.findRejectedToken(t)
 	for _, call := range s.ledger.Calls {
-		if call.Transaction != t || call.Outcome == OutcomeRefused {
+		if call.Transaction != t || call.Outcome == OutcomeRefused || call.Outcome == OutcomeTokenChanged {
 			continue
 		}
 		r.mayBeReplayed = r.mayBeReplayed || call.Start < s.ReadEnd
 		index := s.ledger.findSegmentIndex(call)
-		if !call.IsAnswered() || index >= s.index {
+		if (!call.IsAnswered() || index >= s.index) && call.mayExecute(rejectedToken) {
 			r.start = min(r.start, call.Start)
 		}
 		if call.IsAnswered() && index == s.index {
@@ -173,14 +173,14 @@ func (s *Segment) checkCalls() error {
 	initial := s.ledger.FindApplied(s.Values)
 	for _, t := range s.ledger.Transactions {
 		r := s.collectRequest(t)
-		if err := r.checkAnswers(initial.Contains(t)); err != nil {
+		if err := errors.Join(r.checkAnswers(initial.Contains(t)), s.checkTokenRejections(t, r, initial.Contains(t))); err != nil {
 			return err
 		}
 		if call, exists := r.mergeCalls(t); exists && !initial.Contains(t) {
 			calls = append(calls, call)
 		}
 	}
-	return s.findSerialOrder(calls)
+	return errors.Join(s.findSerialOrder(calls), s.checkQuotas())
 }
 
 func (r request) checkAnswers(isApplied bool) error {

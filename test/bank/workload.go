@@ -83,6 +83,9 @@ func (b *builder) buildTransaction() *Transaction {
 			t.Writes = slices.Insert(t.Writes, b.random.IntN(len(t.Writes)+1), receipt) // The first write selects the coordinator.
 		}
 	}
+	if len(b.QuotaTTLs) > 0 && index < MaxTransactionCount-1 && b.random.IntN(3) > 0 { // The last bit is the sign of a counter.
+		b.addQuotaWrite()
+	}
 	b.Transactions = append(b.Transactions, t)
 	return t
 }

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/test/bank"
 )
@@ -43,10 +45,16 @@ type Bank struct {
 	highestStateID base.StateID
 	// abandonedCount is the number of Ledgers that a salvage may have changed.
 	abandonedCount int
+	// recoveryToken is the highest of any response. requiredTokens has the one that the calls of a transaction send, or zero.
+	recoveryToken  recoverytoken.Token
+	requiredTokens map[*bank.Transaction]recoverytoken.Token
 }
 
+// quotaTTLs are the choices for bank.Ledger.QuotaTTLs. The longer ones can end between a disaster and its `apply`.
+var quotaTTLs = [][]time.Duration{nil, {20 * time.Millisecond, time.Second}, {time.Second, 5 * time.Second, 15 * time.Second}, {8 * time.Second, time.Minute, 100 * time.Hour}}
+
 func newBank(c *Cluster) *Bank {
-	return &Bank{cluster: c, BothSitesRate: 0.1, targets: map[base.ShardID]*Process{}, generation: 1}
+	return &Bank{cluster: c, BothSitesRate: 0.1, targets: map[base.ShardID]*Process{}, generation: 1, requiredTokens: map[*bank.Transaction]recoverytoken.Token{}}
 }
 
 // StartBank starts the workload, except in every fifth seed, which stands for a cluster without transactions across tags.
@@ -121,8 +129,10 @@ func (b *Bank) getOpenLedger() *bank.Ledger {
 			accounts = append(accounts, fmt.Sprintf("%s%d/{%[2]d.%d}/", BankPrefix, len(b.Ledgers), index))
 		}
 	}
-	b.Ledgers, b.transactionLimit = append(b.Ledgers, bank.NewLedger(accounts, uint64(b.firstStateID))), 10+c.Random.IntN(40)
-	return b.Ledgers[len(b.Ledgers)-1]
+	ledger := bank.NewLedger(accounts, uint64(b.firstStateID))
+	ledger.QuotaTTLs = DrawItem(c, quotaTTLs)
+	b.Ledgers, b.transactionLimit = append(b.Ledgers, ledger), 10+c.Random.IntN(40)
+	return ledger
 }
 
 func (b *Bank) startRandomRequest() {
@@ -131,7 +141,11 @@ func (b *Bank) startRandomRequest() {
 		return
 	}
 	ledger, deadline := b.getOpenLedger(), c.now+c.DrawDuration(0, operationTimeout)
+	previousCount := len(ledger.Transactions)
 	t, key := ledger.DrawRequest(c.Random, c.now)
+	if len(ledger.Transactions) > previousCount && c.DrawChance(0.5) {
+		b.requiredTokens[t] = b.recoveryToken
+	}
 	r := b.newRequest(ledger, t, key, func() bool { return b.workload != nil && c.now < deadline })
 	r.request.RequireBothSites = c.DrawChance(b.BothSitesRate)
 	if c.DrawChance(0.05) {
@@ -176,11 +190,39 @@ func (b *Bank) encodeRequest(t *bank.Transaction, key string) command.Request {
 			Key: []byte(write.Key), Value: []byte(write.Value), Delete: write.Add == nil && write.Value == "", Add: (*command.Addition)(write.Add),
 		})
 	}
+	if t.Quota != nil {
+		update.Writes = append(update.Writes, makeQuotaWrite(t))
+	}
 	home, err := command.ValidateTransaction(update, shardCount)
 	if err != nil {
 		b.cluster.Failf("validate %s: %v", t, err)
 	}
-	return command.Request{Shard: home, Command: command.AppendCommand(nil, update), IsMultiTag: update.IsMultiTag()}
+	claim := recoverytoken.Claim{Token: b.requiredTokens[t], IsCondition: b.requiredTokens[t] != 0}
+	return command.Request{Shard: home, Command: command.AppendCommand(nil, update), IsMultiTag: update.IsMultiTag(), Claim: claim}
+}
+
+func makeQuotaWrite(t *bank.Transaction) command.Write {
+	key := []byte(t.Quota.Account + bank.QuotaSuffix)
+	if t.Quota.TTL == 0 {
+		return command.Write{Key: key, Add: &command.Addition{Amount: t.GetQuotaAmount(), Min: math.MinInt64, Max: math.MaxInt64}}
+	}
+	return command.Write{Key: key, Value: fmt.Append(nil, t.GetQuotaAmount()), Expiry: command.MakeExpiry(t.Quota.TTL, time.Time{})}
+}
+
+// recordPage sets the keys that call, which is a read, has returned.
+func recordPage(call *bank.Call, page command.Page) {
+	call.Outcome, call.Values, call.Versions = bank.OutcomeOK, bank.Values{}, map[string]uint64{}
+	for _, item := range page.Items {
+		key := call.Key
+		if call.IsScan() {
+			key = string(item.Key)
+		}
+		if key == call.Key+bank.QuotaSuffix {
+			call.Quota = bank.ParseQuota(string(item.Value), item.Expiry.IsSet())
+		} else {
+			call.Values[key], call.Versions[key] = string(item.Value), uint64(item.Version)
+		}
+	}
 }
 
 // sendAttempt keeps using a leader until that one fails. An attempt without a response overlaps the next one.
@@ -221,6 +263,8 @@ func (r *bankRequest) sendAttempt() {
 func (r *bankRequest) submitCall(target *Process, done func(*command.Response)) {
 	c, hasResponse := r.cluster, false
 	call := r.ledger.StartCall(r.transaction, r.key, c.now)
+	token := r.request.Claim.Token
+	call.Token, call.HasOutdatedToken = uint64(token), token != 0 && token.GetGeneration() < target.GetNode().GetIdentity().Generation
 	target.Run.scheduleDeadline(c.Options.Settings.MaxWriteStall, func() bool { return hasResponse }, call)
 	target.SubmitRequest(r.request, func(response *command.Response) {
 		if hasResponse {
@@ -245,7 +289,8 @@ func (r *bankRequest) submitCall(target *Process, done func(*command.Response)) 
 
 var bankOutcomes = map[command.Status]bank.Outcome{
 	command.StatusApplied: bank.OutcomeOK, command.StatusConditionFailed: bank.OutcomeConditionFailed, command.StatusOutOfBounds: bank.OutcomeOutOfBounds,
-	command.StatusPartlyApplied: bank.OutcomePartlyApplied,
+	command.StatusPartlyApplied:        bank.OutcomePartlyApplied,
+	command.StatusRecoveryTokenChanged: bank.OutcomeTokenChanged,
 }
 
 func (r *bankRequest) recordAnswer(call *bank.Call, response *command.Response) {
@@ -267,18 +312,32 @@ func (r *bankRequest) recordAnswer(call *bank.Call, response *command.Response) 
 		FailedIndex:   result.FailedCondition, Counters: result.Counters.ListValues(),
 	}
 	if call.Transaction == nil {
-		call.Outcome, call.Values, call.Versions = bank.OutcomeOK, bank.Values{}, map[string]uint64{}
-		for _, item := range response.Page.Items {
-			key := call.Key
-			if call.IsScan() {
-				key = string(item.Key)
-			}
-			call.Values[key], call.Versions[key] = string(item.Value), uint64(item.Version)
-		}
+		recordPage(call, response.Page)
 	} else if c.Counts["bank: transaction "+string(call.Outcome)]++; call.Outcome == bank.OutcomeUnknown && !r.isAbandoned(r.ledger) {
 		c.Failf("unexpected result=%+v: %s", result, call)
 	}
+	if t := call.Transaction; t != nil {
+		if t.Quota != nil && t.Quota.TTL == 0 && call.Outcome == bank.OutcomeOK && len(call.Counters) > 0 {
+			call.Counters = call.Counters[:len(call.Counters)-1]
+		}
+		r.checkToken(call, response)
+	}
+	r.recoveryToken = max(r.recoveryToken, response.RecoveryToken)
 	if r.highestStateID = max(r.highestStateID, response.StateID); r.answered == nil {
 		r.answered = call
+	}
+}
+
+// checkToken verifies the answer to call. After a rejection of its token, half of the transactions use the new one from then on.
+func (r *bankRequest) checkToken(call *bank.Call, response *command.Response) {
+	c, isRejected := r.cluster, call.Outcome == bank.OutcomeTokenChanged
+	if isRejected && (call.Token == 0 || call.Token >= uint64(response.RecoveryToken)) {
+		c.Failf("a current token was rejected with token=%d: %s", response.RecoveryToken, call)
+	}
+	if call.HasOutdatedToken && call.Outcome == bank.OutcomeOK && !response.Result.Replayed {
+		c.Failf("I10: a call with an outdated token was executed: %s", call)
+	}
+	if isRejected && c.DrawChance(0.5) {
+		r.requiredTokens[call.Transaction] = max(r.requiredTokens[call.Transaction], response.RecoveryToken)
 	}
 }

@@ -53,15 +53,15 @@ func (b *Bank) checkNewSnapshot() {
 			b.RequireValid(ledger, "snapshot "+snapshot.String(), segment.CheckCut(cut))
 			c.Counts["bank: snapshot"]++
 		}
-		b.readSnapshot(snapshot, ledger.Accounts, bank.Values{}, c.now+snapshotReadTimeout, checkValues)
+		b.readSnapshot(snapshot, ledger, ledger.Accounts, bank.Values{}, c.now+snapshotReadTimeout, checkValues)
 		c.Schedule(c.DrawDuration(0, snapshotReadTimeout), func() {
-			b.readSnapshot(snapshot, ledger.Accounts, bank.Values{}, c.now+snapshotReadTimeout, checkValues)
+			b.readSnapshot(snapshot, ledger, ledger.Accounts, bank.Values{}, c.now+snapshotReadTimeout, checkValues)
 		})
 	})
 }
 
 // readSnapshot adds the keys of accounts to values, and calls done unless deadline passes or a node stops first.
-func (b *Bank) readSnapshot(snapshot base.Snapshot, accounts []string, values bank.Values, deadline time.Duration, done func(bank.Values)) {
+func (b *Bank) readSnapshot(snapshot base.Snapshot, ledger *bank.Ledger, accounts []string, values bank.Values, deadline time.Duration, done func(bank.Values)) {
 	c := b.cluster
 	if len(accounts) == 0 {
 		done(values)
@@ -76,12 +76,14 @@ func (b *Bank) readSnapshot(snapshot base.Snapshot, accounts []string, values ba
 	DrawItem(c, holders).SubmitRequest(request, func(response *command.Response) {
 		delay := c.DrawDuration(0, 100*time.Millisecond)
 		if response.Code == command.CodeOK {
-			for _, item := range response.Page.Items {
-				values[string(item.Key)] = string(item.Value)
+			scan := &bank.Call{Key: accounts[0], Answer: bank.Answer{End: c.now}}
+			if recordPage(scan, response.Page); !b.isAbandoned(ledger) && snapshot.Generation == b.generation {
+				b.RequireValid(ledger, "snapshot "+snapshot.String(), ledger.CheckQuota(scan))
 			}
+			maps.Copy(values, scan.Values)
 			accounts, delay = accounts[1:], 0
 		}
-		c.Schedule(delay, func() { b.readSnapshot(snapshot, accounts, values, deadline, done) })
+		c.Schedule(delay, func() { b.readSnapshot(snapshot, ledger, accounts, values, deadline, done) })
 	})
 }
 
@@ -195,6 +197,18 @@ func (b *Bank) retrySplitTransactions(operation string, ledger *bank.Ledger) {
 		return c.now >= deadline || !slices.ContainsFunc(retries, func(r *bankRequest) bool { return r.answered == nil })
 	})
 	b.RequireValid(ledger, "the retries after "+operation, segment.CheckSplitRetries())
+}
+
+// RetryRecentTransactions repeats some transactions of the last two ledgers, until each has a result. Writes must not be held.
+func (b *Bank) RetryRecentTransactions() {
+	c, ledgers := b.cluster, b.ListCheckedLedgers()
+	for _, ledger := range ledgers[max(0, len(ledgers)-2):] {
+		for _, t := range ledger.ListRetryable(c.now + convergenceTimeout) {
+			if c.DrawChance(0.2) {
+				b.runRequests("the retry of "+t.String(), []*bankRequest{b.newRequest(ledger, t, "", func() bool { return true })})
+			}
+		}
+	}
 }
 
 // CheckPromotion verifies I2, I8 and I15 for transactions across tags, and that none is split unless the report admits it. hasImportedShard

@@ -230,6 +230,9 @@ func (s *scenario) readAccounts() map[*account]state {
 
 // retryTransactions repeats a few earlier requests of each account.
 func (s *scenario) retryTransactions() {
+	if !s.areWritesHeld && !s.isRewinding {
+		s.Bank.RetryRecentTransactions()
+	}
 	for range 1 + s.Random.IntN(4) {
 		for _, a := range s.accounts {
 			if len(a.transactions) > 0 && !s.areWritesHeld {

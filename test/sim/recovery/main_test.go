@@ -62,6 +62,7 @@ var rareCounts = []string{
 // ledgerCounts must be positive after minCoverageSeedCount seeds with transactions across tags.
 var ledgerCounts = []string{
 	"transfer lost by a promotion", "reconciled transfer", "transfer with a conflict", "rewind of ledgers", "refusal: revert of a part of a ledger",
+	"bank: transaction recovery_token_changed",
 }
 
 // seedResult is the output of a child process.
