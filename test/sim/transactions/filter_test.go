@@ -127,3 +127,15 @@ func (f *fixture) replaceLeader(shard base.ShardID) {
 	})
 	f.Schedule(time.Second, previous.Start)
 }
+
+// dropFirstResolves delays the write of each part of shard until its resolve is repeated.
+func (f *fixture) dropFirstResolves(shard base.ShardID) *rule {
+	isDelayed := map[transaction.AttemptID]bool{}
+	return f.dropItems(func(i *item) bool {
+		if i.message == nil || i.message.Step.Kind != transaction.StepResolve || i.message.GetAddressedShard() != shard || isDelayed[i.message.Step.Attempt] {
+			return false
+		}
+		isDelayed[i.message.Step.Attempt] = true
+		return true
+	})
+}

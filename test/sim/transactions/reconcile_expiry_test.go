@@ -8,7 +8,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -93,14 +92,7 @@ func TestReturnedAdditionWaitsForEarlierPutWithTTL(t *testing.T) {
 				d.commitWrites(d.makeNote(limitShard, "limit", "7"))
 			}
 		})
-		isDelayed := map[transaction.AttemptID]bool{}
-		firstResolves := d.dropItems(func(i *item) bool {
-			if i.message == nil || i.message.Step.Kind != transaction.StepResolve || i.message.GetAddressedShard() != limitShard || isDelayed[i.message.Step.Attempt] {
-				return false
-			}
-			isDelayed[i.message.Step.Attempt] = true
-			return true
-		})
+		firstResolves := d.dropFirstResolves(limitShard)
 		require.Empty(t, d.applyExports())
 		require.NotEmpty(t, firstResolves.dropped)
 		d.requireBalances(102, 102, 102)

@@ -40,3 +40,24 @@ func TestReturnedAdditionFollowsPutsMergedAcrossItsPrepare(t *testing.T) {
 		})
 	}
 }
+
+// A part is answered before it is written. A sum that overtook it would get a new version, which would look like a client's.
+func TestReturnedAdditionWaitsForWriteOfEarlierPart(t *testing.T) {
+	runForEachLoss(t, func(d *disaster, loseTransactions transactionLoss) {
+		var expected map[string]string
+		loseTransactions(d, simtest.HeldPromotion, func() {
+			for home := range limitShard { // At least one home has another leader than limitShard, so its steps are messages.
+				counter := fmt.Sprint("counter", home)
+				d.commitWrites(d.makeNote(limitShard, counter, "50"))
+				d.commitWrites(d.makeAddition(home, 1), d.makeLimitAddition(counter, 1, 1000))
+				d.commitWrites(d.makeLimitAddition(counter, 2, 1000))
+				d.commitWrites(d.makeNote(limitShard, counter, "7"))
+			}
+			expected = d.readAllValues()
+		})
+		firstResolves := d.dropFirstResolves(limitShard)
+		require.Empty(d.t, d.applyExports())
+		require.NotEmpty(d.t, firstResolves.dropped)
+		require.Equal(d.t, expected, d.readAllValues())
+	})
+}
