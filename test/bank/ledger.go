@@ -191,6 +191,11 @@ func (t *Transaction) ListReceiptKeys() (keys []string) {
 	return keys
 }
 
+// FindFirstCall takes a transaction that has a call.
+func (l *Ledger) FindFirstCall(t *Transaction) *Call {
+	return l.Calls[slices.IndexFunc(l.Calls, func(call *Call) bool { return call.Transaction == t })]
+}
+
 // FindApplied returns the transactions of which values has a receipt.
 func (l *Ledger) FindApplied(values Values) (applied Set) {
 	for _, t := range l.Transactions {

@@ -79,8 +79,7 @@ func (l *Ledger) CheckQuota(scan *Call) error {
 	writers, reflected, mayHaveExpired := l.listQuotaWriters(scan), scan.Quota.Reflected, false
 	for _, t := range writers {
 		if t.Quota.TTL != 0 {
-			first := l.Calls[slices.IndexFunc(l.Calls, func(call *Call) bool { return call.Transaction == t })]
-			puts, mayHaveExpired = puts|t.getBit(), mayHaveExpired || first.Start+t.Quota.TTL <= scan.End
+			puts, mayHaveExpired = puts|t.getBit(), mayHaveExpired || l.FindFirstCall(t).Start+t.Quota.TTL <= scan.End
 		}
 	}
 	var violation string

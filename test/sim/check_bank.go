@@ -134,13 +134,26 @@ func (b *Bank) CheckLedger(operation string, ledger *bank.Ledger) bank.Values {
 // CheckRecovery verifies that a command, which began at startedAt, has left each ledger in a state that satisfies cut. Later answers
 // have at least firstStateID, which may be zero if no earlier call is in progress. Requests that are in progress continue.
 func (b *Bank) CheckRecovery(operation string, startedAt time.Duration, firstStateID base.StateID, cut bank.Cut) {
-	b.startSegments(operation, startedAt, firstStateID, func(ledger *bank.Ledger, recovery bank.Recovery) error { return ledger.CheckRecovery(recovery, cut) })
+	b.startSegments(operation, b.ListCheckedLedgers(), startedAt, firstStateID, func(ledger *bank.Ledger, recovery bank.Recovery) error { return ledger.CheckRecovery(recovery, cut) })
 }
 
 // CheckRewind verifies that a command has returned each ledger to a snapshot that was taken from earliest to latest. No call
 // may be in progress.
 func (b *Bank) CheckRewind(operation string, earliest, latest time.Duration) {
-	b.startSegments(operation, b.cluster.now, 0, func(ledger *bank.Ledger, recovery bank.Recovery) error {
+	b.checkRewind(operation, b.ListCheckedLedgers(), earliest, latest)
+}
+
+// CheckLedgerRewind is CheckRewind for a command that must have left the other ledgers unchanged.
+func (b *Bank) CheckLedgerRewind(operation string, rewound *bank.Ledger, earliest, latest time.Duration) {
+	b.prefixRewoundAt = b.cluster.now
+	b.checkRewind(operation, []*bank.Ledger{rewound}, earliest, latest)
+	for _, ledger := range b.ListCheckedLedgers() {
+		b.CheckLedger(operation, ledger)
+	}
+}
+
+func (b *Bank) checkRewind(operation string, ledgers []*bank.Ledger, earliest, latest time.Duration) {
+	b.startSegments(operation, ledgers, b.cluster.now, 0, func(ledger *bank.Ledger, recovery bank.Recovery) error {
 		source := ledger.FindSegment(earliest)
 		ledger.StartSegment(recovery)
 		return source.CheckCut(bank.Cut{
@@ -151,7 +164,7 @@ func (b *Bank) CheckRewind(operation string, earliest, latest time.Duration) {
 
 // AdoptLedgers continues the ledgers of a lost cluster in this empty one, which has the same clock.
 func (b *Bank) AdoptLedgers(lost *Bank) {
-	b.Ledgers, b.abandonedCount = lost.Ledgers, lost.abandonedCount
+	b.Ledgers, b.abandonedCount, b.prefixRewoundAt = lost.Ledgers, lost.abandonedCount, lost.prefixRewoundAt
 	for _, ledger := range b.Ledgers {
 		ledger.StartSegment(bank.Recovery{Start: b.cluster.now, ReadStart: b.cluster.now, ReadEnd: b.cluster.now})
 	}
@@ -164,11 +177,13 @@ func (b *Bank) PermitReapplication() {
 	}
 }
 
-func (b *Bank) startSegments(operation string, startedAt time.Duration, firstStateID base.StateID, checkLedger func(*bank.Ledger, bank.Recovery) error) {
+func (b *Bank) startSegments(
+	operation string, ledgers []*bank.Ledger, startedAt time.Duration, firstStateID base.StateID, checkLedger func(*bank.Ledger, bank.Recovery) error,
+) {
 	c := b.cluster
 	b.isPaused = true
 	clear(b.targets)
-	for _, ledger := range b.ListCheckedLedgers() {
+	for _, ledger := range ledgers {
 		recovery := bank.Recovery{Start: startedAt, FirstStateID: uint64(firstStateID), ReadStart: c.now}
 		recovery.Values = b.ReadLedger(ledger)
 		recovery.ReadEnd = c.now

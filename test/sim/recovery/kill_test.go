@@ -27,6 +27,7 @@ var maxStepCounts = map[string]int{
 	"backup": 192, "restore": 384, "revert": 256, "salvage": 64, "node remove": 16, "node purge": 16, "upgrade finalize": 16,
 	"dr fence": 64, "dr promote": 96, "dr reconcile": 96, "dr reconcile apply": 160, "dr reconcile removed": 64,
 	"dr resume-writes": 64, "dr rejoin": 128, "dr switchover": 48, "dr import": 160, "dr recover": 128, "dr readmit": 8, "dr accept-loss": 12,
+	"dr conflicts resolve": 48,
 }
 
 // findCommandName returns the longest key of maxStepCounts with which arguments start.

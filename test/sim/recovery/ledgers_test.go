@@ -105,10 +105,9 @@ func (s *scenario) checkAudit(ledgers []*bank.Ledger, mayBePartial bool) {
 	}
 	for _, ledger := range ledgers {
 		for _, t := range ledger.ListBroken(ledger.GetSegment().Values) {
-			first := ledger.Calls[slices.IndexFunc(ledger.Calls, func(call *bank.Call) bool { return call.Transaction == t })]
 			if slices.ContainsFunc(t.ListReceiptKeys(), func(key string) bool { return isListed[key] }) {
 				s.counts["partial transfer in an audit"]++
-			} else if report.UnknownBefore.IsZero() || first.Start > convertTime(report.UnknownBefore)+maxRoundDuration {
+			} else if report.UnknownBefore.IsZero() || ledger.FindFirstCall(t).Start > convertTime(report.UnknownBefore)+maxRoundDuration {
 				s.Failf("I14: the audit omits the partial %s: %s", t, result)
 			}
 		}
@@ -137,6 +136,24 @@ func (s *scenario) revertPartOfLedger() {
 		result := s.runCommand("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), "--prefix="+ledger.Accounts[0])
 		s.checkRefusal("revert of a part of a ledger", result, splitRefusal)
 	}
+}
+
+// revertOneLedger reverts the prefix of a whole ledger. That splits no transaction, although it needs the flag.
+func (s *scenario) revertOneLedger() {
+	s.runTraffic()
+	ledgers, asOf, startedAt := s.Bank.ListCheckedLedgers(), s.pastTimes[len(s.pastTimes)-1], s.GetTime()
+	if len(ledgers) == 0 || !s.hasHistory(asOf) {
+		return
+	}
+	ledger := ledgers[len(ledgers)-1]
+	prefix, _, _ := strings.Cut(ledger.Accounts[0], "{")
+	var report struct {
+		AsOf time.Time `json:"as_of"`
+	}
+	s.requireSuccess(s.runCommand("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), "--prefix="+prefix, "--allow-partial-transactions"), &report)
+	s.Bank.CheckLedgerRewind("a revert of one ledger", ledger, convertTime(report.AsOf), convertTime(report.AsOf)+maxRoundDuration)
+	s.checkAccounts("a revert of one ledger", startedAt, nil)
+	s.counts["revert of one ledger"]++
 }
 
 func isLedgerKey(key string) bool { return strings.HasPrefix(key, sim.BankPrefix) }

@@ -176,6 +176,8 @@ func (s *scenario) drawStep() func() {
 		{2, !s.areWritesHeld, s.revertKeys},
 		{2, !s.areWritesHeld && !s.usesLedgers, s.rewindPartOfTag},
 		{1, !s.areWritesHeld && s.hasLedgers(), s.revertPartOfLedger},
+		{2, !s.areWritesHeld && s.hasLedgers(), s.revertOneLedger},
+		{8, !s.areWritesHeld && p != nil && p.hasAttemptConflict, s.resolveTransfers},
 		{1, true, s.salvageShard},
 		{1, true, s.failReadsBriefly},
 		{1, hasBothSites, s.switchSites},
