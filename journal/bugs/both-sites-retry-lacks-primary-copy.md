@@ -16,3 +16,11 @@ call therefore withheld its vote until the primary site held it. A directed simu
 | **After the result, a linearizable read of each participant waits for its primary copy. The home then waits for the floor** | Chosen. It costs one round trip, only outside sync |
 
 This deleted the flag of prepares and polls, and the raised epoch. A withheld vote had also kept its intent, and so stopped the floor for all other requests until its call expired.
+
+## An outdated primary site
+
+A leader that misses the switchover takes its own site for the primary one. It gets no floor until it has the new topology, but two answers passed that guard:
+
+- Its copy check counted for a home that had the floor. The check now names the site.
+- A write of one shard remembered the copy in the old primary site, and was acknowledged when the topology and the floor arrived. A response that waits for the floor now fails
+  when the primary site changes, as a new snapshot already did.

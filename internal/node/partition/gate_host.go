@@ -22,7 +22,9 @@ func (h gateHost) RecordWrite(response *command.Response, latency time.Duration)
 func (p *Partition) GetResponseGate() *responsegate.Gate { return &p.gate }
 
 func (r *replica) makeExposedLog() responsegate.ExposedLog {
-	return responsegate.ExposedLog{Epoch: r.group.GetAppliedEpoch(), Index: r.group.GetCommitIndex(), Leader: r, Term: r.group.GetTerm()}
+	return responsegate.ExposedLog{
+		Epoch: r.group.GetAppliedEpoch(), Index: r.group.GetCommitIndex(), Leader: r, Term: r.group.GetTerm(), PrimarySite: r.partition.topology.PrimarySite,
+	}
 }
 
 // HasPrimaryCopy implements responsegate.Leader.

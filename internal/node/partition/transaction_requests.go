@@ -48,7 +48,7 @@ func (r *replica) confirmReplay(a *acknowledgment) {
 		r.failWrite(&a.write, command.CodeLeadershipLost)
 		return
 	}
-	call := &transactionCall{home: r.getTransactions(), write: a.write}
+	call := &transactionCall{home: r.getTransactions(), write: a.write, primarySite: a.exposed.PrimarySite}
 	call.write.needsConfirmation = false
 	r.partition.transactions.coordinator.ConfirmResult(call.home, command.DecodeReplayOnly(a.write.data).Command, a.write.result, a.exposed.Epoch, call)
 }
@@ -60,19 +60,21 @@ func (r *replica) acceptCall(write pendingWrite) *transactionCall {
 	}
 	r.partition.load.AcceptRequest(write.size)
 	r.partition.load.AddExemptSize(write.exemptSize)
-	return &transactionCall{home: r.getTransactions(), write: write}
+	return &transactionCall{home: r.getTransactions(), write: write, primarySite: r.partition.topology.PrimarySite}
 }
 
 // transactionCall implements txcoordinator.Call.
 type transactionCall struct {
 	home  *transactionLeadership
 	write pendingWrite
+	// primarySite is that at the acceptance. The copy checks of the other shards concern it.
+	primarySite base.SiteID
 }
 
 func (c *transactionCall) Acknowledge(result command.Result, epoch base.Epoch) {
 	r := c.home.replica
 	a := acknowledgment{write: c.write, leader: r, exposed: r.makeExposedLog()}
-	a.write.result, a.exposed.Epoch = result, epoch
+	a.write.result, a.exposed.Epoch, a.exposed.PrimarySite = result, epoch, c.primarySite
 	a.mayBeRevived = result.Status != command.StatusApplied && (c.home.HasEnded() || r.mayHaveRevivableEntries())
 	r.partition.sendAcknowledgment(&a)
 }
@@ -80,6 +82,8 @@ func (c *transactionCall) Acknowledge(result command.Result, epoch base.Epoch) {
 func (c *transactionCall) NeedsPrimaryCopies() bool {
 	return c.write.requireBothSites && !c.home.replica.partition.isInSync()
 }
+
+func (c *transactionCall) GetPrimarySite() base.SiteID { return c.primarySite }
 
 func (c *transactionCall) Fail(code command.Code) { c.home.replica.failWrite(&c.write, code) }
 

@@ -62,10 +62,10 @@ type ExposedLog struct {
 	// Leader has produced the response in Term. It is nil once the primary site is known to hold Index.
 	Leader Leader
 	Term   base.Term
+	// PrimarySite was the primary site before any check of its copy. Once that changes, the floor describes the checked site.
+	PrimarySite base.SiteID
 	// isSnapshot is set for the logs of a new snapshot, whose entries can be uncommitted, and commit in a later state.
 	isSnapshot bool
-	// leaderSite is set with isSnapshot.
-	leaderSite base.SiteID
 }
 
 // Leader is the replica that has produced a response.
@@ -76,7 +76,7 @@ type Leader interface {
 
 // MakeExposedSnapshot returns the logs of a new snapshot whose leaders are in leaderSite.
 func MakeExposedSnapshot(snapshot base.Snapshot, leaderSite base.SiteID) ExposedLog {
-	return ExposedLog{Epoch: snapshot.Epoch - 1, isSnapshot: true, leaderSite: leaderSite}
+	return ExposedLog{Epoch: snapshot.Epoch - 1, PrimarySite: leaderSite, isSnapshot: true}
 }
 
 // CheckPrimaryCopy reports whether the primary site is known to hold the prefix, and remembers a positive result.
@@ -111,7 +111,11 @@ func (g *Gate) IsBelowFloor(epoch base.Epoch) bool {
 
 // IsInBothSites reports whether the primary site holds exposed, and every promotion keeps it.
 func (g *Gate) IsInBothSites(exposed *ExposedLog) bool {
-	return g.isInSync() && !exposed.isSnapshot || exposed.CheckPrimaryCopy() && g.IsBelowFloor(exposed.Epoch)
+	return g.isInSync() && !exposed.isSnapshot || !g.hasOtherPrimarySite(exposed) && exposed.CheckPrimaryCopy() && g.IsBelowFloor(exposed.Epoch)
+}
+
+func (g *Gate) hasOtherPrimarySite(exposed *ExposedLog) bool {
+	return exposed.PrimarySite != g.host.GetPrimarySite()
 }
 
 // IsFloorStale reports whether a write that was appended timing.MaxFloorLag ago would still wait for the floor.
@@ -150,14 +154,16 @@ func (g *Gate) finishFloorWaiters() {
 		switch w := &f.waiters[index]; {
 		case g.isFenced(&w.response):
 			g.sendFailure(&w.Waiter, command.CodeLeadershipLost)
-		case w.isSnapshot && w.leaderSite != g.host.GetPrimarySite(): // The floor now describes the site of its leaders.
-			g.sendFailure(&w.Waiter, g.ChooseBothSitesRefusal())
 		case g.IsInBothSites(&w.ExposedLog):
 			w.response.StateID = g.stateID // Any ID that is read after the commit is valid (I3).
 			if w.isWrite {
 				g.host.RecordWrite(&w.response, now.Sub(w.AcceptedAt))
 			}
 			g.SendResponse(&w.Waiter, &w.response, w.Epoch)
+		case g.hasOtherPrimarySite(&w.ExposedLog) && w.isWrite:
+			g.sendFailure(&w.Waiter, command.CodeLeadershipLost)
+		case g.hasOtherPrimarySite(&w.ExposedLog):
+			g.sendFailure(&w.Waiter, g.ChooseBothSitesRefusal())
 		case w.Deadline <= now:
 			g.sendFailure(&w.Waiter, command.CodeTimeout)
 		case g.isFloorOverdue() && w.Deadline.Sub(now) <= floorRefusalMargin:

@@ -43,6 +43,8 @@ type Call interface {
 	Fail(code command.Code)
 	// NeedsPrimaryCopies reports whether the call requires both sites, and the node is not in sync.
 	NeedsPrimaryCopies() bool
+	// GetPrimarySite returns the site that needs those copies.
+	GetPrimarySite() base.SiteID
 	// CheckExpiry answers the client if its deadline has passed, and reports whether it has.
 	CheckExpiry() bool
 	// MarkBlocked says that the call has waited for a shard without a leader, so its latency says nothing about the load.

@@ -133,7 +133,7 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 			}
 		}
 	case a.stepKind == stepCopyCheck:
-		message.Kind = txmessage.KindCopyCheck
+		message.Kind, message.PrimarySite = txmessage.KindCopyCheck, a.request.calls[0].GetPrimarySite()
 	case a.stepKind == transaction.StepInspect:
 		step.Inspection = &a.inspections[index]
 	case a.stepKind == transaction.StepFence:

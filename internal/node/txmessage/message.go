@@ -44,6 +44,8 @@ type Message struct {
 	RequiredToken recoverytoken.Token
 	// IsOlder is set in a KindAbortRequest if the blocked request is older than the Intent.
 	IsOlder bool
+	// PrimarySite is that of the sender of a KindCopyCheck. A leader whose topology differs refuses.
+	PrimarySite base.SiteID
 
 	Status transaction.Status
 	Vote   transaction.Vote
@@ -95,6 +97,8 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 		return codec.AppendUvarint(append(buffer, byte(m.Code)), m.Leader)
 	case KindAbortRequest:
 		return codec.AppendBool(buffer, m.IsOlder)
+	case KindCopyCheck:
+		return codec.AppendUvarint(buffer, m.PrimarySite)
 	default:
 		return buffer
 	}
@@ -125,7 +129,9 @@ func (m *Message) ReadFrom(reader *codec.Reader, shard base.ShardID) {
 		m.Code, m.Leader = command.Code(reader.ReadUint8()), base.NodeID(reader.ReadBounded(math.MaxUint16))
 	case KindAbortRequest:
 		m.IsOlder = reader.ReadBool()
-	case KindPoll, KindQuery, KindCopyCheck:
+	case KindCopyCheck:
+		m.PrimarySite = base.SiteID(reader.ReadBounded(base.SiteCount - 1))
+	case KindPoll, KindQuery:
 	default:
 		reader.Fail()
 	}

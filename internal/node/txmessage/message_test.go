@@ -20,7 +20,7 @@ func listTestMessages() []Message {
 	return []Message{
 		{Kind: KindStep, Shard: testShard, Step: prepare, IsWide: true, RequiredToken: 4},
 		{Kind: KindPoll, Shard: testShard, Step: reply},
-		{Kind: KindCopyCheck, Shard: testShard, Step: query},
+		{Kind: KindCopyCheck, Shard: testShard, Step: query, PrimarySite: 1},
 		{Kind: KindResult, Shard: testShard, Step: reply, Status: transaction.StatusPrepared, Vote: transaction.Vote{Version: 5, Epoch: 6}, Clock: 8},
 		{Kind: KindResult, Shard: testShard, Step: reply, Status: transaction.StatusRejected, Result: command.Result{Status: command.StatusConditionFailed, Version: 4}},
 		{Kind: KindRefusal, Shard: testShard, Step: reply, Code: command.CodeNotLeader, Leader: 2},

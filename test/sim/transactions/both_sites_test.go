@@ -1,15 +1,19 @@
 package transactions
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -23,7 +27,12 @@ type stalledSwitchover struct {
 
 // runStalledSwitchover starts script while the cluster is still in sync.
 func runStalledSwitchover(t *testing.T, script func(s *stalledSwitchover)) {
+	runStalledSwitchoverAfter(t, func(*fixture) {}, script)
+}
+
+func runStalledSwitchoverAfter(t *testing.T, setUp func(f *fixture), script func(s *stalledSwitchover)) {
 	runScheduleWithOptions(t, sim.Options{Seed: 1, NodeCount: 5, ShardCount: 12}, func(f *fixture) {
+		setUp(f)
 		otherLayout := f.GetLayout(f.other)
 		s := &stalledSwitchover{f, otherLayout[topology.SlotSecondaryVoter:]}
 		f.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
@@ -31,7 +40,8 @@ func runStalledSwitchover(t *testing.T, script func(s *stalledSwitchover)) {
 		simtest.HoldDownNodes(s.failedNodes...)
 		var intactShards []base.ShardID
 		for shard := range base.ShardID(f.Options.ShardCount) {
-			if layout := f.GetLayout(shard); layout[0].IsRunning() && layout[1].IsRunning() && layout[2].IsRunning() && layout[3].IsRunning() {
+			isAffected := func(p *sim.Process) bool { return !p.IsRunning() || p == otherLayout[topology.SlotLeader] }
+			if layout := f.GetLayout(shard); !slices.ContainsFunc(layout[:], isAffected) {
 				intactShards = append(intactShards, shard)
 			}
 		}
@@ -62,6 +72,7 @@ func (s *stalledSwitchover) requireResultAfterPrimaryCopy(started *call, expecte
 	}
 	require.True(s.t, s.GetSummary().SwitchoverRunning)
 	require.Nil(s.t, started.response, "the primary site lacks the entries of a participant")
+	s.Network.Filter = nil
 	for _, p := range s.failedNodes {
 		simtest.Release(p)
 	}
@@ -111,5 +122,47 @@ func TestBothSitesRetryOfPrepareFromSyncWaitsForPrimaryCopy(t *testing.T) {
 		retry := s.startCall(requireBothSites(transfer.request))
 		s.requireApplied(transfer)
 		s.requireResultAfterPrimaryCopy(retry, command.StatusApplied)
+	})
+}
+
+// isolateFromControllers cuts the leader of shard other off when west becomes the primary site, so it takes east for that.
+func isolateFromControllers(f *fixture) {
+	leader, isIsolated := f.FindLeader(f.other), false
+	f.Network.Filter = func(frame *sim.Frame) bool {
+		if frame.Header.Kind != wire.KindControl || frame.From != leader && frame.To != leader {
+			return true
+		}
+		var envelope controlpb.Envelope
+		require.NoError(f.t, proto.Unmarshal(frame.Payload, &envelope))
+		isIsolated = isIsolated || envelope.GetDirective().GetTopology().GetPrimarySite() == uint32(simtest.West)
+		return !isIsolated
+	}
+}
+
+func TestParticipantWithOutdatedTopologyConfirmsNoPrimaryCopy(t *testing.T) {
+	runStalledSwitchoverAfter(t, isolateFromControllers, func(s *stalledSwitchover) {
+		s.startWrite(s.makeAddition(s.other, 1))
+		s.waitForAsyncFloor()
+		require.Equal(t, simtest.East, s.FindLeader(s.other).GetNode().GetTopology().PrimarySite)
+		s.requireResultAfterPrimaryCopy(s.startCall(requireBothSites(s.makeTransfer(s.other, 30))), command.StatusApplied)
+	})
+}
+
+// The write of one shard commits in async. Its leader finds the copy in east, and then receives the floor, which also describes east.
+func TestCopyInPreviousPrimarySiteDoesNotProveBothSites(t *testing.T) {
+	runStalledSwitchoverAfter(t, isolateFromControllers, func(s *stalledSwitchover) {
+		leader := s.FindLeader(s.other)
+		s.WaitUntil("async", time.Minute, func() bool { return s.GetStateID().GetMode() == base.ModeAsync })
+		require.Equal(t, base.ModeSync, leader.GetNode().GetIdentity().StateID.GetMode())
+		write := s.startCall(requireBothSites(s.makeRequest(command.Command{Writes: []command.Write{s.makeAddition(s.other, 1)}})))
+		s.waitForAsyncFloor()
+		require.Equal(t, simtest.East, leader.GetNode().GetTopology().PrimarySite)
+		require.Nil(t, write.response)
+		s.Network.Filter = nil
+		require.True(t, s.waitForResponse(write).Code.IsOutcomeUnknown(), "the primary site lacks the entry")
+		for _, p := range s.failedNodes {
+			simtest.Release(p)
+		}
+		require.True(t, s.retryRequest(write.request).BothSites)
 	})
 }
