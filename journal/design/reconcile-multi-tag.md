@@ -35,7 +35,7 @@ An exported addition of one shard used to wait until its counter had no intent, 
   The history now clears the mark, as the export of a log entry does. A simulation compares all 1,110 sequences of up to three writes with their acknowledged results.
 - A transaction is answered before its parts are written, so the next one compared its `had_ttl` with the value before a put, and got `key_changed`. A conflict now waits for the returned intents on its key.
   It does not wait for those of clients, which a busy key always has.
-- The expiry of a returned part's value left a tombstone, because its version was new. It now counts under the exported version. The value of a retained intent that no export has confirmed still leaves one.
+- The expiry of a returned part's value left a tombstone, because its version was new. It now counts under the exported version.
 - The last removed transaction of a shard had the last version of its log, which put it after prepares that had followed it. An empty one has that version now.
 - The history merged two puts from both sides of a prepare into one transaction with the later version, so the part ran first: 50 + 1 returned as 1, and the puts got `key_changed`.
   The schedule now moves a prepare after such transactions, up to the next write of a part. Splitting them was rejected, because the history lacks the replaced value.

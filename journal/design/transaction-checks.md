@@ -39,6 +39,19 @@ A search that visits 200,000 states fails the test, so each of these was a false
 The sweeps also found three bugs without transactions. Of equal logs, `dr recover` chose one in the secondary site. The only voter of an imported shard gave its second vote to the secondary site. A
 repeated `revert` skipped shards without the flag. Locks, escrow, fences and held gets had no failure.
 
+## Expiry, tokens and resolutions
+
+| Option for a counter with a `ttl` | Judgment |
+|---|---|
+| An expiry step in the search | Not built. It can occur between any two calls, and observations would no longer be free |
+| **A counter outside the search, with one bit for each write** | Chosen. A scan names the writes since the last put or expiry, so pairs of writes suffice |
+
+The ledgers permit any conflict, so they cannot find a false one. `TestRandomInterleavingsReturnWithAcknowledgedValues` permits none. It was written to break `deferPrepares`, and did not.
+In 1 of 180 seeds it found that a returned sum overtook a returned part, which made the later puts of that key `key_changed`. The sum now waits for that part.
+
+The first resolutions of the random recoveries booked one transfer twice: a `restore` of the old site's backup had brought it back, and its request ID had expired. No shard can tell, so the manual
+now says that.
+
 ## Sweeps
 
 Eleven of 3,000 recovery seeds from 96000000 failed on commit 0e2b9e3e. Each seed passes there with the corrections, and each bug has a directed test and a mutation.
@@ -59,6 +72,6 @@ On commit b9b89923, seed 95000447 of 600 had a `dr import` that left out a shard
 
 ## Not covered
 
-- The simulated clients bypass the router, and send no recovery token. The independent check uses every interface.
-- Ledgers have no expiring keys, overflows or values that are no integers, and no retry after the deduplication window.
-- With ledgers, the random recoveries restore and revert only all keys, and run no resolution.
+- The simulated clients bypass the router. The independent check uses every interface.
+- Ledgers have no conditions on expiring keys, no overflows or values that are no integers, and no retry after the deduplication window.
+- With ledgers, the random recoveries restore only all keys, and revert no part of a ledger. They `--apply` only conflicts across tags without conditions.

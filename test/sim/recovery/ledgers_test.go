@@ -26,6 +26,8 @@ type ledgerModel struct {
 	attemptConflicts []unitID
 	// isRewinding is set while a disaster interrupts a restore or a revert. The ledgers are checked after its repetition.
 	isRewinding bool
+	// hasRewoundLedgers is set by the first restore or revert of all keys.
+	hasRewoundLedgers bool
 }
 
 // lostTransfer is an acknowledged transaction of a ledger that a promotion took back.
@@ -116,7 +118,7 @@ func (s *scenario) checkAudit(ledgers []*bank.Ledger, mayBePartial bool) {
 
 // checkRewoundLedgers follows a restore or a revert of all keys to the snapshot of takenAt.
 func (s *scenario) checkRewoundLedgers(operation string, takenAt time.Duration) {
-	s.isRewinding = false
+	s.isRewinding, s.hasRewoundLedgers = false, true
 	s.Bank.CheckRewind(operation, takenAt, takenAt+maxRoundDuration)
 	if s.hasLedgers() {
 		s.counts["rewind of ledgers"]++
