@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/feedreader"
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
@@ -49,8 +50,12 @@ const (
 	// CodeSecondaryUnavailable means that the secondary site is unreachable or behind, and that either the request
 	// requires both sites or the cluster stayed in sync mode until the deadline.
 	CodeSecondaryUnavailable Code = "secondary_unavailable"
-	// CodeSnapshotExpired means that the history of a snapshot is no longer stored.
+	// CodeSnapshotExpired means that the history of a snapshot, or the changes after a cursor, are no longer stored.
 	CodeSnapshotExpired Code = "snapshot_expired"
+	// CodeFeedDisabled means that the cluster's feed_retention is zero.
+	CodeFeedDisabled Code = "feed_disabled"
+	// CodeChangesLost means that a recovery may have lost changes around a cursor of the feed. Start again from a new snapshot.
+	CodeChangesLost Code = "changes_lost"
 	// CodeNoMajority means that a majority of the shard's voters was unreachable until the deadline.
 	CodeNoMajority Code = "no_majority"
 	// CodeUnavailable means that no leader accepted the request before the deadline.
@@ -141,6 +146,11 @@ var codesByCause = []struct {
 	cause error
 	code  Code
 }{
+	{feedreader.ErrUnavailable, CodeUnavailable}, // It wraps the failure of one request.
+	{feedreader.ErrDisabled, CodeFeedDisabled},
+	{feedreader.ErrExpired, CodeSnapshotExpired},
+	{feedreader.ErrLost, CodeChangesLost},
+	{feedreader.ErrForbidden, CodeForbidden},
 	{command.ErrLimitExceeded, CodeLimitExceeded},
 	{command.ErrInvalid, CodeInvalid},
 	{router.ErrThrottled, CodeOverloaded},

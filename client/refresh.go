@@ -139,6 +139,10 @@ func (r *refresher) requestRefresh(source base.NodeID) {
 		r.source.Store(uint32(source))
 		signal = r.announcements
 	}
+	sendSignal(signal)
+}
+
+func sendSignal(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs the Java and Python examples through the loss of their first proxy, a link cut, a node hang and a promotion.
+# A SQLite copy follows their payments through the change feed, and is killed once.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -47,6 +48,12 @@ for log_path in "$directory"/proxy-{1,2}.log; do
   urls+=("http://$(jq --raw-output .http_address "$log_path")")
 done
 
+"$twinkv" settings set --feed-retention 1h >/dev/null
+readonly copy_command=(env PYTHONPATH=clients/python /usr/bin/python3 -B examples/python/sqlite_copy.py "$directory/copy.db" "${urls[@]}")
+"${copy_command[@]}" &>"$directory/copy.log" &
+copy_pid=$!
+wait_until grep --quiet copied "$directory/copy.log"
+
 # The examples write until this script closes their stdin.
 mkfifo "$directory/stdin"
 exec {stdin_descriptor}<>"$directory/stdin"
@@ -66,6 +73,10 @@ wait_for_examples "retrying after code=connection_failed"
 wait_for_examples "mode=async"
 "$twinkv" dev link heal --dir "$cluster"
 wait_until is_in_sync
+kill -KILL "$copy_pid"
+wait "$copy_pid" || true
+"${copy_command[@]}" &>>"$directory/copy.log" {stdin_descriptor}>&- &
+copy_pid=$!
 
 retry_count=$(count_retries)
 "$twinkv" dev pause east-1 --dir "$cluster"
@@ -86,3 +97,11 @@ exec {stdin_descriptor}>&-
 for pid in "${example_pids[@]}"; do
   wait "$pid"
 done
+
+kill -KILL "$copy_pid"
+wait "$copy_pid" || true
+"$twinkv" dev start east --dir "$cluster" # The feed pauses until both sites have the last payments.
+"$twinkv" dr rejoin
+payment_count=$(awk -F = '/^verified payment_count/ { sum += $2 } END { print sum }' "$directory"/{java,python}.log)
+timeout $TIMEOUT_SECONDS "${copy_command[@]}" --until "$("$twinkv" snapshot create --output json | jq --raw-output .snapshot)" >>"$directory/copy.log"
+grep "^verified .* payment_count=$payment_count$" "$directory/copy.log"

@@ -3,6 +3,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.puvela.twinkv.client.Client;
 import com.github.puvela.twinkv.client.Client.BatchResult;
 import com.github.puvela.twinkv.client.Client.ReadOptions;
+import com.github.puvela.twinkv.client.Feed;
 import com.github.puvela.twinkv.client.Operation;
 import com.github.puvela.twinkv.client.Transaction;
 import com.github.puvela.twinkv.client.TwinkvException;
@@ -60,6 +61,19 @@ public final class ClusterTest {
     assert items.size() == keyCount : items.size();
   }
 
+  private static void checkFeed(Client client) {
+    String start = client.createSnapshot();
+    byte[] key = makeKey(9999), value = {(byte) 0xff};
+    client.put(key, value);
+    client.delete(key);
+    List<Feed.Change> changes = new ArrayList<>();
+    client.readFeed(new Feed.Options(key, null, start, client.createSnapshot(), false), batch -> {
+      changes.addAll(batch.changes());
+      return true;
+    });
+    assert changes.size() == 2 && changes.get(0).writes().get(0).value()[0] == value[0] && changes.get(1).writes().get(0).value() == null : changes;
+  }
+
   private static void checkRefusals(Client client, Client distrustful) {
     byte[] key = "ledger/refused".getBytes(UTF_8);
     List<BatchResult> results = client.runBatch(List.of(new Transaction().put(key, key), new Operation.Get("foreign".getBytes(UTF_8))), ReadOptions.DEFAULT);
@@ -77,6 +91,7 @@ public final class ClusterTest {
     checkBatchesAndSnapshots(client);
     Client.WriteResult transfer = client.commit(new Transaction().add(makeKey(1), -1).add(makeKey(2), 1));
     assert transfer.version() == 0 && transfer.counters().isEmpty() && transfer.parts().get(0).version() > 0 : transfer;
+    checkFeed(client);
     checkRefusals(client, connectClient(arguments[0], arguments[1], false));
   }
 }

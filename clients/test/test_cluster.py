@@ -42,6 +42,19 @@ class ClusterTest(unittest.TestCase):
             self.assertEqual((0, []), (result.version, result.counters))
             self.assertTrue(result.parts and all(part.version for part in result.parts), result)
 
+    def test_feed(self):
+        with connect_client() as client:
+            start = client.create_snapshot()
+            client.commit(Transaction().put(b"ledger/feed/\xff", b"").add("ledger/feed/{t}", 2).put("ledger/other", ""))
+            until = client.create_snapshot()
+            batches = list(client.read_feed("ledger/feed/", snapshot=start, until=until))
+            self.assertEqual(until, batches[-1].snapshot)
+            self.assertCountEqual(
+                [("request", b"ledger/feed/\xff", b"", None), ("request", b"ledger/feed/{t}", None, 2), ("sums", b"ledger/feed/{t}", b"2", None)],
+                [(change.cause, write.key, write.value, write.add) for batch in batches for change in batch.changes for write in change.writes])
+            with self.assertRaisesRegex(TwinkvError, "forbidden"):
+                next(client.read_feed("foreign"))
+
     def test_refusals(self):
         with connect_client() as client:
             self.assertEqual(["forbidden"] * 2, [result.code for result in client.run_batch([Transaction().put("ledger/refused", ""), "foreign"])])

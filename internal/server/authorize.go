@@ -23,6 +23,7 @@ import (
 var rolesByMethod = map[string]security.Role{
 	twinkvv1.KV_Get_FullMethodName:            security.RoleRead,
 	twinkvv1.KV_Scan_FullMethodName:           security.RoleRead,
+	twinkvv1.KV_ReadFeed_FullMethodName:       security.RoleRead,
 	twinkvv1.KV_CreateSnapshot_FullMethodName: security.RoleRead,
 	twinkvv1.KV_GetShardMap_FullMethodName:    security.RoleRead,
 	twinkvv1.KV_Batch_FullMethodName:          security.RoleRead, // guardedClient checks each operation.
@@ -96,6 +97,8 @@ func classifyRequest(request *http.Request) (required security.Role, operation s
 		return security.RoleWrite, access.OperationWrite
 	case path == scanPath:
 		return security.RoleRead, access.OperationScan
+	case path == feedPath:
+		return security.RoleRead, access.OperationFeed
 	case path == snapshotPath || path == "/v1/batch": // guardedClient checks each operation of a batch.
 		return security.RoleRead, path
 	case isRead && (path == "/v1/status" || !strings.HasPrefix(path, "/v1/")):

@@ -41,6 +41,8 @@ var statusesByCode = map[client.Code]struct {
 	client.CodeDiskFull:             {http.StatusInsufficientStorage, codes.ResourceExhausted},
 	client.CodeSecondaryUnavailable: {http.StatusServiceUnavailable, codes.Unavailable},
 	client.CodeSnapshotExpired:      {http.StatusGone, codes.OutOfRange},
+	client.CodeChangesLost:          {http.StatusGone, codes.DataLoss},
+	client.CodeFeedDisabled:         {http.StatusConflict, codes.FailedPrecondition},
 	client.CodeNoMajority:           {http.StatusServiceUnavailable, codes.Unavailable},
 	client.CodeUnavailable:          {http.StatusServiceUnavailable, codes.Unavailable},
 	client.CodeClosed:               {http.StatusServiceUnavailable, codes.Unavailable},

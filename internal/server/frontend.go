@@ -49,6 +49,7 @@ type frontend struct {
 	// handleFailure takes the error of a listener that accepts no further connection.
 	handleFailure func(error)
 
+	feeds feedForwarder
 	// isAdmitted is set once clients has returned a client.
 	isAdmitted atomic.Bool
 
@@ -60,7 +61,7 @@ type frontend struct {
 }
 
 func (f *frontend) newKVService() *kvService {
-	return &kvService{clients: f.clients, memory: f.memory}
+	return &kvService{clients: f.clients, memory: f.memory, feeds: &f.feeds}
 }
 
 // startServers listens on addresses.GRPC and addresses.HTTP, and returns the addresses that it is bound to.
@@ -75,6 +76,7 @@ func (f *frontend) startServers(
 	if err != nil {
 		return topology.Addresses{}, errors.Join(err, grpcListener.Close())
 	}
+	f.feeds.clients, f.feeds.awaitAdmission = f.clients, f.awaitAdmission
 	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger, f.accessLog)
 	registerServices(f.grpcServer)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -92,6 +94,7 @@ func (f *frontend) startServers(
 func (f *frontend) stopServers(timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	f.feeds.isStopping.Store(true)
 	context.AfterFunc(ctx, f.grpcServer.Stop)
 	f.goroutines.Go(f.grpcServer.GracefulStop)
 	if f.httpServer.Shutdown(ctx) != nil {

@@ -23,6 +23,7 @@ type kvService struct {
 	twinkvv1.UnimplementedKVServer
 	clients clientSource
 	memory  *semaphore.Weighted
+	feeds   *feedForwarder
 }
 
 // readFields is what GetRequest, BatchRequest and ScanRequest share.

@@ -295,7 +295,7 @@ func (m *callMeter) admitCall(ctx context.Context, info *tap.Info) (context.Cont
 // refusalKey is the context key of the *client.Error with which admitCall has refused a call of the KV service.
 type refusalKey struct{}
 
-// refuseCall leaves a call of the KV service to wrapKVHandler, because the library sends no trailers with an error of admitCall.
+// refuseCall leaves a call of the KV service to wrapKVHandler or meterStreamCall, because the library sends no trailers with an error of admitCall.
 func refuseCall(ctx context.Context, info *tap.Info, refusal *client.Error) (context.Context, error) {
 	if strings.HasPrefix(info.FullMethodName, "/"+twinkvv1.KV_ServiceDesc.ServiceName+"/") {
 		return context.WithValue(ctx, refusalKey{}, refusal), nil
@@ -382,6 +382,9 @@ func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo
 // meterStreamCall releases each request of a streaming call as its handler receives it. If the client sends a stream,
 // the call has no receive timeout, and counts as receiving until it ends.
 func meterStreamCall(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if refusal, isRefused := stream.Context().Value(refusalKey{}).(*client.Error); isRefused {
+		return convertCallError(stream.Context(), refusal)
+	}
 	call := stream.Context().Value(meteredCallKey{}).(*meteredCall)
 	defer call.releaseCall()
 	call.isClientStream.Store(info.IsClientStream)

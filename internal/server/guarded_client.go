@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"iter"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/net/access"
@@ -91,4 +92,48 @@ func (c guardedClient) Scan(ctx context.Context, options client.ScanOptions) (cl
 	}
 	c.guard.RecordScan(options.Prefix, c.GetSnapshot().String(), counts)
 	return page, err
+}
+
+// ReadFeedPages checks the certificate again for each page, because a feed outlasts its revocation.
+func (c guardedClient) ReadFeedPages(ctx context.Context, options client.FeedOptions) iter.Seq2[[]client.FeedEvent, error] {
+	return func(yield func([]client.FeedEvent, error) bool) {
+		if err := c.guard.CheckPrefix(access.OperationFeed, options.Prefix); err != nil {
+			yield(nil, makeForbidden(err))
+			return
+		}
+		c.guard.RecordFeed(options.Prefix, access.Counts{RequestCount: 1})
+		for events, err := range c.embedded.ReadFeedPages(ctx, options) {
+			if err == nil {
+				err = c.admitFeedPage(options.Prefix, events)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(events, nil) {
+				return
+			}
+		}
+	}
+}
+
+// admitFeedPage removes the request IDs for a caller with prefixes, because an ID can name another key, or be a secret of its writer.
+func (c guardedClient) admitFeedPage(prefix []byte, events []client.FeedEvent) error {
+	if err := c.guard.CheckPrefix(access.OperationFeed, prefix); err != nil {
+		return makeForbidden(err)
+	}
+	var counts access.Counts
+	for index := range events {
+		change := &events[index].Change
+		if c.guard.HasPrefixes() {
+			change.RequestID = nil
+		}
+		for _, write := range change.Writes {
+			counts.KeyCount, counts.ByteCount = counts.KeyCount+1, counts.ByteCount+int64(len(write.Key)+len(write.Value))
+		}
+	}
+	if counts.KeyCount > 0 {
+		c.guard.RecordFeed(prefix, counts)
+	}
+	return nil
 }

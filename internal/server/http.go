@@ -94,6 +94,7 @@ func (f *frontend) newHTTPHandler(gatherer prometheus.Gatherer, dashboard http.H
 	}
 	mux.Handle("/v1/status", route{http.MethodGet: f.serveStatus})
 	mux.Handle(scanPath, route{http.MethodGet: forward("Scan", serveScan)})
+	mux.Handle(feedPath, route{http.MethodGet: f.feeds.serveHTTP})
 	mux.Handle(snapshotPath, route{http.MethodPost: forward("CreateSnapshot", serveCreateSnapshot)})
 	mux.Handle("/v1/txn", route{http.MethodPost: forward("Commit", serveTransaction)})
 	mux.Handle("/v1/batch", route{http.MethodPost: forward("Batch", serveBatch)})

@@ -94,7 +94,7 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 // validateRequest refuses a query or a header that the handlers would ignore, although it changes the
 // meaning of the request.
 func validateRequest(request *http.Request) error {
-	if request.URL.Path != scanPath && (request.URL.RawQuery != "" || request.URL.ForceQuery) {
+	if request.URL.Path != scanPath && request.URL.Path != feedPath && (request.URL.RawQuery != "" || request.URL.ForceQuery) {
 		return fmt.Errorf(`query=%.64q, expected none; encode "?" in a key as %%3F, and pass options as headers`, "?"+request.URL.RawQuery)
 	}
 	if request.Header[headerTTL] != nil && request.Method != http.MethodPut {

@@ -1352,6 +1352,495 @@ func (x *CreateSnapshotResponse) GetTime() string {
 	return ""
 }
 
+// ReadFeedRequest starts at cursor, at snapshot, or else with the cursor of a new snapshot.
+type ReadFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Omit the writes of other keys.
+	Prefix   []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Cursor   string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Snapshot string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// End the stream after the cursor of the snapshot with this token.
+	Until string `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	// Also deliver changes that a promotion can drop, and then a rollback.
+	IncludeSingleSite bool `protobuf:"varint,5,opt,name=include_single_site,json=includeSingleSite,proto3" json:"include_single_site,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ReadFeedRequest) Reset() {
+	*x = ReadFeedRequest{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedRequest) ProtoMessage() {}
+
+func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
+func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReadFeedRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ReadFeedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetUntil() string {
+	if x != nil {
+		return x.Until
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetIncludeSingleSite() bool {
+	if x != nil {
+		return x.IncludeSingleSite
+	}
+	return false
+}
+
+// ReadFeedResponse has no events while the feed waits. One with a large transaction can exceed 4 MiB.
+type ReadFeedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*FeedEvent           `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFeedResponse) Reset() {
+	*x = ReadFeedResponse{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedResponse) ProtoMessage() {}
+
+func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
+func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReadFeedResponse) GetEvents() []*FeedEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type FeedEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*FeedEvent_Change
+	//	*FeedEvent_Cursor
+	//	*FeedEvent_Reset_
+	//	*FeedEvent_Rollback
+	Kind          isFeedEvent_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedEvent) Reset() {
+	*x = FeedEvent{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedEvent) ProtoMessage() {}
+
+func (x *FeedEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedEvent.ProtoReflect.Descriptor instead.
+func (*FeedEvent) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FeedEvent) GetKind() isFeedEvent_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetChange() *Change {
+	if x != nil {
+		if x, ok := x.Kind.(*FeedEvent_Change); ok {
+			return x.Change
+		}
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetCursor() *FeedPosition {
+	if x != nil {
+		if x, ok := x.Kind.(*FeedEvent_Cursor); ok {
+			return x.Cursor
+		}
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetReset_() *FeedPosition {
+	if x != nil {
+		if x, ok := x.Kind.(*FeedEvent_Reset_); ok {
+			return x.Reset_
+		}
+	}
+	return nil
+}
+
+func (x *FeedEvent) GetRollback() *FeedPosition {
+	if x != nil {
+		if x, ok := x.Kind.(*FeedEvent_Rollback); ok {
+			return x.Rollback
+		}
+	}
+	return nil
+}
+
+type isFeedEvent_Kind interface {
+	isFeedEvent_Kind()
+}
+
+type FeedEvent_Change struct {
+	Change *Change `protobuf:"bytes,1,opt,name=change,proto3,oneof"`
+}
+
+type FeedEvent_Cursor struct {
+	// The changes so far lead to exactly the state of its snapshot.
+	Cursor *FeedPosition `protobuf:"bytes,2,opt,name=cursor,proto3,oneof"`
+}
+
+type FeedEvent_Reset_ struct {
+	// A restore or a revert has changed keys with its prefix. Read those from its snapshot, which is that of the cursor that follows.
+	Reset_ *FeedPosition `protobuf:"bytes,3,opt,name=reset,proto3,oneof"`
+}
+
+type FeedEvent_Rollback struct {
+	// Discard everything after the earlier cursor with this snapshot. The stream continues from there.
+	Rollback *FeedPosition `protobuf:"bytes,4,opt,name=rollback,proto3,oneof"`
+}
+
+func (*FeedEvent_Change) isFeedEvent_Kind() {}
+
+func (*FeedEvent_Cursor) isFeedEvent_Kind() {}
+
+func (*FeedEvent_Reset_) isFeedEvent_Kind() {}
+
+func (*FeedEvent_Rollback) isFeedEvent_Kind() {}
+
+// Change is the effect of one transaction in all its shards.
+type Change struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []*FeedWrite           `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The same whenever the transaction is read.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty for an expiry or the value of a counter, and for a certificate with prefixes.
+	RequestId []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Set with include_single_site.
+	StateId uint64 `protobuf:"varint,4,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// One of request, expiry, reapplied and sums. The last is no transaction, but the values of counters after their deltas.
+	Cause string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Set if a plain promotion has dropped a part of the transaction.
+	Partial       bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Change) GetWrites() []*FeedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *Change) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Change) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *Change) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *Change) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Change) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// FeedWrite sets key to value, or deletes it. One with add and an empty value is a delta: a later change before the next cursor
+// has the counter's value.
+type FeedWrite struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Delete bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	Add    *int64                 `protobuf:"zigzag64,4,opt,name=add,proto3,oneof" json:"add,omitempty"`
+	// As in GetResponse. A delete, a delta and a sum have no version.
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	ExpiresAt     string `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedWrite) Reset() {
+	*x = FeedWrite{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedWrite) ProtoMessage() {}
+
+func (x *FeedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedWrite.ProtoReflect.Descriptor instead.
+func (*FeedWrite) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FeedWrite) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FeedWrite) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *FeedWrite) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+func (x *FeedWrite) GetAdd() int64 {
+	if x != nil && x.Add != nil {
+		return *x.Add
+	}
+	return 0
+}
+
+func (x *FeedWrite) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FeedWrite) GetExpiresAt() string {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return ""
+}
+
+type FeedPosition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// As in CreateSnapshotResponse.
+	Snapshot string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Time     string `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// Only a reset has one.
+	Prefix        []byte `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedPosition) Reset() {
+	*x = FeedPosition{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedPosition) ProtoMessage() {}
+
+func (x *FeedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedPosition.ProtoReflect.Descriptor instead.
+func (*FeedPosition) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FeedPosition) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FeedPosition) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *FeedPosition) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
+}
+
+func (x *FeedPosition) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
 type Item struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1365,7 +1854,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1866,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1879,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1450,7 +1939,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1951,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1964,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Error) GetCode() string {
@@ -1582,7 +2071,7 @@ type GetShardMapRequest struct {
 
 func (x *GetShardMapRequest) Reset() {
 	*x = GetShardMapRequest{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +2083,7 @@ func (x *GetShardMapRequest) String() string {
 func (*GetShardMapRequest) ProtoMessage() {}
 
 func (x *GetShardMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +2096,7 @@ func (x *GetShardMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardMapRequest.ProtoReflect.Descriptor instead.
 func (*GetShardMapRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetShardMapRequest) GetClusterId() uint64 {
@@ -1654,7 +2143,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +2155,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +2168,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardMap) GetClusterId() uint64 {
@@ -1758,7 +2247,7 @@ type ShardMapNode struct {
 
 func (x *ShardMapNode) Reset() {
 	*x = ShardMapNode{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +2259,7 @@ func (x *ShardMapNode) String() string {
 func (*ShardMapNode) ProtoMessage() {}
 
 func (x *ShardMapNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +2272,7 @@ func (x *ShardMapNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMapNode.ProtoReflect.Descriptor instead.
 func (*ShardMapNode) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardMapNode) GetId() uint32 {
@@ -1936,7 +2425,43 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x15CreateSnapshotRequest\"H\n" +
 	"\x16CreateSnapshotResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\tR\x04time\"g\n" +
+	"\x04time\x18\x02 \x01(\tR\x04time\"\xa3\x01\n" +
+	"\x0fReadFeedRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\tR\x05until\x12.\n" +
+	"\x13include_single_site\x18\x05 \x01(\bR\x11includeSingleSite\"@\n" +
+	"\x10ReadFeedResponse\x12,\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.twinkv.v1.FeedEventR\x06events\"\xdb\x01\n" +
+	"\tFeedEvent\x12+\n" +
+	"\x06change\x18\x01 \x01(\v2\x11.twinkv.v1.ChangeH\x00R\x06change\x121\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x17.twinkv.v1.FeedPositionH\x00R\x06cursor\x12/\n" +
+	"\x05reset\x18\x03 \x01(\v2\x17.twinkv.v1.FeedPositionH\x00R\x05reset\x125\n" +
+	"\brollback\x18\x04 \x01(\v2\x17.twinkv.v1.FeedPositionH\x00R\brollbackB\x06\n" +
+	"\x04kind\"\xb0\x01\n" +
+	"\x06Change\x12,\n" +
+	"\x06writes\x18\x01 \x03(\v2\x14.twinkv.v1.FeedWriteR\x06writes\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\fR\trequestId\x12\x19\n" +
+	"\bstate_id\x18\x04 \x01(\x04R\astateId\x12\x14\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x12\x18\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\"\xa3\x01\n" +
+	"\tFeedWrite\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x15\n" +
+	"\x03add\x18\x04 \x01(\x12H\x00R\x03add\x88\x01\x01\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x06 \x01(\tR\texpiresAtB\x06\n" +
+	"\x04_add\"n\n" +
+	"\fFeedPosition\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\tR\x04time\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\fR\x06prefix\"g\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1985,7 +2510,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\rR\x04site\x12%\n" +
 	"\x0estream_address\x18\x04 \x01(\tR\rstreamAddress\x12!\n" +
-	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress2\xfb\x03\n" +
+	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress2\xc2\x04\n" +
 	"\x02KV\x124\n" +
 	"\x03Get\x12\x15.twinkv.v1.GetRequest\x1a\x16.twinkv.v1.GetResponse\x126\n" +
 	"\x03Put\x12\x15.twinkv.v1.PutRequest\x1a\x18.twinkv.v1.WriteResponse\x12<\n" +
@@ -1993,7 +2518,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x06Commit\x12\x16.twinkv.v1.Transaction\x1a\x18.twinkv.v1.WriteResponse\x12:\n" +
 	"\x05Batch\x12\x17.twinkv.v1.BatchRequest\x1a\x18.twinkv.v1.BatchResponse\x127\n" +
 	"\x04Scan\x12\x16.twinkv.v1.ScanRequest\x1a\x17.twinkv.v1.ScanResponse\x12U\n" +
-	"\x0eCreateSnapshot\x12 .twinkv.v1.CreateSnapshotRequest\x1a!.twinkv.v1.CreateSnapshotResponse\x12A\n" +
+	"\x0eCreateSnapshot\x12 .twinkv.v1.CreateSnapshotRequest\x1a!.twinkv.v1.CreateSnapshotResponse\x12E\n" +
+	"\bReadFeed\x12\x1a.twinkv.v1.ReadFeedRequest\x1a\x1b.twinkv.v1.ReadFeedResponse0\x01\x12A\n" +
 	"\vGetShardMap\x12\x1d.twinkv.v1.GetShardMapRequest\x1a\x13.twinkv.v1.ShardMapBY\n" +
 	"\x1bcom.github.puvela.twinkv.v1B\aKvProtoP\x01Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
@@ -2009,7 +2535,7 @@ func file_api_twinkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_kv_proto_rawDescData
 }
 
-var file_api_twinkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_twinkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_twinkv_v1_kv_proto_goTypes = []any{
 	(*GetRequest)(nil),             // 0: twinkv.v1.GetRequest
 	(*GetResponse)(nil),            // 1: twinkv.v1.GetResponse
@@ -2028,11 +2554,17 @@ var file_api_twinkv_v1_kv_proto_goTypes = []any{
 	(*ScanResponse)(nil),           // 14: twinkv.v1.ScanResponse
 	(*CreateSnapshotRequest)(nil),  // 15: twinkv.v1.CreateSnapshotRequest
 	(*CreateSnapshotResponse)(nil), // 16: twinkv.v1.CreateSnapshotResponse
-	(*Item)(nil),                   // 17: twinkv.v1.Item
-	(*Error)(nil),                  // 18: twinkv.v1.Error
-	(*GetShardMapRequest)(nil),     // 19: twinkv.v1.GetShardMapRequest
-	(*ShardMap)(nil),               // 20: twinkv.v1.ShardMap
-	(*ShardMapNode)(nil),           // 21: twinkv.v1.ShardMapNode
+	(*ReadFeedRequest)(nil),        // 17: twinkv.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),       // 18: twinkv.v1.ReadFeedResponse
+	(*FeedEvent)(nil),              // 19: twinkv.v1.FeedEvent
+	(*Change)(nil),                 // 20: twinkv.v1.Change
+	(*FeedWrite)(nil),              // 21: twinkv.v1.FeedWrite
+	(*FeedPosition)(nil),           // 22: twinkv.v1.FeedPosition
+	(*Item)(nil),                   // 23: twinkv.v1.Item
+	(*Error)(nil),                  // 24: twinkv.v1.Error
+	(*GetShardMapRequest)(nil),     // 25: twinkv.v1.GetShardMapRequest
+	(*ShardMap)(nil),               // 26: twinkv.v1.ShardMap
+	(*ShardMapNode)(nil),           // 27: twinkv.v1.ShardMapNode
 }
 var file_api_twinkv_v1_kv_proto_depIdxs = []int32{
 	5,  // 0: twinkv.v1.Transaction.conditions:type_name -> twinkv.v1.Condition
@@ -2046,30 +2578,38 @@ var file_api_twinkv_v1_kv_proto_depIdxs = []int32{
 	12, // 8: twinkv.v1.BatchResponse.results:type_name -> twinkv.v1.OperationResult
 	1,  // 9: twinkv.v1.OperationResult.get:type_name -> twinkv.v1.GetResponse
 	7,  // 10: twinkv.v1.OperationResult.write:type_name -> twinkv.v1.WriteResponse
-	18, // 11: twinkv.v1.OperationResult.error:type_name -> twinkv.v1.Error
-	17, // 12: twinkv.v1.ScanResponse.items:type_name -> twinkv.v1.Item
-	21, // 13: twinkv.v1.ShardMap.nodes:type_name -> twinkv.v1.ShardMapNode
-	0,  // 14: twinkv.v1.KV.Get:input_type -> twinkv.v1.GetRequest
-	2,  // 15: twinkv.v1.KV.Put:input_type -> twinkv.v1.PutRequest
-	3,  // 16: twinkv.v1.KV.Delete:input_type -> twinkv.v1.DeleteRequest
-	4,  // 17: twinkv.v1.KV.Commit:input_type -> twinkv.v1.Transaction
-	9,  // 18: twinkv.v1.KV.Batch:input_type -> twinkv.v1.BatchRequest
-	13, // 19: twinkv.v1.KV.Scan:input_type -> twinkv.v1.ScanRequest
-	15, // 20: twinkv.v1.KV.CreateSnapshot:input_type -> twinkv.v1.CreateSnapshotRequest
-	19, // 21: twinkv.v1.KV.GetShardMap:input_type -> twinkv.v1.GetShardMapRequest
-	1,  // 22: twinkv.v1.KV.Get:output_type -> twinkv.v1.GetResponse
-	7,  // 23: twinkv.v1.KV.Put:output_type -> twinkv.v1.WriteResponse
-	7,  // 24: twinkv.v1.KV.Delete:output_type -> twinkv.v1.WriteResponse
-	7,  // 25: twinkv.v1.KV.Commit:output_type -> twinkv.v1.WriteResponse
-	11, // 26: twinkv.v1.KV.Batch:output_type -> twinkv.v1.BatchResponse
-	14, // 27: twinkv.v1.KV.Scan:output_type -> twinkv.v1.ScanResponse
-	16, // 28: twinkv.v1.KV.CreateSnapshot:output_type -> twinkv.v1.CreateSnapshotResponse
-	20, // 29: twinkv.v1.KV.GetShardMap:output_type -> twinkv.v1.ShardMap
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	24, // 11: twinkv.v1.OperationResult.error:type_name -> twinkv.v1.Error
+	23, // 12: twinkv.v1.ScanResponse.items:type_name -> twinkv.v1.Item
+	19, // 13: twinkv.v1.ReadFeedResponse.events:type_name -> twinkv.v1.FeedEvent
+	20, // 14: twinkv.v1.FeedEvent.change:type_name -> twinkv.v1.Change
+	22, // 15: twinkv.v1.FeedEvent.cursor:type_name -> twinkv.v1.FeedPosition
+	22, // 16: twinkv.v1.FeedEvent.reset:type_name -> twinkv.v1.FeedPosition
+	22, // 17: twinkv.v1.FeedEvent.rollback:type_name -> twinkv.v1.FeedPosition
+	21, // 18: twinkv.v1.Change.writes:type_name -> twinkv.v1.FeedWrite
+	27, // 19: twinkv.v1.ShardMap.nodes:type_name -> twinkv.v1.ShardMapNode
+	0,  // 20: twinkv.v1.KV.Get:input_type -> twinkv.v1.GetRequest
+	2,  // 21: twinkv.v1.KV.Put:input_type -> twinkv.v1.PutRequest
+	3,  // 22: twinkv.v1.KV.Delete:input_type -> twinkv.v1.DeleteRequest
+	4,  // 23: twinkv.v1.KV.Commit:input_type -> twinkv.v1.Transaction
+	9,  // 24: twinkv.v1.KV.Batch:input_type -> twinkv.v1.BatchRequest
+	13, // 25: twinkv.v1.KV.Scan:input_type -> twinkv.v1.ScanRequest
+	15, // 26: twinkv.v1.KV.CreateSnapshot:input_type -> twinkv.v1.CreateSnapshotRequest
+	17, // 27: twinkv.v1.KV.ReadFeed:input_type -> twinkv.v1.ReadFeedRequest
+	25, // 28: twinkv.v1.KV.GetShardMap:input_type -> twinkv.v1.GetShardMapRequest
+	1,  // 29: twinkv.v1.KV.Get:output_type -> twinkv.v1.GetResponse
+	7,  // 30: twinkv.v1.KV.Put:output_type -> twinkv.v1.WriteResponse
+	7,  // 31: twinkv.v1.KV.Delete:output_type -> twinkv.v1.WriteResponse
+	7,  // 32: twinkv.v1.KV.Commit:output_type -> twinkv.v1.WriteResponse
+	11, // 33: twinkv.v1.KV.Batch:output_type -> twinkv.v1.BatchResponse
+	14, // 34: twinkv.v1.KV.Scan:output_type -> twinkv.v1.ScanResponse
+	16, // 35: twinkv.v1.KV.CreateSnapshot:output_type -> twinkv.v1.CreateSnapshotResponse
+	18, // 36: twinkv.v1.KV.ReadFeed:output_type -> twinkv.v1.ReadFeedResponse
+	26, // 37: twinkv.v1.KV.GetShardMap:output_type -> twinkv.v1.ShardMap
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_kv_proto_init() }
@@ -2091,13 +2631,20 @@ func file_api_twinkv_v1_kv_proto_init() {
 		(*OperationResult_Write)(nil),
 		(*OperationResult_Error)(nil),
 	}
+	file_api_twinkv_v1_kv_proto_msgTypes[19].OneofWrappers = []any{
+		(*FeedEvent_Change)(nil),
+		(*FeedEvent_Cursor)(nil),
+		(*FeedEvent_Reset_)(nil),
+		(*FeedEvent_Rollback)(nil),
+	}
+	file_api_twinkv_v1_kv_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_kv_proto_rawDesc), len(file_api_twinkv_v1_kv_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

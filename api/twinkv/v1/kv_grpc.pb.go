@@ -26,6 +26,7 @@ const (
 	KV_Batch_FullMethodName          = "/twinkv.v1.KV/Batch"
 	KV_Scan_FullMethodName           = "/twinkv.v1.KV/Scan"
 	KV_CreateSnapshot_FullMethodName = "/twinkv.v1.KV/CreateSnapshot"
+	KV_ReadFeed_FullMethodName       = "/twinkv.v1.KV/ReadFeed"
 	KV_GetShardMap_FullMethodName    = "/twinkv.v1.KV/GetShardMap"
 )
 
@@ -48,6 +49,8 @@ type KVClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// CreateSnapshot takes a snapshot of all shards, with every write that was acknowledged before the call.
 	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*CreateSnapshotResponse, error)
+	// ReadFeed streams every change. After a failure, discard the events after the last cursor, and continue from it.
+	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error)
 	// GetShardMap serves clients that route to leaders by themselves.
 	GetShardMap(ctx context.Context, in *GetShardMapRequest, opts ...grpc.CallOption) (*ShardMap, error)
 }
@@ -130,6 +133,25 @@ func (c *kVClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest
 	return out, nil
 }
 
+func (c *kVClient) ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[0], KV_ReadFeed_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadFeedRequest, ReadFeedResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_ReadFeedClient = grpc.ServerStreamingClient[ReadFeedResponse]
+
 func (c *kVClient) GetShardMap(ctx context.Context, in *GetShardMapRequest, opts ...grpc.CallOption) (*ShardMap, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ShardMap)
@@ -159,6 +181,8 @@ type KVServer interface {
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// CreateSnapshot takes a snapshot of all shards, with every write that was acknowledged before the call.
 	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*CreateSnapshotResponse, error)
+	// ReadFeed streams every change. After a failure, discard the events after the last cursor, and continue from it.
+	ReadFeed(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error
 	// GetShardMap serves clients that route to leaders by themselves.
 	GetShardMap(context.Context, *GetShardMapRequest) (*ShardMap, error)
 	mustEmbedUnimplementedKVServer()
@@ -191,6 +215,9 @@ func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*ScanResponse,
 }
 func (UnimplementedKVServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*CreateSnapshotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
+}
+func (UnimplementedKVServer) ReadFeed(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadFeed not implemented")
 }
 func (UnimplementedKVServer) GetShardMap(context.Context, *GetShardMapRequest) (*ShardMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardMap not implemented")
@@ -342,6 +369,17 @@ func _KV_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_ReadFeed_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadFeedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(KVServer).ReadFeed(m, &grpc.GenericServerStream[ReadFeedRequest, ReadFeedResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_ReadFeedServer = grpc.ServerStreamingServer[ReadFeedResponse]
+
 func _KV_GetShardMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetShardMapRequest)
 	if err := dec(in); err != nil {
@@ -400,6 +438,12 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _KV_GetShardMap_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadFeed",
+			Handler:       _KV_ReadFeed_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/twinkv/v1/kv.proto",
 }

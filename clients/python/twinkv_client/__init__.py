@@ -16,7 +16,10 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
-__all__ = ["BatchResult", "Client", "Item", "OutcomeUnknownError", "Part", "RejectedError", "Transaction", "TwinkvError", "WriteResult"]
+__all__ = [
+    "BatchResult", "Change", "Client", "FeedBatch", "FeedWrite", "Item", "OutcomeUnknownError", "Part", "RejectedError", "Transaction",
+    "TwinkvError", "WriteResult",
+]
 
 # The cluster deduplicates the calls that are sent within 10 minutes.
 _MAX_RETRY_TIMEOUT_SECONDS = 540
@@ -25,6 +28,7 @@ _REJECTION_CODES = {"condition_failed", "out_of_bounds", "overflow", "not_intege
 _RETRYABLE_STATUSES = {408, 429, 502, 503, 504}
 # The codes of those statuses, for the results of a batch.
 _RETRYABLE_CODES = {"overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled"}
+_FEED_RECONNECT_DELAY_SECONDS = 0.1
 _Result = TypeVar("_Result")
 
 
@@ -84,6 +88,45 @@ class WriteResult:
     parts: list[Part]
 
 
+@dataclass(frozen=True)
+class FeedWrite:
+    """A delete has neither value nor add. One with only add is a delta: a later change of the batch has the counter's value."""
+
+    key: bytes
+    value: bytes | None
+    add: int | None
+    version: int
+    expires_at: str
+
+
+@dataclass(frozen=True)
+class Change:
+    """The effect of one transaction. request_id can be empty, and state_id is 0 without include_single_site."""
+
+    id: str
+    cause: str
+    is_partial: bool
+    request_id: bytes
+    state_id: int
+    writes: list[FeedWrite]
+
+
+@dataclass(frozen=True)
+class FeedBatch:
+    """The changes that lead from the previous cursor to the state of snapshot. Store cursor atomically with their effects.
+
+    Unless reset_prefix is None, a restore or a revert has changed keys with that prefix, which must be read again from snapshot.
+    is_rollback means that snapshot is that of an earlier batch, and that all later ones must be discarded.
+    """
+
+    changes: list[Change]
+    cursor: str
+    snapshot: str
+    time: str
+    reset_prefix: bytes | None
+    is_rollback: bool
+
+
 BatchResult = Item | WriteResult | TwinkvError | None
 
 
@@ -101,6 +144,32 @@ def _decode_field(name: str, document: dict[str, Any]) -> bytes:
 
 def _decode_item(document: dict[str, Any]) -> Item:
     return Item(_decode_field("key", document), _decode_field("value", document), document["version"])
+
+
+def _decode_change(document: dict[str, Any]) -> Change:
+    writes = [
+        FeedWrite(
+            _decode_field("key", write), _decode_field("value", write) if "value" in write or "value_base64" in write else None,
+            write.get("add"), write.get("version", 0), write.get("expires_at", ""))
+        for write in document["writes"]]
+    return Change(document["id"], document["cause"], "partial" in document, _decode_field("request_id", document), document.get("state_id", 0), writes)
+
+
+def _read_feed_batch(response: http.client.HTTPResponse) -> FeedBatch:
+    changes, reset_prefix = [], None
+    while (line := response.readline()).endswith(b"\n"):
+        document = json.loads(line)
+        if "writes" in document:
+            changes.append(_decode_change(document))
+        elif "cursor" in document:
+            return FeedBatch(changes, document["cursor"], document["snapshot"], document["time"], reset_prefix, False)
+        elif "rollback" in document:
+            return FeedBatch([], document["rollback"], document["snapshot"], document["time"], None, True)
+        elif "reset" in document:
+            reset_prefix = _decode_field("prefix", document)
+        else:
+            raise _FailedAttempt(document["error"], document["error"]["code"] in _RETRYABLE_CODES)
+    raise http.client.IncompleteRead(line)
 
 
 def _make_read_headers(require_both_sites: bool, snapshot: str) -> dict[str, str]:
@@ -259,6 +328,56 @@ class Client:
             pass  # results has the last error of each pending operation.
         return results
 
+    def read_feed(
+        self, prefix: bytes | str = b"", *, cursor: str = "", snapshot: str = "", until: str = "", include_single_site: bool = False,
+    ) -> Iterator[FeedBatch]:
+        """Yields each change of a key with prefix once, from cursor, snapshot or now on, and ends with the batch of the snapshot until.
+
+        After a failure it continues from the last batch, at the next endpoint.
+        """
+        query = {"prefix": prefix, "cursor": cursor, "snapshot": snapshot, "until": until, "include_single_site": "true" * include_single_site}
+        while True:
+            path = "/v1/feed?" + urlencode({name: value for name, value in query.items() if value})
+            index, response = self._run_with_retries(lambda: self._open_stream(path))
+            with response:
+                while batch := self._receive_feed_batch(index, response):
+                    query["cursor"], query["snapshot"] = batch.cursor, ""
+                    yield batch
+                    if batch.snapshot == until:
+                        return
+            time.sleep(_FEED_RECONNECT_DELAY_SECONDS)
+
+    def _open_stream(self, path: str) -> tuple[int, http.client.HTTPResponse]:
+        """Returns the index of an endpoint, and its response, which owns the connection."""
+        index = self._endpoint_index
+        connection = self._open_connection(index)
+        try:
+            connection.request("GET", path, headers={"Connection": "close"})
+            response = connection.getresponse()
+            if response.status == 200:
+                return index, response
+            failure = _FailedAttempt(_parse_error(response.status, response.read()), response.status in _RETRYABLE_STATUSES)
+        except (OSError, http.client.HTTPException) as error:
+            failure = self._convert_connection_error(index, error)
+        connection.close()
+        if failure.is_retryable:
+            self._skip_endpoint(index)
+        raise failure
+
+    def _receive_feed_batch(self, index: int, response: http.client.HTTPResponse) -> FeedBatch | None:
+        """Returns None after a failure that another endpoint can overcome."""
+        try:
+            return _read_feed_batch(response)
+        except (OSError, http.client.HTTPException) as error:
+            failure = self._convert_connection_error(index, error)
+        except _FailedAttempt as error:
+            failure = error
+        if not failure.is_retryable:
+            raise _make_error(failure.details, None)
+        self._report_retry(failure.details)
+        self._skip_endpoint(index)
+        return None
+
     def _read_key(self, key: bytes, headers: dict[str, str]) -> Item | None:
         try:
             value, response_headers = self._send_call("/v1/kv/" + quote(key, safe=""), None, headers)
@@ -358,9 +477,7 @@ class Client:
                 response, content = self._exchange_messages(index, path, body, headers)
         except (OSError, http.client.HTTPException) as error:
             self._close_idle_connections(index)
-            failure = _FailedAttempt(
-                {"code": "connection_failed", "outcome": "outcome-unknown", "message": f"{self._endpoints[index].netloc}: {error!r}"},
-                not isinstance(error, ssl.SSLCertVerificationError))
+            failure = self._convert_connection_error(index, error)
         else:
             self._record_response({"recovery_token": int(response.headers.get("Twinkv-Recovery-Token", 0))})
             if response.status == 200:
@@ -371,15 +488,22 @@ class Client:
             self._skip_endpoint(index)
         raise failure
 
-    def _exchange_messages(self, index: int, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[http.client.HTTPResponse, bytes]:
+    def _convert_connection_error(self, index: int, error: Exception) -> _FailedAttempt:
+        return _FailedAttempt(
+            {"code": "connection_failed", "outcome": "outcome-unknown", "message": f"{self._endpoints[index].netloc}: {error!r}"},
+            not isinstance(error, ssl.SSLCertVerificationError))
+
+    def _open_connection(self, index: int) -> http.client.HTTPConnection:
         url = self._endpoints[index]
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(url.netloc, timeout=self._call_timeout, context=self._ssl_context)
+        return http.client.HTTPConnection(url.netloc, timeout=self._call_timeout)
+
+    def _exchange_messages(self, index: int, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[http.client.HTTPResponse, bytes]:
         try:
             connection = self._idle_connections[index].get_nowait()
         except queue.Empty:
-            if url.scheme == "https":
-                connection = http.client.HTTPSConnection(url.netloc, timeout=self._call_timeout, context=self._ssl_context)
-            else:
-                connection = http.client.HTTPConnection(url.netloc, timeout=self._call_timeout)
+            connection = self._open_connection(index)
         try:
             connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()

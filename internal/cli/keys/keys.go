@@ -21,6 +21,7 @@ func NewCommands(globals *cmdutil.Globals) []*cobra.Command {
 	return []*cobra.Command{
 		newBatchCommand(globals),
 		newDeleteCommand(globals),
+		newFeedCommand(globals),
 		newGetCommand(globals),
 		newKeyExportCommand(globals),
 		newKeyImportCommand(globals),

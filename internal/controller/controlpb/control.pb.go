@@ -7,16 +7,14 @@
 package controlpb
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
+	v1 "github.com/puvela/twinkv/api/twinkv/v1"
+	lossespb "github.com/puvela/twinkv/internal/controller/losses/lossespb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	anypb "google.golang.org/protobuf/types/known/anypb"
-
-	v1 "github.com/puvela/twinkv/api/twinkv/v1"
-	lossespb "github.com/puvela/twinkv/internal/controller/losses/lossespb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (

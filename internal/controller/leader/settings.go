@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,7 +51,7 @@ func checkFeedUpdate(update *twinkvv1.Settings, current *topology.Topology) erro
 	if update.GetFeedRetentionMs() == 0 {
 		return nil
 	}
-	return cmp.Or(version.CheckFinalized("the change feed", current.ClusterVersion), errors.New("feed_retention_ms: this release has no change feed"))
+	return version.CheckFinalized("the change feed", current.ClusterVersion)
 }
 
 // These bound the settings, which each node stores. X.509 has the same limit for a common name, in characters.

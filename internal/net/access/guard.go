@@ -17,6 +17,7 @@ const (
 	OperationGet   = "get"
 	OperationWrite = "write"
 	OperationScan  = "scan"
+	OperationFeed  = "feed"
 	// OperationConnect is the refusal of a whole connection.
 	OperationConnect = "connect"
 )
@@ -136,6 +137,13 @@ func (g *Guard) CanReadAnyKeyWith(prefix []byte) bool {
 func (g *Guard) RecordScan(prefix []byte, snapshot string, counts Counts) {
 	if g != nil {
 		g.account.addEvent(event{operation: OperationScan, prefix: truncatePrefix(prefix), snapshot: snapshot, remoteHost: g.remoteHost}, counts, nil)
+	}
+}
+
+// RecordFeed takes one page of the change feed.
+func (g *Guard) RecordFeed(prefix []byte, counts Counts) {
+	if g != nil {
+		g.account.addEvent(event{operation: OperationFeed, prefix: truncatePrefix(prefix), remoteHost: g.remoteHost}, counts, nil)
 	}
 }
 

@@ -201,7 +201,7 @@ func (a *account) writeLine(next *line, isMerged bool) {
 		reason := next.reason.Error()
 		level, attributes = slog.LevelWarn, []any{"outcome", "refused", "reason", reason[:min(len(reason), maxReasonSize)]}
 	}
-	if next.operation == OperationScan {
+	if next.operation == OperationScan || next.operation == OperationFeed {
 		attributes = append(attributes, "prefix", next.prefix, "snapshot", next.snapshot)
 	}
 	a.logger.With("operation", next.operation, "request_count", next.RequestCount, "remote_host", next.remoteHost, "merged", isMerged).

@@ -1,6 +1,7 @@
 package feedreader
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	rotationDelay = 1500 * time.Millisecond
 	// A refusal is final once it has lasted for confirmationDelay. That covers a new setting and a refresh of the topology.
 	confirmationDelay = time.Second
+	// partialConfirmationDelay replaces it if other nodes cannot tell. That never ends for a fenced one, or one without replicas.
+	partialConfirmationDelay = 5 * time.Second
 	// After each node or replica has failed once, the next attempt waits for a backoff that doubles within these limits.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
@@ -27,7 +30,9 @@ func computeBackoff(passCount int) time.Duration {
 
 // boundsPoller asks one node at a time for the snapshots after a cursor.
 type boundsPoller struct {
-	caller     *caller
+	caller *caller
+	// prefix is in each query, so that a node refuses a forbidden one also while the feed pauses.
+	prefix     []byte
 	isInFlight bool
 	nextPollAt time.Duration
 	// nodeIndex selects a result of listNodes, modulo their count.
@@ -38,6 +43,8 @@ type boundsPoller struct {
 	failureCount int
 	failingSince time.Duration
 	lastFailure  error
+	// refusedSince is the end of the first of the consecutive passes in which a node has refused, or zero.
+	refusedSince time.Duration
 	// passStatuses has an element for each status in the current pass over all nodes.
 	passStatuses map[feed.Status]bool
 }
@@ -65,7 +72,9 @@ func (p *boundsPoller) pollIfDue(request feed.BoundsRequest, handleBounds func(*
 	p.isInFlight = true
 	nodes := listNodes(p.caller.router.GetTopology())
 	node := nodes[p.nodeIndex%len(nodes)]
-	p.caller.submitQuery(node, request.MakeQuery(), func(answer result) (err error) {
+	query := request.MakeQuery()
+	query.Key = p.prefix
+	p.caller.submitQuery(node, query, func(answer result) (err error) {
 		p.isInFlight = false
 		var bounds feed.Bounds
 		if err = answer.err; err == nil {
@@ -98,7 +107,7 @@ func (p *boundsPoller) recordStatus(status feed.Status) {
 
 func (p *boundsPoller) recordSuccess(hasSnapshots bool) {
 	now := p.caller.getTime()
-	p.nextPollAt, p.failureCount, p.passStatuses = now+pollInterval, 0, nil
+	p.nextPollAt, p.failureCount, p.refusedSince, p.passStatuses = now+pollInterval, 0, 0, nil
 	switch {
 	case hasSnapshots:
 		p.emptySince = 0
@@ -109,7 +118,7 @@ func (p *boundsPoller) recordSuccess(hasSnapshots bool) {
 	}
 }
 
-// recordFailure returns the refusal of all nodes that have answered, once it is final, or else feed.StatusUnavailable.
+// recordFailure returns the refusal of the nodes once it is final, or else feed.StatusUnavailable.
 func (p *boundsPoller) recordFailure(cause error, nodeCount int) feed.Status {
 	now := p.caller.getTime()
 	if p.failureCount == 0 {
@@ -122,8 +131,13 @@ func (p *boundsPoller) recordFailure(cause error, nodeCount int) feed.Status {
 	statuses := p.passStatuses
 	p.nextPollAt, p.passStatuses = now+computeBackoff(p.failureCount/nodeCount), nil
 	p.caller.router.RequestTopology()
-	switch {
-	case now-p.failingSince < confirmationDelay || len(statuses) == 0 || statuses[feed.StatusUnavailable]:
+	if !statuses[feed.StatusExpired] && !statuses[feed.StatusDisabled] {
+		p.refusedSince = 0
+		return feed.StatusUnavailable
+	}
+	p.refusedSince = cmp.Or(p.refusedSince, now)
+	switch duration := now - p.refusedSince; {
+	case duration < confirmationDelay || statuses[feed.StatusUnavailable] && duration < partialConfirmationDelay:
 		return feed.StatusUnavailable
 	case statuses[feed.StatusExpired]:
 		return feed.StatusExpired

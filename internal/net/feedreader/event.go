@@ -61,7 +61,7 @@ const (
 	EventChange EventKind = iota + 1
 	// EventCursor has the Cursor to which the changes so far lead.
 	EventCursor
-	// EventReset has the Cursor of the EventCursor that follows it. A restore or a revert has changed further keys.
+	// EventReset has the Cursor of the EventCursor that follows it. A restore or a revert may have changed any key with Prefix.
 	EventReset
 	// EventRollback has a Cursor with the Snapshot of an earlier one, or of the start. It discards all events after that.
 	EventRollback
@@ -72,6 +72,7 @@ type Event struct {
 	Kind   EventKind
 	Change *Change
 	Cursor Cursor
+	Prefix []byte
 }
 
 // Cause says what has made a Change.
@@ -118,7 +119,7 @@ func makeEntryID(shard base.ShardID, generation base.Generation, index base.LogI
 }
 
 func makeAttemptID(attempt transaction.AttemptID) string {
-	return formatID('t', uint64(attempt.Home), uint64(attempt.Term), uint64(attempt.Sequence))
+	return formatID('t', uint64(attempt.Home), uint64(attempt.Term), attempt.Sequence)
 }
 
 func makeSumsID(shard base.ShardID, snapshot base.Snapshot, chunkIndex int) string {

@@ -63,7 +63,7 @@ type Reader struct {
 func New(requestRouter *router.Router, options Options) *Reader {
 	options.BufferSize, options.RetryTimeout = cmp.Or(options.BufferSize, DefaultBufferSize), cmp.Or(options.RetryTimeout, math.MaxInt64)
 	calls := &caller{router: requestRouter, wake: options.Wake, avoidedUntil: map[base.NodeID]time.Duration{}}
-	r := &Reader{options: options, caller: calls, poller: boundsPoller{caller: calls}, starter: starter{caller: calls}, maxSpan: 1}
+	r := &Reader{options: options, caller: calls, poller: boundsPoller{caller: calls, prefix: options.Prefix}, starter: starter{caller: calls}, maxSpan: 1}
 	r.moveTo(options.Start)
 	r.isPositionDelivered = !r.position.IsZero()
 	if r.err = validateOptions(&options, requestRouter.GetTopology().ClusterID); r.err == nil && r.hasReachedUntil() {
@@ -258,7 +258,7 @@ func (r *Reader) finishWindow() error {
 	r.position = window.request.To
 	cursor := r.rollbacks.addCursor(r.position)
 	if window.hasReset {
-		r.events = append(r.events, Event{Kind: EventReset, Cursor: cursor})
+		r.events = append(r.events, Event{Kind: EventReset, Cursor: cursor, Prefix: window.resetPrefix})
 	}
 	r.events = append(r.events, Event{Kind: EventCursor, Cursor: cursor})
 	r.snapshots = slices.DeleteFunc(r.snapshots, func(listed base.Snapshot) bool { return compareSnapshots(listed, r.position) <= 0 })

@@ -128,6 +128,20 @@ func TestRefusalOfAllNodesEndsFeed(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutVerdictOnlyDelaysExpiry(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.addEpoch(1)
+		callCount, start := 0, time.Now()
+		c.adjustBounds = func(_ feed.BoundsRequest, bounds *feed.Bounds) {
+			callCount++
+			*bounds = feed.Bounds{Status: []feed.Status{feed.StatusExpired, feed.StatusUnavailable}[callCount%2]}
+		}
+		_, err := c.readAll(Options{}, nil)
+		require.ErrorIs(t, err, ErrExpired)
+		require.GreaterOrEqual(t, time.Since(start), partialConfirmationDelay)
+	})
+}
+
 func TestNewFeedDeliversNoCursorAboveFloor(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.addEpoch(1)

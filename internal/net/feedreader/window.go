@@ -1,6 +1,7 @@
 package feedreader
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -47,8 +48,10 @@ type windowReader struct {
 	// changes are not taken yet, and have changeSize bytes. totalSize includes the taken ones.
 	changes               []*Change
 	changeSize, totalSize int
-	hasReset              bool
-	highestStateID        base.StateID
+	// resetPrefix is the common prefix of all resets, if hasReset is set.
+	resetPrefix    []byte
+	hasReset       bool
+	highestStateID base.StateID
 }
 
 type shardState struct {
@@ -200,7 +203,7 @@ func (w *windowReader) addPage(shard base.ShardID, node base.NodeID, page *feed.
 	}
 	for index := range reader.Records[:completeCount] {
 		if record := &reader.Records[index]; record.Kind == feed.KindReset {
-			w.hasReset = true
+			w.addReset(record.ResetPrefix)
 		} else {
 			w.joiner.addRecord(shard, record)
 		}
@@ -215,6 +218,18 @@ func (w *windowReader) addPage(shard base.ShardID, node base.NodeID, page *feed.
 		w.enqueueAtNode(shard, node)
 	}
 	return nil
+}
+
+func (w *windowReader) addReset(prefix []byte) {
+	if len(prefix) < len(w.request.Prefix) {
+		prefix = w.request.Prefix
+	}
+	if !w.hasReset {
+		w.hasReset, w.resetPrefix = true, bytes.Clone(prefix)
+	}
+	for !bytes.HasPrefix(prefix, w.resetPrefix) {
+		w.resetPrefix = w.resetPrefix[:len(w.resetPrefix)-1]
+	}
 }
 
 // handleFailure takes the cause of a failed call, or nil if the node has answered with status.

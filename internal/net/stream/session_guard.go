@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/feed"
 	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/security"
 )
@@ -22,7 +23,7 @@ type sessionGuard struct {
 	// scanCount is the size of scans, so that other responses need no lock.
 	scanCount atomic.Int64
 	mutex     sync.Mutex // Guards scans.
-	// scans has the unanswered scans by their tags.
+	// scans has the unanswered scans and reads of the feed by their tags.
 	scans map[uint64]command.Query
 }
 
@@ -55,10 +56,30 @@ func (g *sessionGuard) admitRequest(request *command.Request, decoded *command.C
 		if err = g.guard.CheckPrefix(access.OperationScan, query.Key); err == nil {
 			g.addScan(request.Tag, query)
 		}
+	case query.Kind == command.QueryFeedRead:
+		if err = g.guard.CheckPrefix(access.OperationFeed, query.Key); err == nil {
+			err = g.admitFeedRead(request)
+		}
+	case query.Kind == command.QueryFeedBounds:
+		err = g.guard.CheckPrefix(access.OperationFeed, query.Key)
 	case query.Kind != command.QueryCreateSnapshot && query.Kind != command.QueryFindSnapshot:
 		err = g.guard.CheckPrefix("unknown", nil)
 	}
 	return err
+}
+
+// admitFeedRead removes the request IDs for a caller with prefixes, because an ID can name another key, or be a secret of its writer.
+func (g *sessionGuard) admitFeedRead(request *command.Request) error {
+	if g.guard.HasPrefixes() {
+		read, err := feed.DecodeReadRequest(&request.Query)
+		if err != nil {
+			return err
+		}
+		read.OmitsRequestIDs = true
+		request.Query = read.MakeQuery()
+	}
+	g.addScan(request.Tag, &request.Query)
+	return nil
 }
 
 // addScan records the request at once, so that a caller that repeats a tag cannot hide a prefix.
@@ -88,6 +109,10 @@ func (g *sessionGuard) observeResponse(tag uint64, keyCount int, byteCount int64
 }
 
 func (g *sessionGuard) recordScan(query *command.Query, counts access.Counts) {
+	if query.Kind == command.QueryFeedRead { // Its page is one item, whatever the number of keys.
+		g.guard.RecordFeed(query.Key, access.Counts{RequestCount: counts.RequestCount, ByteCount: counts.ByteCount})
+		return
+	}
 	var snapshot string
 	if query.Snapshot != nil {
 		snapshot = query.Snapshot.String()

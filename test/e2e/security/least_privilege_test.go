@@ -87,6 +87,7 @@ func (f *privilegeFixture) sendRequest(source security.ConfigSource, address, re
 // foreignRequests each name or cover a key outside ownPrefix.
 var foreignRequests = [][2]string{
 	{"GET /v1/kv/" + foreignKey, ""}, {"PUT /v1/kv/" + foreignKey, "v"}, {"DELETE /v1/kv/" + foreignKey, ""},
+	{"GET /v1/feed", ""}, {"GET /v1/feed?prefix={t}m", ""},
 	{"GET /v1/scan", ""}, {"GET /v1/scan?prefix={t}m", ""}, {"GET /v1/scan?unordered=true&start=" + ownPrefix, ""},
 	{"POST /v1/txn", `{"writes":[{"key":"` + ownKey + `","value":"v"},{"key":"` + foreignPrefix + `sum","add":1}]}`},
 	{"POST /v1/txn", `{"conditions":[{"key":"` + foreignKey + `","absent":true}],"writes":[{"key":"` + ownKey + `","value":"v"}]}`},
@@ -180,7 +181,7 @@ func TestLimitedCertificatesGetNoKeyAndChangeNothing(t *testing.T) {
 		for method, result := range results {
 			assert.NotContains(t, result, secretText, "%s: %s", name, method)
 		}
-		for method := range strings.FieldsSeq("Get Put Delete Commit Batch Scan GetHistory CopyShard") {
+		for method := range strings.FieldsSeq("Get Put Delete Commit Batch Scan ReadFeed GetHistory CopyShard") {
 			assert.Regexp(t, refusal, results[method], "%s: %s", name, method)
 		}
 		for _, arguments := range [][]string{{"get", foreignKey}, {"put", foreignKey, "v"}, {"scan", "{t}"}, {"export"}, {"history"}, {"backup", t.TempDir()}} {

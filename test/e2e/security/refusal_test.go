@@ -49,7 +49,7 @@ var (
 var callersByMethod = map[string][]string{
 	"Get": readers, "Scan": readers, "Batch": readers, "GetShardMap": readers, "Put": writers, "Delete": writers, "Commit": writers,
 	"CreateSnapshot": readers, "GetUsage": monitors, "HoldHistory": readers, "ListInstalledRewinds": readers, "ReadLossMarker": readers,
-	"GetStatus": monitors, "GetHistory": readers, "ListShards": monitors,
+	"GetStatus": monitors, "GetHistory": readers, "ListShards": monitors, "ReadFeed": readers,
 	"Check": monitors, "List": monitors, "Watch": monitors, "ServerReflectionInfo": monitors,
 }
 

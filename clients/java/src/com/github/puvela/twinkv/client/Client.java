@@ -7,6 +7,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
 import com.google.gson.JsonParser;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -74,6 +75,7 @@ public final class Client {
   // The cluster deduplicates the calls that are sent within 10 minutes.
   private static final Duration MAX_RETRY_TIMEOUT = Duration.ofMinutes(9);
   private static final int MAX_CONNECTION_COUNT = 64;
+  private static final long FEED_RECONNECT_DELAY_MILLIS = 100;
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(408, 429, 502, 503, 504);
   // The codes of those statuses, for the results of a batch.
   private static final Set<String> RETRYABLE_CODES =
@@ -168,6 +170,74 @@ public final class Client {
       }
       cursor = page.get("cursor").getAsString();
     } while (!cursor.isEmpty());
+  }
+
+  /**
+   * Passes each change to visit once, until it returns false or the batch has the snapshot {@code until}. After a failure it continues
+   * from the last batch, at the next endpoint.
+   */
+  public void readFeed(Feed.Options feedOptions, Predicate<Feed.Batch> visit) {
+    Feed feed = new Feed(feedOptions);
+    while (true) {
+      try (LineStream lines = runWithRetries(() -> openStream(feed.makePath()), null)) {
+        int index = endpointIndex.get();
+        try {
+          for (Feed.Batch batch = receiveBatch(feed, lines); ; batch = receiveBatch(feed, lines)) {
+            if (!visit.test(batch) || batch.snapshot().equals(feedOptions.until())) {
+              return;
+            }
+          }
+        } catch (FailedAttempt failure) {
+          if (!failure.isRetryable) {
+            throw makeException(failure.details, null);
+          }
+          options.reportRetry.accept(failure.details);
+          skipEndpoint(index);
+        }
+        Thread.sleep(FEED_RECONNECT_DELAY_MILLIS);
+      } catch (InterruptedException interrupt) {
+        throw makeCancellation(null);
+      }
+    }
+  }
+
+  private LineStream openStream(String path) throws FailedAttempt, InterruptedException {
+    int index = endpointIndex.get();
+    LineStream lines = new LineStream(options.callTimeout);
+    FailedAttempt failure;
+    try {
+      int status = lines.open(http, HttpRequest.newBuilder(endpoints.get(index).resolve(path)));
+      if (status == 200) {
+        return lines;
+      }
+      try (lines) {
+        failure = new FailedAttempt(parseError(status, lines.readLine()), RETRYABLE_STATUSES.contains(status));
+      }
+    } catch (IOException error) {
+      failure = makeConnectionFailure(index, error);
+    }
+    if (failure.isRetryable) {
+      skipEndpoint(index);
+    }
+    throw failure;
+  }
+
+  private Feed.Batch receiveBatch(Feed feed, LineStream lines) throws FailedAttempt, InterruptedException {
+    try {
+      while (true) {
+        JsonObject document = JsonParser.parseString(lines.readLine()).getAsJsonObject();
+        if (document.has("error")) {
+          JsonObject details = document.getAsJsonObject("error");
+          throw new FailedAttempt(details, RETRYABLE_CODES.contains(details.get("code").getAsString()));
+        }
+        Feed.Batch batch = feed.addLine(document);
+        if (batch != null) {
+          return batch;
+        }
+      }
+    } catch (IOException error) {
+      throw makeConnectionFailure(endpointIndex.get(), error);
+    }
   }
 
   private interface Attempt<T> {
@@ -313,9 +383,13 @@ public final class Client {
         Thread.sleep(ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis));
       }
     } catch (InterruptedException interrupt) {
-      Thread.currentThread().interrupt();
-      throw makeException(makeErrorDocument("canceled", "the thread was interrupted"), transaction);
+      throw makeCancellation(transaction);
     }
+  }
+
+  private static TwinkvException makeCancellation(Transaction transaction) {
+    Thread.currentThread().interrupt();
+    return makeException(makeErrorDocument("canceled", "the thread was interrupted"), transaction);
   }
 
   private static TwinkvException makeException(JsonObject details, Transaction transaction) {
@@ -346,15 +420,19 @@ public final class Client {
       if (response.statusCode() == 200) {
         return response;
       }
-      failure = new FailedAttempt(parseError(response), RETRYABLE_STATUSES.contains(response.statusCode()));
+      failure = new FailedAttempt(parseError(response.statusCode(), new String(response.body(), UTF_8)), RETRYABLE_STATUSES.contains(response.statusCode()));
       recordResponse(failure.details);
     } catch (ExecutionException | TimeoutException error) {
-      failure = new FailedAttempt(makeErrorDocument("connection_failed", endpoints.get(index) + ": " + error), !isUntrustedServer(error));
+      failure = makeConnectionFailure(index, error);
     }
     if (failure.isRetryable) {
       skipEndpoint(index);
     }
     throw failure;
+  }
+
+  private FailedAttempt makeConnectionFailure(int index, Exception error) {
+    return new FailedAttempt(makeErrorDocument("connection_failed", endpoints.get(index) + ": " + error), !isUntrustedServer(error));
   }
 
   private void skipEndpoint(int index) {
@@ -387,18 +465,18 @@ public final class Client {
     highestStateId.accumulateAndGet(getLong(document, "state_id"), Math::max);
   }
 
-  /** Returns the error document of response. A load balancer's response has none. */
-  private static JsonObject parseError(HttpResponse<byte[]> response) {
+  /** Returns the error document in body. A load balancer's response has none. */
+  private static JsonObject parseError(int status, String body) {
     String cause = "it has no code or no outcome";
     try {
-      JsonObject document = parseDocument(response);
+      JsonObject document = JsonParser.parseString(body).getAsJsonObject();
       if (document.has("code") && document.has("outcome")) {
         return document;
       }
     } catch (JsonParseException | IllegalStateException error) {
       cause = "it is not a JSON object";
     }
-    return makeErrorDocument("unexpected_response", "status=" + response.statusCode() + ": " + cause);
+    return makeErrorDocument("unexpected_response", "status=" + status + ": " + cause);
   }
 
   private static JsonObject makeErrorDocument(String code, String message) {
@@ -413,11 +491,11 @@ public final class Client {
     return JsonParser.parseString(new String(response.body(), UTF_8)).getAsJsonObject();
   }
 
-  private static long getLong(JsonObject document, String name) {
+  static long getLong(JsonObject document, String name) {
     return document.has(name) ? document.get(name).getAsLong() : 0;
   }
 
-  private static <T> List<T> convertList(JsonObject document, String name, Function<JsonElement, T> convert) {
+  static <T> List<T> convertList(JsonObject document, String name, Function<JsonElement, T> convert) {
     return document.has(name) ? StreamSupport.stream(document.getAsJsonArray(name).spliterator(), false).map(convert).toList() : List.of();
   }
 
@@ -426,11 +504,11 @@ public final class Client {
     return new Item(decodeField("key", document), decodeField("value", document), getLong(document, "version"));
   }
 
-  private static byte[] decodeField(String name, JsonObject document) {
+  static byte[] decodeField(String name, JsonObject document) {
     return document.has(name) ? document.get(name).getAsString().getBytes(UTF_8) : Base64.getDecoder().decode(document.get(name + "_base64").getAsString());
   }
 
-  private static String escapeBytes(byte[] data) {
+  static String escapeBytes(byte[] data) {
     return HexFormat.of().withPrefix("%").formatHex(data);
   }
 }

@@ -1,0 +1,76 @@
+"""Runs both clients against a server whose feeds break in every way, and requires each change once."""
+
+import json
+import subprocess
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qsl, urlsplit
+
+from twinkv_client import Client, TwinkvError
+
+
+def format_change(change_id):
+    return json.dumps({"writes": [{"key": "k", "value": "v"}], "id": change_id, "cause": "request"}) + "\n"
+
+
+def format_position(name, value):
+    return json.dumps({name: value, "prefix": "", "snapshot": "token", "time": ""}) + "\n"
+
+
+def format_error(code):
+    return json.dumps({"error": {"code": code, "outcome": "not-applied"}}) + "\n"
+
+
+# For each request: its expected start, the body, and whether the server then hangs instead of closing the connection.
+RESPONSES = [
+    ("snapshot=start", format_change("a"), False),
+    ("snapshot=start", "  " + format_change("a") + format_position("cursor", "1") + format_change("b") + format_position("cursor", "2")[:-1], False),
+    ("cursor=1", format_change("b") + format_position("reset", True) + format_error("unavailable"), False),
+    ("cursor=1", format_change("b") + format_change("c") + format_position("cursor", "2") + format_change("d"), True),
+    ("cursor=2", format_change("d") + format_position("rollback", "1"), False),
+    ("cursor=1", format_position("reset", True) + format_position("cursor", "3") + format_change("e") + format_error("snapshot_expired"), False),
+]
+EXPECTED_WORDS = ["a@1", "b+c@2", "rollback@1", "reset@3", "snapshot_expired"]
+
+
+class FeedHandler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        _, body, hangs = RESPONSES[len(self.server.starts)]
+        self.server.starts += [f"{name}={value}" for name, value in parse_qsl(urlsplit(self.path).query) if name in ("cursor", "snapshot")]
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(body.encode())
+        if hangs:
+            self.rfile.read()
+
+    def log_message(self, *_):
+        pass
+
+
+def read_in_python(url):
+    try:
+        for batch in Client([url], call_timeout=3).read_feed(snapshot="start", include_single_site=True):
+            yield "+".join(change.id for change in batch.changes) + "reset" * (batch.reset_prefix is not None) + "rollback" * batch.is_rollback + "@" + batch.cursor
+    except TwinkvError as error:
+        yield error.code
+
+
+def read_in_java(url):
+    return subprocess.check_output(["java", "FeedDriver", url], text=True).split()
+
+
+class FeedTest(unittest.TestCase):
+    def test_reconnection(self):
+        for read in read_in_python, read_in_java:
+            with self.subTest(read.__name__), ThreadingHTTPServer(("127.0.0.1", 0), FeedHandler) as server:
+                server.starts = []
+                threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+                words = list(read(f"http://127.0.0.1:{server.server_port}"))
+                server.shutdown()
+                self.assertEqual(EXPECTED_WORDS, words)
+                self.assertEqual([start for start, _, _ in RESPONSES], server.starts)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,69 @@
+"""Keeps a SQLite copy of the keys with a prefix, from the change feed. It can be killed and restarted at any time.
+
+Each batch of changes and its cursor are one SQLite transaction, so every change applies once, and readers see only snapshots.
+With --until, an existing copy stops at that snapshot and compares the copy with it.
+"""
+
+import argparse
+import sqlite3
+
+from twinkv_client import Client, FeedBatch
+
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS items (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS entries (change_id TEXT NOT NULL, key BLOB NOT NULL, amount INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS position (id INTEGER PRIMARY KEY CHECK (id = 1), cursor TEXT NOT NULL);
+"""
+
+
+def load_snapshot(database: sqlite3.Connection, client: Client, prefix: str, snapshot: str) -> None:
+    database.execute("DELETE FROM items")
+    database.executemany("INSERT INTO items VALUES (?, ?)", ((item.key, item.value) for item in client.scan(prefix, snapshot=snapshot)))
+
+
+def apply_changes(database: sqlite3.Connection, batch: FeedBatch) -> None:
+    for change in batch.changes:
+        for write in change.writes:
+            if write.add is not None:  # The debit or the credit of a payment.
+                database.execute("INSERT INTO entries VALUES (?, ?, ?)", (change.id, write.key, write.add))
+            if write.value is not None:
+                database.execute("INSERT OR REPLACE INTO items VALUES (?, ?)", (write.key, write.value))
+            elif write.add is None:
+                database.execute("DELETE FROM items WHERE key = ?", (write.key,))
+
+
+def follow_feed(database: sqlite3.Connection, client: Client, prefix: str, until: str) -> None:
+    (cursor,) = database.execute("SELECT cursor FROM position").fetchone() or ("",)
+    for batch in client.read_feed(prefix, cursor=cursor, until=until):  # Without a cursor, the first batch is empty.
+        with database:
+            apply_changes(database, batch)
+            if not cursor or batch.reset_prefix is not None:
+                load_snapshot(database, client, prefix, batch.snapshot)
+            cursor = batch.cursor
+            database.execute("INSERT OR REPLACE INTO position VALUES (1, ?)", (cursor,))
+        print(f"copied change_count={len(batch.changes)} time={batch.time}", flush=True)
+
+
+def verify_copy(database: sqlite3.Connection, client: Client, prefix: str, snapshot: str) -> None:
+    rows = database.execute("SELECT key, value FROM items ORDER BY key").fetchall()
+    assert rows == [(item.key, item.value) for item in client.scan(prefix, snapshot=snapshot)], "the copy differs from the snapshot"
+    (payment_count,) = database.execute("SELECT COUNT(DISTINCT change_id) FROM entries").fetchone()
+    print(f"verified key_count={len(rows)} payment_count={payment_count}")
+
+
+def run_example() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("database_path")
+    parser.add_argument("urls", nargs="+")
+    parser.add_argument("--prefix", default="")
+    parser.add_argument("--until", default="", metavar="TOKEN")
+    arguments = parser.parse_args()
+    database = sqlite3.connect(arguments.database_path)
+    database.executescript(SCHEMA)
+    with Client(arguments.urls, retry_timeout=540) as client:
+        follow_feed(database, client, arguments.prefix, arguments.until)
+        verify_copy(database, client, arguments.prefix, arguments.until)
+
+
+if __name__ == "__main__":
+    run_example()
