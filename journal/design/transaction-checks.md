@@ -46,8 +46,8 @@ repeated `revert` skipped shards without the flag. Locks, escrow, fences and hel
 | An expiry step in the search | Not built. It can occur between any two calls, and observations would no longer be free |
 | **A counter outside the search, with one bit for each write** | Chosen. A scan names the writes since the last put or expiry, so pairs of writes suffice |
 
-The ledgers permit any conflict, so they cannot find a false one. `TestRandomInterleavingsReturnWithAcknowledgedValues` permits none. It was written to break `deferPrepares`, and did not.
-In 1 of 180 seeds it found that a returned sum overtook a returned part, which made the later puts of that key `key_changed`. The sum now waits for that part.
+The ledgers permit any conflict, so they cannot find a false one. `TestRandomInterleavingsReturnWithAcknowledgedValues` permits none. It was written to break `deferPrepares`, and did not, although 2 of 90 seeds fail without that function.
+In 1 of 180 seeds it found that a returned sum overtook a returned part, which made the later puts of that key `key_changed`. The record of each rebased sum corrects that too, so a wait for the part was removed again.
 
 The first resolutions of the random recoveries booked one transfer twice: a `restore` of the old site's backup had brought it back, and its request ID had expired. No shard can tell, so the manual
 now says that.

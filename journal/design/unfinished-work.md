@@ -19,3 +19,6 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | A link process that did not listen | In one CI run on 7ebb1220, the link emulator of release 3 ran for 2 minutes without accepting a connection, before any server of `TestCopiedDisksRefuseLaterToken` had started. 25,719 starts of that binary under load did not repeat it, and its start has no blocking call. The error now includes the last dial error and the log |
 | The manual | The figures under "Measured on an earlier release" in performance.md have not been repeated on cluster version 5 |
 | Weaker tests | `ForgetUnusedState` ignores a surviving controller that alone knows the later state. `ForgetDirectives` exempts one test from the check of announced state IDs. `ErrPartsMerged` exempts a whole shard from the checks of an export. On real processes, only an `apply` checks the export of removed writes. A fifth of the random promotions are plain, instead of two fifths |
+| A lost shard blocks other shards | A new home leader cannot tell whether its predecessor has answered, so the early answer makes this inherent. Aborting an attempt once a shard has had no leader for about 2 s would only shorten the exposure from 10 s. A shorter limit would abort attempts at every failover |
+| A second reapplied `revert` | One that does not cover the first could be exact: `epochTimeline` must refuse a range with an earlier rewind, a rewind with `FirstVersion` must cover no other rewind, and those of one epoch must be ordered by `EndVersion`. Nested reverts, and the other triggers of that known issue, would remain |
+| Deferred both-sites scans | A page names no primary site. By reading, a leader that has missed a switchover is stopped only by its stale floor, after 3 s |

@@ -171,8 +171,7 @@ func (s *reapplyShard) IsReexecuting(id command.TransactionID) bool {
 	})
 }
 
-// IsLocked admits the additions of part that the escrow rule decides. They do not overtake a returned part, which may precede them:
-// until that has renumbered the key, the new version of their sum would count as a client's.
+// IsLocked admits the additions of part that the escrow rule decides.
 func (s *reapplyShard) IsLocked(part *command.Reapplication) (bool, error) {
 	table, err := s.batch.findLocks(s.handle)
 	if table == nil || !isReapplicationLocked(table, part) {
@@ -185,9 +184,6 @@ func (s *reapplyShard) IsLocked(part *command.Reapplication) (bool, error) {
 		held := table.FindLocks(lock.Key)
 		if held == nil {
 			continue
-		}
-		if s.HasPendingExportedWrite(lock.Key) {
-			return true, nil
 		}
 		current, err := s.ReadValue(lock.Key)
 		value, isInteger := command.ParseCounter(current.Body)

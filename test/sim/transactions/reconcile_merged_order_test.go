@@ -41,8 +41,8 @@ func TestReturnedAdditionFollowsPutsMergedAcrossItsPrepare(t *testing.T) {
 	}
 }
 
-// A part is answered before it is written. A sum that overtook it would get a new version, which would look like a client's.
-func TestReturnedAdditionWaitsForWriteOfEarlierPart(t *testing.T) {
+// A part is answered before it is written. A sum that overtakes it gets a new version, which must not count as a client's.
+func TestSumThatOvertakesReturnedPartIsNoConflict(t *testing.T) {
 	runForEachLoss(t, func(d *disaster, loseTransactions transactionLoss) {
 		var expected map[string]string
 		loseTransactions(d, simtest.HeldPromotion, func() {
