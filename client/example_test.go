@@ -101,3 +101,21 @@ func ExampleClient_SubmitTransaction() {
 	fmt.Println(errors.Join(failures...))
 	// Output: <nil>
 }
+
+func ExampleClient_ReadFeed() {
+	var cursor string // Load it from the consumer's own database.
+	var changes []client.Change
+	for event, err := range store.ReadFeed(context.Background(), client.FeedOptions{Prefix: []byte("payments/"), Cursor: cursor}) {
+		switch {
+		case err != nil:
+			log.Print(err)
+		case event.Kind == client.FeedChange:
+			changes = append(changes, event.Change)
+		case event.Kind == client.FeedReset:
+			log.Printf("read the keys with prefix=%q again, from snapshot=%s", event.Prefix, event.Snapshot)
+		case event.Kind == client.FeedCursor:
+			log.Printf("store %d changes and cursor=%s in one transaction", len(changes), event.Cursor)
+			changes = nil
+		}
+	}
+}

@@ -182,6 +182,13 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
 
+      - alert: TwinkvFeedLagging
+        expr: max by (job) (twinkv_feed_lag_seconds) > 600
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A consumer of the change feed is {{ $value | humanizeDuration }} behind.
+
       # twinkv-backup.timer runs every 30 minutes.
       - alert: TwinkvBackupOverdue
         expr: time() - max by (job) (twinkv_cluster_last_backup_timestamp_seconds) > 2 * 3600

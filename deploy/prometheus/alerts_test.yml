@@ -122,3 +122,14 @@ tests:
         eval_time: 162m
         exp_samples: [{ labels: '{alertname="TwinkvBackupOverdue"}', value: 1 }]
       - { expr: ALERTS, eval_time: 181m, exp_samples: [] }
+
+  - name: a consumer of the change feed lags once it has been ten minutes behind for ten minutes
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_feed_lag_seconds{job="twinkv"}', values: 0+60x25 1x5 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 20m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 22m
+        exp_samples: [{ labels: '{alertname="TwinkvFeedLagging"}', value: 1 }]
+      - { expr: ALERTS, eval_time: 27m, exp_samples: [] }

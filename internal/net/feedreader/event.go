@@ -114,8 +114,9 @@ func computeSize(writes []feed.Write) int {
 
 // The first character of an ID separates the three forms.
 
-func makeEntryID(shard base.ShardID, generation base.Generation, index base.LogIndex) string {
-	return formatID('e', uint64(shard), uint64(generation), uint64(index))
+// makeEntryID uses only the record, because the windows differ between two reads, also in their generation.
+func makeEntryID(shard base.ShardID, header *feed.Header) string {
+	return formatID('e', uint64(shard), uint64(header.SettledEpoch), uint64(header.Index))
 }
 
 func makeAttemptID(attempt transaction.AttemptID) string {

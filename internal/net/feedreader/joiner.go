@@ -14,7 +14,6 @@ import (
 // earlier write of its keys is delivered. It cannot keep the whole order of each log, because two shards can write two
 // transactions in opposite orders. The order of the keys has no cycle: a write waits for the intents on its key.
 type joiner struct {
-	generation    base.Generation
 	deliverChange func(*Change)
 	// held has each *heldChange, in the order of its first record. incomplete has those that lack a part.
 	held       list.List
@@ -55,9 +54,9 @@ type writeGroup struct {
 	next    *writeGroup
 }
 
-func newJoiner(generation base.Generation, shardCount int, deliverChange func(*Change)) *joiner {
+func newJoiner(shardCount int, deliverChange func(*Change)) *joiner {
 	return &joiner{
-		generation: generation, deliverChange: deliverChange, heldSizes: make([]int, shardCount),
+		deliverChange: deliverChange, heldSizes: make([]int, shardCount),
 		incomplete: map[transaction.AttemptID]*heldChange{}, lastGroups: map[string]*writeGroup{},
 	}
 }
@@ -72,7 +71,7 @@ func (j *joiner) addRecord(shard base.ShardID, record *feed.Record) {
 	if len(record.Writes) == 0 {
 		return
 	}
-	change.ID = makeEntryID(shard, j.generation, record.Index)
+	change.ID = makeEntryID(shard, &record.Header)
 	if len(j.lastGroups) == 0 || !slices.ContainsFunc(record.Writes, j.isKeyHeld) {
 		change.Writes = record.Writes
 		j.deliverChange(&change)

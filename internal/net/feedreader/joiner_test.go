@@ -58,7 +58,7 @@ func TestJoinerDeliversWholeTransactionsInKeyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		logs, writes := drawLogs(t)
 		var order []int
-		joined := newJoiner(1, joinedShardCount, func(change *Change) {
+		joined := newJoiner(joinedShardCount, func(change *Change) {
 			index := int(change.Writes[0].Version)
 			require.ElementsMatch(t, writes[index], change.Writes)
 			require.Equal(t, writes[index][0], change.Writes[0], "the home is first")
@@ -83,10 +83,10 @@ func TestJoinerDeliversWholeTransactionsInKeyOrder(t *testing.T) {
 
 func TestJoinerMarksTransactionWithoutAllParts(t *testing.T) {
 	var changes []Change
-	joined := newJoiner(1, joinedShardCount, func(change *Change) { changes = append(changes, *change) })
+	joined := newJoiner(joinedShardCount, func(change *Change) { changes = append(changes, *change) })
 	writes := []feed.Write{{Key: []byte("key")}}
 	joined.addRecord(0, &feed.Record{Header: feed.Header{Attempt: transaction.AttemptID{Term: 1}, PartCount: 2}, Writes: writes})
-	joined.addRecord(0, &feed.Record{Header: feed.Header{Index: 7}, Writes: writes})
+	joined.addRecord(0, &feed.Record{Header: feed.Header{Index: 7, SettledEpoch: 1}, Writes: writes})
 	require.Empty(t, changes)
 	require.True(t, joined.finishWindow())
 	require.Equal(t, []Change{

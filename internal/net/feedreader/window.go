@@ -76,7 +76,7 @@ type nodeQueue struct {
 func newWindowReader(caller *caller, request feed.ReadRequest, bufferSize int) *windowReader {
 	shardCount := len(caller.router.GetTopology().Layouts)
 	w := &windowReader{caller: caller, request: request, bufferSize: bufferSize, shards: make([]shardState, shardCount), unfinishedCount: shardCount}
-	w.joiner = newJoiner(request.To.Generation, shardCount, w.addChange)
+	w.joiner = newJoiner(shardCount, w.addChange)
 	for shard := range base.ShardID(shardCount) {
 		w.enqueueShard(shard)
 	}

@@ -36,7 +36,7 @@ type copyState struct {
 	cursor   string
 	snapshot client.Snapshot
 	values   map[string]string
-	// changeIDs are those since the previous state.
+	// changeIDs are those of the transactions since the previous state.
 	changeIDs []string
 }
 
@@ -111,7 +111,9 @@ func (c *feedCopy) commitCursor(event client.FeedEvent) error {
 		if c.changeIDs[change.ID] || change.IsPartial {
 			return fmt.Errorf("change=%+v is repeated or partial", change)
 		}
-		c.changeIDs[change.ID], state.changeIDs = true, append(state.changeIDs, change.ID)
+		if change.Cause != client.CauseSums {
+			c.changeIDs[change.ID], state.changeIDs = true, append(state.changeIDs, change.ID)
+		}
 		c.countsByCause[change.Cause]++
 		if err := applyChange(state.values, &change); err != nil {
 			return fmt.Errorf("change=%+v before snapshot=%s: %w", change, event.Snapshot, err)
@@ -185,4 +187,33 @@ func (c *feedCopy) getCounts() (countsByCause map[client.Cause]int, rollbackCoun
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return maps.Clone(c.countsByCause), c.rollbackCount
+}
+
+// requireSameTransactions requires that the copies have received the same transaction IDs up to a common cursor.
+func (f *fixture) requireSameTransactions(copies ...*feedCopy) {
+	var idsByCopy [][]string
+	for len(idsByCopy) < len(copies) { // A copy with a backlog can omit the cursor.
+		idsByCopy = nil
+		snapshot := f.createSnapshot()
+		for _, c := range copies {
+			if f.waitForCursor(c, snapshot).snapshot == snapshot {
+				idsByCopy = append(idsByCopy, c.listTransactionIDs(snapshot))
+			}
+		}
+	}
+	for _, ids := range idsByCopy[1:] {
+		require.Equal(f.T, idsByCopy[0], ids)
+	}
+}
+
+func (c *feedCopy) listTransactionIDs(until client.Snapshot) (ids []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, state := range c.states {
+		if ids = append(ids, state.changeIDs...); state.snapshot == until {
+			break
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }

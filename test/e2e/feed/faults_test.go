@@ -86,7 +86,9 @@ func TestCopiesFollowLinkCutPromotionApplyAndRejoin(t *testing.T) {
 
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.SiteEast))
 	f.RunCommand("dr", "rejoin")
-	f.verifyCopies("rejoin", append(copies, f.startCopy(client.FeedOptions{Snapshot: start}))...)
+	lateCopy := f.startCopy(client.FeedOptions{Snapshot: start})
+	f.verifyCopies("rejoin", append(copies, lateCopy)...)
+	f.requireSameTransactions(safeCopy, singleSiteCopy, lateCopy)
 	require.Contains(t, safeCopy.getLastState().values, "dropped")
 	countsByCause, _ := safeCopy.getCounts()
 	require.Positive(t, countsByCause[client.CauseReapplied])
