@@ -48,6 +48,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The stall of a failover](design/failover.md)
 - [One set of fault primitives](design/fault-injection.md)
 - [Pairs of faults](design/fault-pairs.md)
+- [The change feed inside the cluster](design/feed.md)
 - [The consumer of the change feed](design/feed-consumer.md)
 - [A rollback that erases a change of voters](design/forgotten-voters.md)
 - [Checking histories of millions of operations](design/history-checker.md)

@@ -64,7 +64,7 @@ func (a *Attempt) submit() {
 	if group != nil {
 		before = group.GetLastID()
 	}
-	a.Process.GetNode().SubmitRequests(request)
+	a.Process.deliverRequest(request)
 	if group != nil && group.GetLastID() != before {
 		a.Entry, a.epoch = group.GetLastID(), group.GetEpoch()
 		a.predecessor = a.run.cluster.getSnapshotRecord(a.Process.GetNode().GetIdentity().Generation).exposed

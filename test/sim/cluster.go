@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 )
@@ -39,6 +40,8 @@ type Options struct {
 	CheckpointSize int
 	// MaxArchiveSize is passed to the storage nodes.
 	MaxArchiveSize int64
+	// FeedPageSize is passed to the storage nodes too.
+	FeedPageSize int
 	// LargeValueRate is the share of the workload's values that may span messages and image chunks.
 	LargeValueRate float64
 	// UsesGoroutines runs the parallel steps of the nodes concurrently, as in production. The result is the same.
@@ -70,6 +73,8 @@ type Cluster struct {
 	removalExports RemovalRecorder
 	// AllowsRebuilds lets a process discard an intact disk, as it must after a promotion or a retirement.
 	AllowsRebuilds bool
+	// ObserveRequest, if set, is called when a node receives a write, and its result with the response.
+	ObserveRequest func(*command.Request) func(*command.Response)
 	// observeLeader, if set, is called when a process sends a report, and before it receives a cross-site frame.
 	observeLeader func(*Process)
 	// observeDiskLoss, if set, is called before the directory of a storage node is replaced.

@@ -191,7 +191,7 @@ func (r *run) openNode(file clusterFile) (*node.Node, error) {
 		Basis:               p.makeBasis(),
 		GetDiskUsage:        func() space.Usage { return p.DiskUsage },
 		ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
-		RemovalStepSize: removalStepSize,
+		RemovalStepSize: removalStepSize, FeedPageSize: c.Options.FeedPageSize,
 		RecordAdmission: func(admission datadir.Admission) error {
 			p.Admissions = append(p.Admissions, admission)
 			return nil

@@ -133,7 +133,12 @@ func (s *streamConnection) SendRequest(request command.Request) {
 		s.queued = append(s.queued, request)
 		return
 	}
-	r, call := s.client, request.Responder.(*routedCall)
+	r := s.client
+	call, isOperation := request.Responder.(*routedCall)
+	if !isOperation {
+		s.sendQuery(request)
+		return
+	}
 	s.sendToNode(func() {
 		if call.isNotApplied {
 			r.cluster.Failf("I10: %s received a write that the router had reported as not applied: %s", s.process, call.operation)
@@ -148,6 +153,24 @@ func (s *streamConnection) SendRequest(request command.Request) {
 				r.delivering = nil
 			})
 		})
+	})
+}
+
+// sendQuery sends a request that another user of the router has submitted.
+func (s *streamConnection) sendQuery(request command.Request) {
+	if _, isCancellation := request.Query.GetCanceledTag(); isCancellation {
+		s.sendToNode(func() { s.sendToClient(func() { s.handler.Respond(request.Tag, &command.Response{}) }) })
+		return
+	}
+	if err := command.ValidateQuery(&request.Query); err != nil {
+		s.client.cluster.Failf("the router has sent an invalid query: %v", err)
+	}
+	s.sendToNode(func() {
+		request.Responder = ResponderFunc(func(response *command.Response) {
+			copied := *response
+			s.sendToClient(func() { s.handler.Respond(request.Tag, &copied) })
+		})
+		s.process.deliverRequest(request)
 	})
 }
 

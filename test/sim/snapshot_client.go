@@ -31,7 +31,21 @@ func (p *Process) SubmitRequest(request command.Request, done func(*command.Resp
 			done(response)
 		}
 	})
-	p.Call(func() { p.GetNode().SubmitRequests(request) })
+	p.Call(func() { p.deliverRequest(request) })
+}
+
+// deliverRequest runs within an input of the node.
+func (p *Process) deliverRequest(request command.Request) {
+	if observeRequest, r := p.Cluster.ObserveRequest, p.Run; observeRequest != nil && request.Command != nil {
+		responder, observeResponse := request.Responder, observeRequest(&request)
+		request.Responder = ResponderFunc(func(response *command.Response) {
+			if !r.isStopped {
+				observeResponse(response)
+			}
+			responder.Respond(request.Tag, response)
+		})
+	}
+	p.GetNode().SubmitRequests(request)
 }
 
 // RequestSnapshot asks the coordinator once. It calls done if that returns a snapshot.

@@ -33,6 +33,8 @@ type ReconciledShard struct {
 	IsLastPromotionSettled bool
 	// EpochBatchSize is that field of the exportfile.Index in TryApply.
 	EpochBatchSize int64
+	// PartSize is that option of TryApply.
+	PartSize int
 }
 
 // ShardContents maps each key to its value and version.
@@ -159,6 +161,7 @@ func (s *ReconciledShard) TryApply(file []byte, isDryRun bool) (*reconcile.Apply
 	index.EpochBatchSize = s.EpochBatchSize
 	require.NoError(s.T, index.AddFile("export", bytes.NewReader(file)))
 	options := reconcile.ApplyOptions{DryRun: isDryRun, Outlines: index.IterateOutlines, IsLastPromotionSettled: s.IsLastPromotionSettled, WaitForRetry: s.WaitForLeaders}
+	options.PartSize = s.PartSize
 	return reconcile.ApplyTransactions(s.NewCoordinator(s.BeforeStep), plan, index.IterateTransactions, options)
 }
 

@@ -1,0 +1,36 @@
+# The change feed inside the cluster
+
+Downstream systems need every change. With an outbox, two polling consumers caused 10,000 reads/s, and each got about 1,000 duplicates after a promotion.
+Neither existing structure can be the feed. The archive keeps only what a member lacks, and rejections, sums and expiry are decided at apply. The history has one value for each key and epoch.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is stored | One record for each write (kind `f`), which shares its value's address in the log. One hook in `writeKeyWithHeader` covers clients, expiry, `apply` and jobs | Extending the commit records of kind `t`: they expire with the history, hold intents instead of effects, and a promotion drops them. One record for each entry needs a decoder for every command |
+| Order of the records | Log order. An undo is one range deletion, and a position is valid at every replica | Order by commit epoch. A window is then one range, but an undo must search for late parts, and an abandoned round can put a commit epoch above that of a later write of the key |
+| End of a scan | Each header has the lower of its epoch and the shard's oldest intent. The scan stops at the first that reaches the end of the window | Scanning to the end of the log, which is quadratic for a backlog |
+| Sums of shared counters | Each delta stores the counter after it in log order. The consumer subtracts the deltas of later windows that the log wrote earlier | Reading the snapshot: the history lasts an hour and the feed a day |
+| Who records | Each replica, by its node's setting. It tracks the epoch from which it has no gap, and refuses earlier windows | A log entry that enables the feed: 20,000 entries for one setting, and idle shards would no longer be free |
+| Transport | Stateless pulls on the client's existing stream | A pushed stream needs state for each consumer, flow control and a second connection type |
+| Cursor | A snapshot token | Positions of all shards: 100 KB and more at 20,000 shards |
+| Promotions | The plan stores, in the settings, the floor that every chosen log holds. Any node can then tell whether an earlier cursor continues | The newest complete snapshot. Above the floor, a promotion can drop an abort and commit that attempt below a delivered cursor. A checksum of all shards in the cursor is exact, but must scan the backlog |
+| Retention | It counts from the time at which the floor has passed a record | Counting from the write expires a current consumer at the end of a long outage, when the floor jumps |
+| Restore and revert | One record without writes in each changed shard | Listing the writes makes one window as large as the store |
+
+A forced recovery ends every earlier cursor, even with the verdict `no-data-loss`, because its entry does not carry the verdict.
+
+## Checks
+
+`test/sim/feed` runs the production consumer, and compares its copy at each cursor with the snapshot that the replicas serve. Each safety rule above has a mutation.
+
+- In 200 seeds of random promotions, 20,121 cursors were compared and none differed. 28 seeds ended a cursor at the promotion. Each had lost or rolled back at least two secondary nodes, or half of them.
+- The consumer was also attached once to 50 seeds of the random recoveries, with the real `restore`, `revert`, `dr import` and `dr recover`. 10,345 cursors were equal. That combination is no standing test.
+- The first run found a consumer that waited forever with an expired cursor: a node without replicas has no catalog, and so never agreed.
+
+## Not done
+
+- The records are not kept while the feed is disabled, so exports still have `merged` transactions. That cost was not measured.
+- An image sends each value of the feed again, although the data or the history may have it too. The receiver stores both copies.
+- A cursor whose snapshot only the dead nodes of a forced recovery knew fails as expired, not as lost.
+- Damage in a replica's history also discards its feed records, if no other replica can repair it.

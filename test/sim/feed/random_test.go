@@ -1,0 +1,96 @@
+package feed
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/net/feedreader"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// drawOptions has pages that end within a transaction, and often a history that is much shorter than the feed.
+func drawOptions(seed uint64) sim.Options {
+	options := sim.DrawOptions(seed)
+	options.Settings.FeedRetention, options.FeedPageSize = time.Hour, []int{200, 4 << 10, 0}[seed%3]
+	return options
+}
+
+// startConsumers starts one of each mode. They crash at random, and one may have a prefix and a small buffer.
+func startConsumers(c *sim.Cluster, options Options, prefixes ...string) (consumers []*Consumer) {
+	observer := StartObserver(c)
+	c.WaitUntilSettled()
+	for _, options.IncludesSingleSite = range []bool{false, true} {
+		options.Prefix, options.BufferSize = "", sim.DrawItem(c, []int{0, 256 << 10})
+		if c.DrawChance(0.25) {
+			options.Prefix = sim.DrawItem(c, append(prefixes, string(c.GetKeyPrefix(0))))
+		}
+		consumers = append(consumers, observer.StartConsumer(options))
+	}
+	for _, consumer := range consumers {
+		consumer.CrashRandomly(c.DrawDuration(3*time.Second, 20*time.Second))
+	}
+	return consumers
+}
+
+func checkConsumers(consumers []*Consumer) {
+	for _, consumer := range consumers {
+		consumer.CheckCompleteness()
+	}
+}
+
+// hasLossyRecovery reports whether a shard has had a forced recovery or a salvage.
+func hasLossyRecovery(c *sim.Cluster) bool {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		if slices.ContainsFunc(c.GetNodes(), func(p *sim.Process) bool {
+			group := p.GetGroup(shard)
+			return group != nil && (group.GetTerm().GetRecoveryNumber()%base.RecoveriesPerGeneration != 0 || p.GetNode().GetStore().GetSalvageIndex(shard) != 0)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// excuseLostDisks accepts the errors that the manual documents for the faults that destroy data.
+func excuseLostDisks(c *sim.Cluster) func(error) bool {
+	// A node is lost if its disk is gone or has been rolled back while its site is the secondary one.
+	isLost := map[*sim.Process]bool{}
+	var markLostNodes func()
+	markLostNodes = func() {
+		for _, p := range c.GetNodes() {
+			current := c.GetTopology()
+			isLost[p] = isLost[p] || (p.IsDamaged || p.IsHeldDown) && (current == nil || p.Spec.Site != current.PrimarySite)
+		}
+		c.Schedule(10*time.Millisecond, markLostNodes)
+	}
+	markLostNodes()
+	return func(err error) bool {
+		promoted := c.GetSiteNodes(c.GetTopology().PrimarySite)
+		lostCount := len(slices.DeleteFunc(slices.Clone(promoted), func(p *sim.Process) bool { return !isLost[p] }))
+		if errors.Is(err, feedreader.ErrLost) {
+			return hasLossyRecovery(c) || c.Generation > 1 && lostCount >= min(2, len(promoted)-1)
+		}
+		return errors.Is(err, feedreader.ErrExpired) && c.Counts["low disk space"]+c.Counts["unreadable values"]+c.Counts["unreadable key range"] > 0
+	}
+}
+
+func TestRandomFaultsKeepFeedExact(t *testing.T) {
+	simtest.RunSeedsWithOptions(t, func(c *sim.Cluster) {
+		consumers := startConsumers(c, Options{IsExcused: excuseLostDisks(c)})
+		sim.RunRandomScenario(c)
+		checkConsumers(consumers)
+	}, drawOptions)
+}
+
+func TestRandomPromotionsKeepFeedExact(t *testing.T) {
+	simtest.RunSeedsWithOptions(t, func(c *sim.Cluster) {
+		consumers := startConsumers(c, Options{IsExcused: excuseLostDisks(c), MayBePartial: func() bool { return c.Generation > 1 }})
+		if sim.RunRandomPromotion(c); c.IsSettled() { // Otherwise too much was destroyed for a rejoin.
+			checkConsumers(consumers)
+		}
+	}, drawOptions)
+}
