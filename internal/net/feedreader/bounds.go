@@ -45,6 +45,8 @@ type boundsPoller struct {
 	lastFailure  error
 	// refusedSince is the end of the first of the consecutive passes in which a node has refused, or zero.
 	refusedSince time.Duration
+	// isolatedSince is zero unless only one node answers, and has no snapshot. That is how a forwarding node sees its own isolation.
+	isolatedSince time.Duration
 	// passStatuses has an element for each status in the current pass over all nodes.
 	passStatuses map[feed.Status]bool
 }
@@ -88,7 +90,7 @@ func (p *boundsPoller) pollIfDue(request feed.BoundsRequest, handleBounds func(*
 			p.recordStatus(bounds.Status)
 			err = fmt.Errorf("status=%s", bounds.Status)
 		default:
-			p.recordSuccess(len(bounds.Snapshots) > 0)
+			p.recordSuccess(len(bounds.Snapshots) > 0, len(nodes))
 			return handleBounds(&bounds)
 		}
 		if status := p.recordFailure(fmt.Errorf("list the snapshots at node=%d: %w", node, err), len(nodes)); status != feed.StatusUnavailable {
@@ -105,8 +107,13 @@ func (p *boundsPoller) recordStatus(status feed.Status) {
 	p.passStatuses[status] = true
 }
 
-func (p *boundsPoller) recordSuccess(hasSnapshots bool) {
+func (p *boundsPoller) recordSuccess(hasSnapshots bool, nodeCount int) {
 	now := p.caller.getTime()
+	if hasSnapshots || p.failureCount < nodeCount-1 {
+		p.isolatedSince = 0
+	} else {
+		p.isolatedSince = cmp.Or(p.isolatedSince, now)
+	}
 	p.nextPollAt, p.failureCount, p.refusedSince, p.passStatuses = now+pollInterval, 0, 0, nil
 	switch {
 	case hasSnapshots:
@@ -146,9 +153,10 @@ func (p *boundsPoller) recordFailure(cause error, nodeCount int) feed.Status {
 	}
 }
 
-// checkRetryTimeout fails once no poll has succeeded for timeout.
+// checkRetryTimeout fails once no poll has succeeded for timeout, or only at an isolated node.
 func (p *boundsPoller) checkRetryTimeout(timeout time.Duration) error {
-	if p.failureCount > 0 && p.caller.getTime()-p.failingSince > timeout {
+	now := p.caller.getTime()
+	if p.failureCount > 0 && now-p.failingSince > timeout || p.isolatedSince != 0 && now-p.isolatedSince > timeout {
 		return fmt.Errorf("%w: %w", ErrUnavailable, p.lastFailure)
 	}
 	return nil

@@ -47,8 +47,10 @@ type testCluster struct {
 	logs                 [testShardCount][]loggedItem
 	transferCount        int
 	adjustBounds         func(feed.BoundsRequest, *feed.Bounds)
-	getStatus            func(base.NodeID, base.ShardID) feed.Status
-	readCounts           map[base.NodeID]int
+	// onlyServingNode, unless it is zero, is the only one that lists snapshots.
+	onlyServingNode base.NodeID
+	getStatus       func(base.NodeID, base.ShardID) feed.Status
+	readCounts      map[base.NodeID]int
 }
 
 type loggedItem struct {
@@ -136,6 +138,9 @@ func (n testNode) listBounds(query *command.Query) command.Page {
 	bounds := feed.Bounds{Generation: 1, SafeEpoch: n.safeEpoch}
 	for epoch := request.After.Epoch + 1; epoch <= n.lastEpoch && (request.IncludesSingleSite || epoch <= n.safeEpoch); epoch++ {
 		bounds.Snapshots = append(bounds.Snapshots, makeSnapshot(epoch))
+	}
+	if n.onlyServingNode != 0 && n.onlyServingNode != n.id {
+		bounds.Status = feed.StatusUnavailable
 	}
 	n.adjustBounds(request, &bounds)
 	return bounds.MakePage()

@@ -142,6 +142,15 @@ func TestNodeWithoutVerdictOnlyDelaysExpiry(t *testing.T) {
 	})
 }
 
+func TestIsolatedNodeIsNoPause(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.addEpoch(1)
+		c.safeEpoch, c.onlyServingNode = 1, 2
+		_, err := c.readAll(Options{RetryTimeout: 10 * time.Second}, nil)
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}
+
 func TestNewFeedDeliversNoCursorAboveFloor(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.addEpoch(1)
