@@ -52,6 +52,7 @@ func (n *Node) updateEngineConditions() {
 		Now:                n.environment.GetWallTime(),
 		LogRetention:       min(n.settings.HistoryRetention+logRetentionMargin, maxLogRetention),
 		ExpiryAge:          n.settings.HistoryRetention + n.now.Sub(n.oldestEpochSince), // An outage or a backup extends the history.
+		LongExpiryAge:      n.settings.FeedRetention,
 		IsSpaceLow:         n.partition.GetStorageHealth().SpaceLevel >= space.LevelLow,
 		ViewLimit:          viewLimit,
 		MaxCleanOutputSize: guard.GetMaxCleanOutputSize(),

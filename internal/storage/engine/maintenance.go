@@ -54,6 +54,8 @@ type Conditions struct {
 	LogRetention time.Duration
 	// ExpiryAge is about the age from which Kind.MakeExpiryTest accepts a record, or zero if that is unknown.
 	ExpiryAge time.Duration
+	// LongExpiryAge is that of a Kind with HasLongExpiry, unless ExpiryAge is higher.
+	LongExpiryAge time.Duration
 	// IsSpaceLow makes the engine remove even small amounts of garbage, and soon.
 	IsSpaceLow bool
 	ViewLimit  ViewLimit

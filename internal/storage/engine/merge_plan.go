@@ -58,9 +58,13 @@ func (p *planner) isCleanupDue(since timestamp, size, rate int64) bool {
 }
 
 // isExpiryDue reports whether enough records have expired in a tree whose last full merge began at since.
-func (p *planner) isExpiryDue(since timestamp) bool {
-	delay := max(p.options.CleanupDelay, p.conditions.ExpiryAge/minExpiryMergeCount)
-	return p.conditions.ExpiryAge != 0 && since != 0 && since.getAge(p.conditions.getTimestamp()) >= delay
+func (p *planner) isExpiryDue(kind *Kind, since timestamp) bool {
+	age := p.conditions.ExpiryAge
+	if kind.HasLongExpiry {
+		age = max(age, p.conditions.LongExpiryAge)
+	}
+	delay := max(p.options.CleanupDelay, age/minExpiryMergeCount)
+	return age != 0 && since != 0 && since.getAge(p.conditions.getTimestamp()) >= delay
 }
 
 // planMerge returns the most urgent merge that work may run, or nil. totalSize covers the inputs of all that are due.
@@ -134,7 +138,7 @@ func (p *planner) planFullMerge(kindIndex int) *mergePlan {
 	// The number of runs keeps a small tree, whose keys every flush overwrites, from being merged after each one.
 	case excess >= 0 && (len(t.runs) > kind.MergeWidth/2 || p.conditions.IsSpaceLow && len(t.runs) > 1):
 		debt = minDebt + Debt(excess)
-	case totals.hasDamagedFile || p.isCleanupDue(t.garbageSince, totals.size, rate) || kind.MakeExpiryTest != nil && p.isExpiryDue(t.garbageSince):
+	case totals.hasDamagedFile || p.isCleanupDue(t.garbageSince, totals.size, rate) || kind.MakeExpiryTest != nil && p.isExpiryDue(kind, t.garbageSince):
 		debt = minDebt
 	default:
 		return nil

@@ -33,3 +33,17 @@ func TestExpiredRecordsAreBoundedAtAnyRate(t *testing.T) {
 		require.Less(t, h.engine.GetUsage().FileSize, int64(1.25*retentionSeconds*sizePerSecond), "second=%d", second)
 	}
 }
+
+func TestKindWithLongExpiryIsMergedLessOften(t *testing.T) {
+	conditions := Conditions{Now: time.Unix(1e9, 0), ExpiryAge: time.Hour, LongExpiryAge: 24 * time.Hour}
+	lastMerge := conditions.getTimestamp()
+	isDueAfter := func(kind Kind, elapsed time.Duration) bool {
+		p := planner{options: &Options{}, conditions: conditions}
+		p.conditions.Now = conditions.Now.Add(elapsed)
+		return p.isExpiryDue(&kind, lastMerge)
+	}
+
+	require.True(t, isDueAfter(Kind{}, time.Hour))
+	require.False(t, isDueAfter(Kind{HasLongExpiry: true}, 4*time.Hour))
+	require.True(t, isDueAfter(Kind{HasLongExpiry: true}, 5*time.Hour))
+}

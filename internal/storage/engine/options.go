@@ -40,6 +40,8 @@ type Kind struct {
 	// MakeExpiryTest, if it is set, is called by each merge with the durable state. The merge drops the keys that the
 	// result accepts, which it passes in order. A key that has expired in one state must be unused in all later ones.
 	MakeExpiryTest func(durable Reader) func(key []byte) (isExpired bool)
+	// HasLongExpiry makes Conditions.LongExpiryAge replace Conditions.ExpiryAge.
+	HasLongExpiry bool
 }
 
 // Separation is the treatment of the bodies of a Kind that exceed Options.MaxInlineSize.

@@ -26,7 +26,10 @@ func ListEngineKinds() []engine.Kind {
 			MergeWidth: dataMergeWidth,
 		},
 		{Prefix: byte(schema.KindExpiry), MergeWidth: otherMergeWidth},
-		{Prefix: byte(schema.KindFeed), Separation: engine.SeparateLasting, MergeWidth: otherMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
+		{
+			Prefix: byte(schema.KindFeed), Separation: engine.SeparateLasting, MergeWidth: otherMergeWidth,
+			MakeExpiryTest: makeHistoryExpiryTest, HasLongExpiry: true,
+		},
 		{Prefix: byte(schema.KindInstall), MergeWidth: dataMergeWidth},
 		{
 			Prefix: byte(schema.KindLate), Separation: engine.SeparateLasting, HasFilter: true, MergeWidth: dataMergeWidth,
