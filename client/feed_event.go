@@ -17,7 +17,7 @@ const (
 	// FeedCursor has a Cursor and a Snapshot. The changes so far lead to exactly the state of that snapshot.
 	FeedCursor = FeedEventKind(feedreader.EventCursor)
 	// FeedReset has the Cursor and the Snapshot of the FeedCursor that follows it. A restore or a revert has changed keys with Prefix
-	// without a Change, so the consumer must read those from that snapshot before it stores the cursor.
+	// without a Change, so the consumer must read those from that snapshot or, if it has expired, from that of a later cursor.
 	FeedReset = FeedEventKind(feedreader.EventReset)
 	// FeedRollback has the Snapshot of an earlier FeedCursor, or of the start. A promotion may have dropped later changes, so the
 	// consumer must discard all of them. The feed continues from its Cursor.

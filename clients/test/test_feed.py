@@ -1,13 +1,16 @@
 """Runs both clients against a server whose feeds break in every way, and requires each change once."""
 
 import json
+import sqlite3
 import subprocess
 import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import Mock
 from urllib.parse import parse_qsl, urlsplit
 
-from twinkv_client import Client, TwinkvError
+import sqlite_copy
+from twinkv_client import Change, Client, FeedBatch, FeedWrite, Item, TwinkvError
 
 
 def format_change(change_id):
@@ -70,6 +73,20 @@ class FeedTest(unittest.TestCase):
                 server.shutdown()
                 self.assertEqual(EXPECTED_WORDS, words)
                 self.assertEqual([start for start, _, _ in RESPONSES], server.starts)
+
+    def test_example_passes_reset_with_expired_snapshot(self):
+        def scan(_, snapshot):
+            yield Item(b"key", snapshot.encode(), 1)
+            if snapshot == "expired":
+                raise TwinkvError({"code": "snapshot_expired", "outcome": "not-applied"})
+
+        payment = Change("id", "request", False, b"", 0, [FeedWrite(b"counter", None, 5, 0, "")])
+        database = sqlite3.connect(":memory:")
+        database.executescript(sqlite_copy.SCHEMA)
+        for snapshot, reset_prefix, expected in ("first", None, (b"first", 0, 1)), ("expired", b"", (b"first", 1, 2)), ("later", None, (b"later", 0, 3)):
+            client = Mock(scan=scan, read_feed=Mock(return_value=[FeedBatch([payment], snapshot, snapshot, "", reset_prefix, False)]))
+            sqlite_copy.follow_feed(database, client, "", "")
+            self.assertEqual([expected], database.execute("SELECT value, is_stale, (SELECT COUNT(*) FROM entries) FROM items, position").fetchall())
 
 
 if __name__ == "__main__":

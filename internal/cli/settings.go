@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/ops/adminclient"
 )
 
@@ -92,6 +93,11 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 		current, _, err := globals.FetchStatus(command.Context())
 		if err != nil {
 			return err
+		}
+		if settings.FeedRetention > 0 && current.ClusterVersion != 0 { // A controller of version 4 would ignore the field.
+			if err := version.CheckFinalized("the change feed", version.Version(current.ClusterVersion)); err != nil {
+				return err
+			}
 		}
 		next := proto.CloneOf(current.Settings)
 		proto.Merge(next, update)

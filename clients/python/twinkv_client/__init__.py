@@ -115,7 +115,8 @@ class Change:
 class FeedBatch:
     """The changes that lead from the previous cursor to the state of snapshot. Store cursor atomically with their effects.
 
-    Unless reset_prefix is None, a restore or a revert has changed keys with that prefix, which must be read again from snapshot.
+    Unless reset_prefix is None, a restore or a revert has changed keys with that prefix, which must be read again from snapshot or,
+    if it has expired, from that of a later batch.
     is_rollback means that snapshot is that of an earlier batch, and that all later ones must be discarded.
     """
 

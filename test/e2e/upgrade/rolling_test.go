@@ -69,6 +69,7 @@ func requireFinalizationRefusals(c *mixedCluster, backupPath string) {
 		{"dr", "readmit", "west-1"},
 		{"dr", "reconcile", "apply", filePath},
 		{"dr", "resume-writes"},
+		{"settings", "set", "--feed-retention=1h"},
 		{"dr", "rejoin"},
 	} {
 		c.RequireRefusal(1, "`twinkv upgrade finalize`", arguments...)
