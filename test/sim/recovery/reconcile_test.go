@@ -320,6 +320,10 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 		}
 		return
 	}
+	if reason == "" && p.hasRestoredExecution(u, expected) {
+		s.counts["transaction passed after its restore"]++
+		return
+	}
 	if reason == "" && requirement != "" {
 		s.Failf("I14: no conflict is listed, although %s: %v", requirement, u)
 	}
@@ -355,6 +359,17 @@ func (p *promotion) findRetry(u *unit) *execution {
 		}
 	}
 	return nil
+}
+
+// hasRestoredExecution reports whether u is one transaction of which a restore or a revert has brought back an earlier execution.
+func (p *promotion) hasRestoredExecution(u *unit, expected map[*account]state) bool {
+	if len(u.executions) != 1 || !u.lines[0].Command {
+		return false
+	}
+	e := u.executions[0]
+	receiptKey := e.transaction.receiptKey
+	return p.replacedKeys[receiptKey] && getCurrentState(expected, e.account).values[receiptKey] != "" &&
+		slices.ContainsFunc(e.transaction.executions[:slices.Index(e.transaction.executions, e.execution)], (*execution).isApplied)
 }
 
 // addIfRepeated performs the additions of e if actual has a higher receipt than s.
