@@ -29,7 +29,8 @@ const (
 	CodeRequestIDReused Code = "request_id_reused"
 	// CodePartlyReverted means that the write was applied before, and that a restore or a revert may have removed
 	// only a part of it. Nothing was written now. A retry is decided once an unfinished restore or revert has finished.
-	// It also means that a salvage has lost the records of a range of request IDs that includes this one.
+	// It also means that a salvage has lost the records of a range of request IDs that includes this one, or that the request ID
+	// of a transaction from before a recovery has expired in some of its shards.
 	CodePartlyReverted Code = "partly_reverted"
 	// CodePartlyApplied means that the transaction was applied before, and that a promotion with --consistent=false, a forced
 	// recovery or an import has kept it in only some of its shards. Nothing was written now. `twinkv dr audit` lists its parts.

@@ -301,7 +301,8 @@ func convertRejection(response *command.Response) *Error {
 		failure = newError(CodeRecoveryTokenChanged, fmt.Sprintf("a promotion or a forced recovery has raised the recovery token to %d, "+
 			"and may have dropped earlier writes and rejections; check those before you send the new token", response.RecoveryToken))
 	} else if result.Status == command.StatusPartlyReverted {
-		failure = newError(CodePartlyReverted, "the write may have been sent before, and a restore, a revert or a salvage may have removed its result or a part of it")
+		failure = newError(CodePartlyReverted, "the write may have been sent before, and a restore, a revert or a salvage may have removed its result or a part of it, "+
+			"or its request ID has expired since a recovery")
 		failure.Outcome = OutcomeUnknown
 	} else if result.Status == command.StatusPartlyApplied {
 		failure = newError(CodePartlyApplied, "a recovery has kept an earlier execution of the transaction in only some of its shards; "+

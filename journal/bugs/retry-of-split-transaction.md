@@ -29,10 +29,20 @@ An undo deletes the receipts of the parts that it removes, and a revert covers t
 **Cost.** One record of about 45 bytes for each other shard with writes, for 20 minutes, and up to 9 more bytes in its prepare. A prepare reads receipts only for that long after a promotion,
 or if its home alone has had a forced recovery. In a cluster with any recovery, a replay or a rejection takes one more commit, and needs all its shards. None of this was measured.
 
-**Limits.**
+**Review.** Three more cases gave wrong results:
 
-- `apply` completes no split transaction, so its retry stays `partly_applied`, also after a repair with a new request ID.
-- Shards expire their periods separately. After the 10 minutes of a request ID, the retry of a whole transaction from before a recovery can be `partly_applied`.
-- A backup has no receipts, so a restored result is replayed without an inspection. A salvage starts none either.
+| Case | Result | Fix |
+|---|---|---|
+| A salvage lost a key or the intent of another shard, or a revert of one tag removed its part | Success | Every stored success is inspected, for all keys of each part. The home cannot know of those events |
+| The backup of a split transaction was restored | Success without a part, or a part twice | A backup holds each receipt as a request ID, so scopes and origins apply to it. With another shard count the home has foreign keys, so it inspects itself |
+| One shard had expired its record of a whole transaction from before a recovery | `partly_applied` | A shard stores the epoch in which its last expired period ended. A missing record up to that epoch proves nothing, so the answer is `partly_reverted` |
 
-**Tests.** split_retry_test.go in test/sim/transactions, and `Segment.CheckSplitRetries` in the random simulations and the independent check. The mutations are `split-*`.
+Replaying a success in the last case needs permanent records of the parts that each recovery dropped, aborted or undid, and any omission would be a false success. Executing it again would
+write a part twice. A replay now takes one more commit and needs all its shards in every cluster, and a backup has one more record for each other shard with writes. Neither cost was measured.
+
+A receipt that a salvage loses counts as a lost request ID, or a later recovery of the home would repeat its part. A restore of one tag into another shard count adds a receipt for each success,
+because it reaches only one shard, which may no longer be the home.
+
+**Limit.** `apply` completes no split transaction, so its retry stays `partly_applied`, also after a repair with a new request ID.
+
+**Tests.** split_retry_test.go and split_retry_loss_test.go in test/sim/transactions, split_retry_test.go in test/e2e/snapshots, and `Segment.CheckSplitRetries` in the random simulations and the independent check. The mutations are `split-*`.

@@ -175,6 +175,8 @@ type Result struct {
 	HasAbortedAttempt bool
 	// IsImported is set in the replay of a multi-tag transaction if a restore has stored its result. No client receives it.
 	IsImported bool
+	// CommitEpoch is that of the execution of a multi-tag transaction which a replay or StatusPartlyApplied refers to. No client receives it.
+	CommitEpoch base.Epoch
 	// FailedCondition is the index of the first Condition that did not hold, or of the Write whose Addition failed.
 	FailedCondition int
 	// Version is that of the written keys, or the current version of the failed Condition's key.

@@ -35,7 +35,7 @@ func listTestSteps() []Step {
 		{Kind: StepResolve, Attempt: testAttempt, Outcome: OutcomeAbort},
 		{Kind: StepFence, Attempt: testAttempt},
 		{Kind: StepForget, Attempt: testAttempt},
-		{Kind: StepInspect, Attempt: testAttempt, Inspection: &Inspection{Fingerprint: 6, FirstKey: []byte("key"), IsCommitted: true, VoteVersion: 9}},
+		{Kind: StepInspect, Attempt: testAttempt, Inspection: &Inspection{Fingerprint: 6, RequestID: []byte("id"), Keys: [][]byte{[]byte("key")}, IsImported: true, CommitEpoch: 7, IsCommitted: true, VoteVersion: 9}},
 	}
 }
 

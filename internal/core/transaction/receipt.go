@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
 )
 
 // A plain promotion, a forced recovery or an import can keep a transaction in only some of its shards. The request ID at the
@@ -77,32 +78,80 @@ func (p *ReceiptPeriods) HasReceiptBelow(period, recoveryNumber uint32) bool {
 	return element != 0 && element <= recoveryNumber
 }
 
-// ExpirePeriod reports whether period had a Receipt.
-func (p *ReceiptPeriods) ExpirePeriod(period uint32) (hadReceipt bool) {
-	element := &p[period%ReceiptPeriodCount]
+// ReceiptIDPrefix starts the request ID under which a backup holds a Receipt.
+const ReceiptIDPrefix = "twinkv-receipt-"
+
+// MakeReceiptID returns the request ID of the result of Receipt.MakeRequestRecord.
+func MakeReceiptID(fingerprint uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(ReceiptIDPrefix), fingerprint)
+}
+
+// MakeRequestRecord returns r in the form that a backup holds and a command.Rewind covers.
+func (r *Receipt) MakeRequestRecord(fingerprint uint64) command.RequestRecord {
+	return command.RequestRecord{
+		RequestID: MakeReceiptID(fingerprint), Fingerprint: fingerprint, Epoch: r.CommitEpoch,
+		Result: command.Result{Status: command.StatusApplied, Version: r.Version},
+	}
+}
+
+// MayHaveReceiptBelow reports whether the shard may have a restored Receipt, or one with a HomeRecoveryNumber below recoveryNumber.
+func (s *Summary) MayHaveReceiptBelow(recoveryNumber uint32) bool {
+	for period := range uint32(ReceiptPeriodCount) {
+		if s.ReceiptPeriods.HasReceiptBelow(period, recoveryNumber) {
+			return true
+		}
+	}
+	return s.RestorePeriod != 0
+}
+
+// MayHaveExpired reports whether the shard may have deleted the result or the Receipt of a transaction with commitEpoch.
+func (s *Summary) MayHaveExpired(commitEpoch base.Epoch) bool {
+	expiredEpoch := s.PeriodEndEpochs[ReceiptPeriodCount-1]
+	return expiredEpoch != 0 && commitEpoch <= expiredEpoch
+}
+
+// EndPeriod takes the period that expires when the current one ends in epoch. It reports whether expiredPeriod had a Receipt.
+func (s *Summary) EndPeriod(expiredPeriod uint32, epoch base.Epoch) (hadReceipt bool) {
+	if !s.IsUsed {
+		return false
+	}
+	copy(s.PeriodEndEpochs[1:], s.PeriodEndEpochs[:])
+	if s.PeriodEndEpochs[0] = epoch; s.RestorePeriod == expiredPeriod {
+		s.RestorePeriod = 0
+	}
+	element := &s.ReceiptPeriods[expiredPeriod%ReceiptPeriodCount]
 	hadReceipt, *element = *element != 0, 0
 	return hadReceipt
 }
 
 // Inspection asks whether a shard agrees with the home's result for a command.
 type Inspection struct {
+	RequestID   []byte
 	Fingerprint uint64
-	// FirstKey is that of the first write of the shard's part. It tells whether a restore or a revert has removed the part.
-	FirstKey []byte
-	// IsCommitted is set if the home has written its part. VoteVersion is then that of the shard's vote, or zero if the home
-	// has not stored it.
-	IsCommitted bool
+	// Keys are those of the writes of the shard's part.
+	Keys [][]byte
+	// IsCommitted is set if the home has written its part. The other fields then describe that result.
+	IsCommitted, IsImported bool
+	CommitEpoch             base.Epoch
+	// VoteVersion is that of the shard's vote, or zero if the home has not stored it.
 	VoteVersion base.Version
 }
 
 func (i *Inspection) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendBytes(codec.AppendUint64(buffer, i.Fingerprint), i.FirstKey)
-	return codec.AppendUvarint(codec.AppendBool(buffer, i.IsCommitted), i.VoteVersion)
+	buffer = codec.AppendUvarint(codec.AppendUint64(codec.AppendBytes(buffer, i.RequestID), i.Fingerprint), len(i.Keys))
+	for _, key := range i.Keys {
+		buffer = codec.AppendBytes(buffer, key)
+	}
+	buffer = codec.AppendBool(codec.AppendBool(buffer, i.IsCommitted), i.IsImported)
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, i.CommitEpoch), i.VoteVersion)
 }
 
 func readInspection(reader *codec.Reader) *Inspection {
-	return &Inspection{
-		Fingerprint: reader.ReadUint64(), FirstKey: bytes.Clone(reader.ReadBytes()), IsCommitted: reader.ReadBool(),
-		VoteVersion: base.Version(reader.ReadUvarint()),
+	i := &Inspection{RequestID: bytes.Clone(reader.ReadBytes()), Fingerprint: reader.ReadUint64()}
+	for range reader.ReadBounded(command.MaxOperationCount) {
+		i.Keys = append(i.Keys, bytes.Clone(reader.ReadBytes()))
 	}
+	i.IsCommitted, i.IsImported = reader.ReadBool(), reader.ReadBool()
+	i.CommitEpoch, i.VoteVersion = base.ReadEpoch(reader), base.Version(reader.ReadUvarint())
+	return i
 }

@@ -252,6 +252,10 @@ type Summary struct {
 	// LastAbortPeriod is the last period with a RecordAbort, or zero.
 	LastAbortPeriod uint32
 	ReceiptPeriods  ReceiptPeriods
+	// RestorePeriod is the last period with a restore of a backup that had multi-tag transactions. It is zero once that has expired.
+	RestorePeriod uint32
+	// PeriodEndEpochs has the epochs in which the last periods ended, newest first. The last element is that of an expired period.
+	PeriodEndEpochs [ReceiptPeriodCount]base.Epoch
 }
 
 // HasIntentInSnapshot reports whether an Intent precedes the snapshot with epoch, so that its outcome decides what the snapshot
@@ -264,10 +268,10 @@ func (s *Summary) HasIntentInSnapshot(epoch base.Epoch) bool {
 func (s *Summary) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, s.IntentCount), s.OldestIntentEpoch)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, s.LastCommitEpoch), s.LastAbortPeriod)
-	for _, element := range s.ReceiptPeriods {
-		buffer = codec.AppendUvarint(buffer, element)
+	for index, element := range s.ReceiptPeriods {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, element), s.PeriodEndEpochs[index])
 	}
-	return buffer
+	return codec.AppendUvarint(buffer, s.RestorePeriod)
 }
 
 // ReadSummary is the inverse of Summary.AppendTo.
@@ -277,7 +281,8 @@ func ReadSummary(reader *codec.Reader) Summary {
 		LastCommitEpoch: base.ReadEpoch(reader), LastAbortPeriod: uint32(reader.ReadUvarint()),
 	}
 	for index := range summary.ReceiptPeriods {
-		summary.ReceiptPeriods[index] = uint32(reader.ReadUvarint())
+		summary.ReceiptPeriods[index], summary.PeriodEndEpochs[index] = uint32(reader.ReadUvarint()), base.ReadEpoch(reader)
 	}
+	summary.RestorePeriod = uint32(reader.ReadUvarint())
 	return summary
 }

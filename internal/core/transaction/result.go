@@ -16,6 +16,7 @@ const (
 	// StatusRefused is the vote no of a StepFence, or of a StepPrepare that follows a fence or a VoteRecord.
 	StatusRefused
 	// StatusRejected means that a condition or an addition of a StepPrepare fails, whatever the outcomes of the intents are.
+	// After a StepInspect, it means that the shard cannot confirm the result of the home.
 	StatusRejected
 	// StatusKeyLocked means that a StepPrepare must wait for the intents of a key, or for a prepared job.
 	StatusKeyLocked
@@ -25,8 +26,6 @@ const (
 	StatusWritesHeld
 	// StatusAnswered means that a StepPrepare or a StepDecide has the result for the client.
 	StatusAnswered
-	// StatusSplit means that the shard of a StepInspect has its part although the home has none, or the reverse.
-	StatusSplit
 	// StatusUnresolved means that the result of a StepInspect depends on an Intent, so the step must be repeated.
 	StatusUnresolved
 )

@@ -196,14 +196,15 @@ func readPrepare(reader *codec.Reader) Prepare {
 // AppendRejectionResult appends the encoding of the Result of a StatusRejected.
 func AppendRejectionResult(buffer []byte, result *command.Result) []byte {
 	buffer = codec.AppendUvarint(append(buffer, byte(result.Status)), result.FailedCondition)
-	return codec.AppendBytes(codec.AppendUvarint(buffer, result.Version), result.Counters)
+	buffer = codec.AppendBytes(codec.AppendUvarint(buffer, result.Version), result.Counters)
+	return codec.AppendUvarint(buffer, result.CommitEpoch)
 }
 
 // ReadRejectionResult is the inverse of AppendRejectionResult.
 func ReadRejectionResult(reader *codec.Reader) command.Result {
 	result := command.Result{
 		Status: command.Status(reader.ReadUint8()), FailedCondition: int(reader.ReadBounded(command.MaxOperationCount - 1)),
-		Version: base.Version(reader.ReadUvarint()), Counters: command.ReadCounters(reader),
+		Version: base.Version(reader.ReadUvarint()), Counters: command.ReadCounters(reader), CommitEpoch: base.ReadEpoch(reader),
 	}
 	if result.Status == 0 || result.Status == command.StatusApplied {
 		reader.Fail()

@@ -90,10 +90,6 @@ func (h *transactionHost) GetShardCount() int              { return len(h.partit
 func (h *transactionHost) GetMaxWriteStall() time.Duration { return h.partition.settings.MaxWriteStall }
 func (h *transactionHost) MustHold(epoch base.Epoch) bool  { return h.partition.gate.MustHold(epoch) }
 
-func (h *transactionHost) HasRecovery() bool {
-	return h.partition.tokenGate.GetToken() > recoverytoken.First
-}
-
 // readClocks reads the wall clock once for each input.
 func (h *transactionHost) readClocks() {
 	if p := h.partition; h.clocksReadAt != p.now {
@@ -255,6 +251,11 @@ func (t *transactionLeadership) GetEpoch() base.Epoch   { return t.replica.group
 func (t *transactionLeadership) HasEnded() bool         { return t.replica.leadership != t.leadership }
 func (t *transactionLeadership) HasCommittedInTerm() bool {
 	return t.replica.group.HasCommittedInTerm()
+}
+
+func (t *transactionLeadership) GetSummary() transaction.Summary {
+	summary, _ := t.replica.partition.store.GetTransactionSummary(t.replica.shard)
+	return summary
 }
 
 func (t *transactionLeadership) NeedsPartner() bool {

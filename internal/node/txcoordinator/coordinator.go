@@ -16,8 +16,6 @@ type Host interface {
 	GetWallTime() time.Time
 	GetShardCount() int
 	GetMaxWriteStall() time.Duration
-	// HasRecovery reports whether the node knows of a promotion, a forced recovery or an import of any shard.
-	HasRecovery() bool
 }
 
 // Home is one term of one shard, whose records are loaded. Two values are equal if they stand for the same leadership.
@@ -30,6 +28,8 @@ type Home interface {
 	GetEpoch() base.Epoch
 	// GetTable returns the applied records.
 	GetTable() *transaction.Table
+	// GetSummary returns that of the applied entries.
+	GetSummary() transaction.Summary
 	// SubmitStep passes a KindStep to the participant of this leadership, whose reply is never lost.
 	SubmitStep(message *txmessage.Message)
 	// ForgetDecision takes an attempt whose resolves have all committed.
@@ -127,7 +127,7 @@ func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
 	case a.stepKind == stepCopyCheck:
 		a.handleCopyCheck(p)
 	case a.stepKind == transaction.StepInspect:
-		a.handleInspection(p, reply.Status)
+		a.handleInspection(p, reply)
 	case a.stepKind == transaction.StepDecide:
 		a.handleDecide(reply)
 	case a.stepKind == transaction.StepResolve:

@@ -4,11 +4,12 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/node/txmessage"
 )
 
-// A recovery can keep a transaction in only some of its shards, and the home cannot see that. So after a recovery, each other shard
-// with writes must confirm a replay or a rejection with a transaction.StepInspect. A new commit needs none, because its prepares
-// have consulted the same receipts.
+// A recovery, a salvage, a restore or a revert can leave a transaction in only some of its shards, and the home cannot see that.
+// So each other shard with writes must confirm a stored success with a transaction.StepInspect. So it must a rejection, if the
+// home can have lost a success. A new commit needs none, because its prepares have consulted the same receipts.
 
 // ConfirmResult takes the result of the encoded transaction in data, which one entry of home has given without an attempt.
 func (c *Coordinator) ConfirmResult(home Home, data []byte, result command.Result, epoch base.Epoch, call Call) {
@@ -20,21 +21,26 @@ func (c *Coordinator) ConfirmResult(home Home, data []byte, result command.Resul
 		coordinator: c, home: home, requestID: c.decoded.RequestID, fingerprint: command.ComputeFingerprint(data),
 		data: data, parts: transaction.Split(&c.decoded, c.host.GetShardCount()),
 	}
-	r.confirmResult(call, checkedResult{result, epoch})
+	r.confirmResult(call, checkedResult{result, epoch}, r.needsInspection(&result))
 }
 
-// confirmResult passes call through the inspection and the copy check, if it needs them.
-func (r *request) confirmResult(call Call, checked checkedResult) {
-	needsInspection := r.needsInspection(&checked.result)
-	if checked.result.IsImported = false; needsInspection {
+func (r *request) confirmResult(call Call, checked checkedResult, needsInspection bool) {
+	if needsInspection {
 		r.startInspection(call, checked)
 	} else {
 		r.releaseResult(call, checked)
 	}
 }
 
+// releaseResult passes call through the copy check, if it needs that.
 func (r *request) releaseResult(call Call, checked checkedResult) {
-	if len(r.parts) > 1 && call.NeedsPrimaryCopies() {
+	result := &checked.result
+	if result.Status == command.StatusPartlyApplied {
+		if summary := r.home.GetSummary(); summary.MayHaveExpired(result.CommitEpoch) { // The home may have written its part too.
+			result.Status = command.StatusPartlyReverted
+		}
+	}
+	if result.IsImported, result.CommitEpoch = false, 0; len(r.parts) > 1 && call.NeedsPrimaryCopies() {
 		r.startCopyCheck(call, checked)
 	} else {
 		call.Acknowledge(checked.result, checked.epoch)
@@ -42,52 +48,67 @@ func (r *request) releaseResult(call Call, checked checkedResult) {
 }
 
 func (r *request) needsInspection(result *command.Result) bool {
-	if len(r.parts) < 2 || len(r.requestID) == 0 || r.reappliedParts != nil {
+	if len(r.parts) < 2 && !result.IsImported || len(r.requestID) == 0 || r.reappliedParts != nil {
 		return false
 	}
 	switch result.Status {
-	case command.StatusApplied: // A backup has no receipts.
-		return result.Replayed && !result.IsImported && (r.hasRecoveredHome() || r.coordinator.host.HasRecovery())
+	case command.StatusApplied:
+		return result.Replayed
 	case command.StatusPartlyApplied, command.StatusPartlyReverted:
 		return false
 	default:
-		return r.hasRecoveredHome()
+		return r.home.GetTerm().GetRecoveryNumber() > 0 || r.home.GetSummary().RestorePeriod != 0
 	}
 }
 
-func (r *request) hasRecoveredHome() bool { return r.home.GetTerm().GetRecoveryNumber() > 0 }
-
 // startInspection takes call from r, which may end before the inspection does.
 func (r *request) startInspection(call Call, checked checkedResult) {
-	a := (&request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: []Call{call}}).addAttempt()
+	a, result := (&request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: []Call{call}}).addAttempt(), &checked.result
 	a.checkedResult, a.inspections = &checked, make([]transaction.Inspection, len(r.parts))
-	a.beginPhase(transaction.StepInspect, a.parts[1:])
+	a.beginPhase(transaction.StepInspect, a.parts)
 	var decoded command.Command
-	for index := 1; index < len(r.parts); index++ {
-		if command.DecodeCommand(r.parts[index].Data, &decoded) != nil || len(decoded.Writes) == 0 {
-			a.handleInspection(&a.parts[index], transaction.StatusDone)
+	for index, inspected := range r.parts {
+		isConfirmed := index == 0 && !result.IsImported // A restored home can have keys of any shard of the backup.
+		if isConfirmed || command.DecodeCommand(inspected.Data, &decoded) != nil || len(decoded.Writes) == 0 {
+			a.confirmPart(&a.parts[index])
 			continue
 		}
-		a.inspections[index] = transaction.Inspection{
-			Fingerprint: r.fingerprint, FirstKey: decoded.Writes[0].Key, IsCommitted: checked.result.Status == command.StatusApplied,
-			VoteVersion: checked.result.Parts.FindVersion(r.parts[index].Shard),
+		inspection := &a.inspections[index]
+		*inspection = transaction.Inspection{
+			RequestID: r.requestID, Fingerprint: r.fingerprint, IsCommitted: result.Status == command.StatusApplied,
+			IsImported: result.IsImported, CommitEpoch: result.CommitEpoch,
+		}
+		if !result.IsImported {
+			inspection.VoteVersion = result.Parts.FindVersion(inspected.Shard)
+		}
+		for _, write := range decoded.Writes {
+			inspection.Keys = append(inspection.Keys, write.Key)
 		}
 	}
 	a.sendBurst()
 }
 
-func (a *attempt) handleInspection(p *part, status transaction.Status) {
-	if status == transaction.StatusUnresolved {
+func (a *attempt) handleInspection(p *part, reply *txmessage.Message) {
+	switch reply.Status {
+	case transaction.StatusUnresolved:
 		now := a.coordinator.host.GetInstant()
 		a.scheduleRetry(p, now.Add(computeBackoff(now.Sub(p.startedAt))))
-		return
+	case transaction.StatusRejected:
+		a.checkedResult.result = reply.Result
+		a.endInspection()
+	default:
+		a.confirmPart(p)
 	}
+}
+
+func (a *attempt) confirmPart(p *part) {
 	p.state = partDone
-	if a.pendingCount--; status != transaction.StatusDone {
-		a.checkedResult.result = command.Result{Status: command.StatusPartlyApplied}
-	} else if a.pendingCount > 0 {
-		return
+	if a.pendingCount--; a.pendingCount == 0 {
+		a.endInspection()
 	}
+}
+
+func (a *attempt) endInspection() {
 	a.endAttempt()
 	a.request.releaseResult(a.request.calls[0], *a.checkedResult)
 }

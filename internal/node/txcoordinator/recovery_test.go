@@ -25,6 +25,7 @@ func (h *testHome) GetShard() base.ShardID                { return 0 }
 func (h *testHome) GetTerm() base.Term                    { return homeTerm }
 func (h *testHome) HasEnded() bool                        { return false }
 func (h *testHome) HasCommittedInTerm() bool              { return h.hasCommittedInTerm }
+func (h *testHome) GetSummary() transaction.Summary       { return transaction.Summary{} }
 func (h *testHome) GetEpoch() base.Epoch                  { return 1 }
 func (h *testHome) GetTable() *transaction.Table          { return &h.table }
 func (h *testHome) SubmitStep(message *txmessage.Message) { h.DeliverMessage(message) }

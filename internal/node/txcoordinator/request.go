@@ -153,12 +153,12 @@ func (r *request) scheduleAttempt(firstParts []int) {
 
 // acknowledgeCalls gives result to the calls that wait. All but the first call of an execution see it as a replay.
 func (r *request) acknowledgeCalls(result command.Result, epoch base.Epoch) {
-	calls := r.calls
+	calls, needsInspection := r.calls, r.needsInspection(&result)
 	r.calls = nil
 	for _, call := range calls {
 		result.Replayed = result.Replayed || r.isAnswered && result.Status != command.StatusRequestIDReused
 		r.isAnswered = true
-		r.confirmResult(call, checkedResult{result, epoch})
+		r.confirmResult(call, checkedResult{result, epoch}, needsInspection)
 	}
 }
 

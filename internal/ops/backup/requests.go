@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/transaction"
 )
 
 // A restore writes each request ID to at most maxCopiesPerRequest shards, unless all copies together are at most
@@ -82,6 +85,9 @@ func (r *restorer) stageRequests(ctx context.Context, stager *partStager, shard 
 	records = slices.DeleteFunc(records, func(record command.RequestRecord) bool {
 		return record.Scope.IsEqual(command.Scope{{Presence: command.PresenceRemoved}})
 	})
+	if _, isInOneShard := topology.FindTag(r.Prefix); isInOneShard && stager.hasMultiTagKeys && targetCount != source.ShardCount {
+		records = appendReceipts(records)
+	}
 	for _, target := range r.job.selectShards(listTargetShards(shard, source.ShardCount, targetCount)) {
 		for _, record := range r.selectRequests(records, target) {
 			if err := stager.addRequest(ctx, target, record); err != nil {
@@ -95,6 +101,18 @@ func (r *restorer) stageRequests(ctx context.Context, stager *partStager, shard 
 		}
 	}
 	return nil
+}
+
+// appendReceipts adds a receipt for each success among records. The shard that has stored a transaction's request ID may not be its
+// home in the target, and a restore of one tag tells that home nothing.
+func appendReceipts(records []command.RequestRecord) []command.RequestRecord {
+	for _, record := range records {
+		if receiptID := transaction.MakeReceiptID(record.Fingerprint); record.Result.Status == command.StatusApplied && !bytes.Equal(record.RequestID, receiptID) {
+			record.RequestID, record.Result = receiptID, command.Result{Status: command.StatusApplied, Version: record.Result.Version}
+			records = append(records, record)
+		}
+	}
+	return records
 }
 
 // selectRequests returns the records that the shard target needs, each with the effect of that shard's extra keys.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"time"
@@ -346,7 +347,17 @@ func (e *shardExport) copyRevisions() error {
 
 func (e *shardExport) copyRequests(firstEpoch base.Epoch) error {
 	e.summary.OldestRequestPeriod, e.summary.NewestRequestPeriod = e.view.GetRequestPeriods()
-	for record, err := range e.view.IterateRequestsAndRewinds(firstEpoch, e.last.Epoch) {
+	if err := e.addRequests(e.view.IterateRequestsAndRewinds(firstEpoch, e.last.Epoch)); err != nil {
+		return err
+	}
+	if err := e.addRequests(e.view.IterateReceipts(firstEpoch, e.last.Epoch)); err != nil {
+		return err
+	}
+	return e.sendFilePage()
+}
+
+func (e *shardExport) addRequests(records iter.Seq2[kv.StoredRequest, error]) error {
+	for record, err := range records {
 		if err != nil {
 			return err
 		}
@@ -356,7 +367,7 @@ func (e *shardExport) copyRequests(firstEpoch base.Epoch) error {
 			return err
 		}
 	}
-	return e.sendFilePage()
+	return nil
 }
 
 func (e *shardExport) copyDifferences() error {

@@ -90,8 +90,7 @@ func (m *Machine) loadInputs(index int) error {
 	case candidate != nil:
 		return m.loadPrepareInputs(candidate)
 	case step.Kind == transaction.StepInspect:
-		_, err := m.inspectPart(step)
-		return err
+		return m.inspectPart(step, &transaction.StepResult{})
 	case step.Outcome == transaction.OutcomeReject:
 		_, _, err := m.findResult(step.Rejection.RequestID, step.Rejection.Fingerprint, nil)
 		if err == nil {
@@ -109,7 +108,7 @@ func (m *Machine) loadInputs(index int) error {
 	return nil
 }
 
-func (m *Machine) applyStep(index int, result *transaction.StepResult) (err error) {
+func (m *Machine) applyStep(index int, result *transaction.StepResult) error {
 	switch step := &m.steps[index]; step.Kind {
 	case transaction.StepPrepare:
 		return m.applyPrepare(index, result)
@@ -120,7 +119,7 @@ func (m *Machine) applyStep(index int, result *transaction.StepResult) (err erro
 	case transaction.StepFence:
 		m.applyFence(step.Attempt, result)
 	case transaction.StepInspect:
-		result.Status, err = m.inspectPart(step)
+		return m.inspectPart(step, result)
 	case transaction.StepForget:
 		if decision := m.table.FindDecision(step.Attempt); decision != nil {
 			m.shard.DeleteRecord(m.makeKey(transaction.RecordDecision, step.Attempt), decision)
@@ -129,7 +128,7 @@ func (m *Machine) applyStep(index int, result *transaction.StepResult) (err erro
 			m.shard.DeleteRecord(m.makeKey(transaction.RecordVote, step.Attempt), record)
 		}
 	}
-	return err
+	return nil
 }
 
 func (m *Machine) applyFence(attempt transaction.AttemptID, result *transaction.StepResult) {
@@ -174,8 +173,10 @@ func (m *Machine) findResult(requestID []byte, fingerprint uint64, writes []comm
 // CompleteResult converts the stored result of a multi-tag transaction with requestID to that for its client.
 func CompleteResult(shard Shard, requestID []byte, stored command.Result) (result command.Result, err error) {
 	if result = stored; result.Status == command.StatusApplied {
+		var success command.RequestRecord
+		success, err = shard.FindLastSuccess(requestID)
 		result.Version = 0 // It is that of only the home's keys.
-		result.IsImported, err = shard.IsResultImported(requestID)
+		result.IsImported, result.CommitEpoch = success.IsImported, success.Epoch
 	} else if result.Replayed {
 		result.HasAbortedAttempt, err = shard.HasAbortedAttempt(requestID)
 	}

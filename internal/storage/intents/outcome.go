@@ -93,7 +93,7 @@ func (m *Machine) storeRejection(rejection *transaction.Rejection, result *trans
 		}
 	}
 	result.Status, result.Result = transaction.StatusAnswered, rejection.Result
-	if rejection.Result.Status == command.StatusPartlyApplied { // The receipt gives that answer for as long as it holds.
+	if status := rejection.Result.Status; status == command.StatusPartlyApplied || status == command.StatusPartlyReverted { // The receipt gives that answer for as long as it holds.
 		return nil
 	}
 	result.Result.HasAbortedAttempt = hasAbortedAttempt

@@ -105,13 +105,11 @@ func (m *Machine) findOutcome(candidate *transaction.Intent, result *transaction
 		}
 		return err
 	}
-	if len(candidate.RequestID) == 0 {
+	stored, found, err := m.findResult(candidate.RequestID, candidate.Fingerprint, candidate.Writes)
+	if err == nil && !found {
 		return m.checkEarlierPart(candidate, result)
 	}
-	stored, found, err := m.findResult(candidate.RequestID, candidate.Fingerprint, candidate.Writes)
-	if found {
-		result.Status, result.Result = transaction.StatusAnswered, stored
-	}
+	result.Status, result.Result = transaction.StatusAnswered, stored
 	return err
 }
 

@@ -26,11 +26,10 @@ type Shard interface {
 	// MarkAborted remembers, for as long as a result, that requestID has had an attempt which a promotion could commit.
 	MarkAborted(requestID []byte)
 	HasAbortedAttempt(requestID []byte) (bool, error)
-	// IsResultImported reports whether a restore has stored the last success of requestID.
-	IsResultImported(requestID []byte) (bool, error)
-	// FindReceipt returns the newest receipt for fingerprint with a HomeRecoveryNumber below recoveryLimit. It omits each one whose
-	// write of firstKey a restore or a revert has removed.
-	FindReceipt(fingerprint uint64, firstKey []byte, recoveryLimit uint32) (_ transaction.Receipt, isFound bool, _ error)
+	// FindLastSuccess returns the newest record of requestID with command.StatusApplied, or the zero value.
+	FindLastSuccess(requestID []byte) (command.RequestRecord, error)
+	FindPart(query *PartQuery) (StoredPart, error)
+	GetSummary() *transaction.Summary
 	// GetRecoveryVersion returns the first version after the shard's last recovery, or zero without one.
 	GetRecoveryVersion() base.Version
 
@@ -57,6 +56,27 @@ type Request struct {
 	Writes []command.Write
 	// Reapplication, unless it is empty, is that field of the transaction.Prepare, and has the ID and the fingerprint to store.
 	Reapplication []byte
+}
+
+// PartQuery selects the records which show that a shard has written Keys for the command with Fingerprint. Those are its restored
+// receipts, the successes of RequestID, and the shard's own receipts within the two limits.
+type PartQuery struct {
+	// RequestID may be empty.
+	RequestID   []byte
+	Fingerprint uint64
+	Keys        [][]byte
+	// A receipt must follow VoteVersion, and have a HomeRecoveryNumber below RecoveryLimit.
+	VoteVersion   base.Version
+	RecoveryLimit uint32
+}
+
+// StoredPart is the result of a PartQuery, after the effects of the remembered restores, reverts and salvages.
+type StoredPart struct {
+	// HasRecord is set if the query selects any, or a salvage may have lost one. Receipt is the newest of the shard's own that was not removed whole, or nil.
+	HasRecord bool
+	Receipt   *transaction.Receipt
+	// HasAllKeys is set if each key certainly has the write. MayHaveKey is unset if none has it.
+	HasAllKeys, MayHaveKey bool
 }
 
 // Entry describes the log entry that has the steps.

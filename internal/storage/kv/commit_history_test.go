@@ -363,5 +363,5 @@ func TestRejectionFindsResultThatRestoreHasImported(t *testing.T) {
 	require.Equal(t, command.StatusApplied, f.sendJobCommand(writer.MakeCommit()).Status)
 	reject := makeReject(transaction.AttemptID{Term: 1, Sequence: 1}, requestID, false)
 	reject.Rejection.FirstKey = key
-	require.Equal(t, command.Result{Status: command.StatusApplied, Replayed: true, IsImported: true}, f.applyStep(reject).Result)
+	require.Equal(t, command.Result{Status: command.StatusApplied, Replayed: true, IsImported: true, CommitEpoch: f.epoch}, f.applyStep(reject).Result)
 }

@@ -6,8 +6,10 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // maxLostRequestRangeCount bounds the size of a shardRecord. More ranges are replaced by one that covers them.
@@ -15,7 +17,7 @@ const maxLostRequestRangeCount = 32
 
 // lostRequests are the request IDs whose records a salvage may have dropped. A command with such an ID and no record
 // may be a retry, so it fails with command.StatusPartlyReverted until the deduplication window of the lost records has
-// ended. The zero value has no ID. Any other needs version.V4.
+// ended. A lost transaction.Receipt counts with the ID that a backup gives it. The zero value has no ID. Any other needs version.V4.
 type lostRequests struct {
 	// ranges is an encoded Loss whose bounds all have period zero.
 	ranges string
@@ -73,18 +75,24 @@ func (p *SalvagePatch) computeLostRequests(windowSeconds uint32) lostRequests {
 		isRecorded[string(record.Key)] = true
 	}
 	var ranges recordloss.Loss
-	for distance := range uint32(periodCount) {
-		period := recordloss.MakePrefixRange(recordloss.MakeRequestKey(clock.period-distance, nil))
-		for _, lost := range p.Loss.Intersect(recordloss.Loss{period}) {
+	addRanges := func(storedPrefix, movedPrefix []byte) {
+		stored := recordloss.MakePrefixRange(storedPrefix)
+		for _, lost := range p.Loss.Intersect(recordloss.Loss{stored}) {
 			if recordloss.IsSingleKey(lost) && isRecorded[string(lost.Start)] {
 				continue
 			}
-			moved := engine.KeyRange{Start: recordloss.MakeRequestKey(0, lost.Start[len(period.Start):]), End: recordloss.MakeRequestKey(1, nil)}
-			if !slices.Equal(lost.End, period.End) {
-				moved.End = recordloss.MakeRequestKey(0, lost.End[len(period.Start):])
+			moved := engine.KeyRange{Start: slices.Concat(movedPrefix, lost.Start[len(storedPrefix):]), End: schema.MakePrefixEnd(movedPrefix)}
+			if !slices.Equal(lost.End, stored.End) {
+				moved.End = slices.Concat(movedPrefix, lost.End[len(storedPrefix):])
 			}
 			ranges = append(ranges, moved)
 		}
+	}
+	for distance := range uint32(periodCount) {
+		period := clock.period - distance
+		receipts := recordloss.MakeKey(schema.KindInternal, transaction.AppendReceiptPrefix([]byte{byte(schema.NamespaceTransaction)}, period))
+		addRanges(recordloss.MakeRequestKey(period, nil), recordloss.MakeRequestKey(0, nil))
+		addRanges(receipts, recordloss.MakeRequestKey(0, []byte(transaction.ReceiptIDPrefix)))
 	}
 	if len(ranges) == 0 {
 		return clock.lost

@@ -139,7 +139,7 @@ func (h rewindHandler) InstallPart(job *staging.Job, data []byte) error {
 		h.storeRecord(record)
 	}
 	if part.HasMultiTagKeys {
-		h.handle.transactionSummary.IsUsed = true
+		h.handle.transactionSummary.IsUsed, h.handle.transactionSummary.RestorePeriod = true, h.handle.clock.period
 	}
 	job.State = string(codec.AppendUvarint(nil, part.ComparedEpoch))
 	return nil

@@ -1,9 +1,15 @@
 package kv
 
 import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -27,38 +33,82 @@ func (s *transactionShard) storeReceipt(commit *transaction.Commit) {
 	b.writes.Set(s.makeReceiptKey(period, commit.Intent.Fingerprint), b.value, nil)
 }
 
-func (s *transactionShard) FindReceipt(fingerprint uint64, firstKey []byte, recoveryLimit uint32) (_ transaction.Receipt, isFound bool, _ error) {
+// listReceipts returns the shard's own receipts that query selects, newest first.
+func (s *transactionShard) listReceipts(query *intents.PartQuery) (receipts []transaction.Receipt, _ error) {
 	for distance := range uint32(periodCount) {
 		period := s.handle.clock.period - distance
-		if !s.handle.transactionSummary.ReceiptPeriods.HasReceiptBelow(period, recoveryLimit) {
+		if !s.handle.transactionSummary.ReceiptPeriods.HasReceiptBelow(period, query.RecoveryLimit) {
 			continue
 		}
-		value, err := s.batch.readValue(s.makeReceiptKey(period, fingerprint))
+		value, err := s.batch.readValue(s.makeReceiptKey(period, query.Fingerprint))
 		if err != nil {
-			return transaction.Receipt{}, false, err
+			return nil, err
 		}
 		if len(value) == 0 {
 			continue
 		}
 		receipt, err := transaction.DecodeReceipt(value)
 		if err != nil {
-			return receipt, false, schema.MakeRecordError(s.batch.key)
+			return nil, schema.MakeRecordError(s.batch.key)
 		}
-		if receipt.HomeRecoveryNumber >= recoveryLimit {
-			continue
-		}
-		if isRemoved, err := s.isPartRewound(&receipt, firstKey); !isRemoved || err != nil {
-			return receipt, err == nil, err
+		if receipt.HomeRecoveryNumber < query.RecoveryLimit && receipt.Version > query.VoteVersion {
+			receipts = append(receipts, receipt)
 		}
 	}
-	return transaction.Receipt{}, false, nil
+	return receipts, nil
 }
 
-// isPartRewound reports whether a restore or a revert has certainly removed the write of key that receipt records.
-func (s *transactionShard) isPartRewound(receipt *transaction.Receipt, key []byte) (bool, error) {
-	rewinds, _, err := s.batch.listSlots(s.handle, nil)
-	record := command.RequestRecord{Epoch: receipt.CommitEpoch, Result: command.Result{Status: command.StatusApplied, Version: receipt.Version}}
-	return command.CollectRewinds(rewinds).ComputePresence(&record, key) == command.PresenceRemoved, err
+// listRestoredExecutions returns the records of query among the request IDs. After a restore into another shard count, any shard
+// can have keys of the former home, and the home can have keys of other shards.
+func (s *transactionShard) listRestoredExecutions(query *intents.PartQuery) (executions []command.RequestRecord, err error) {
+	if s.handle.transactionSummary.RestorePeriod != 0 {
+		executions, _, err = s.batch.listSlots(s.handle, transaction.MakeReceiptID(query.Fingerprint))
+	}
+	if err == nil && len(query.RequestID) > 0 {
+		var results []command.RequestRecord
+		results, _, err = s.batch.listSlots(s.handle, query.RequestID)
+		executions = append(executions, results...)
+	}
+	return slices.DeleteFunc(executions, func(record command.RequestRecord) bool {
+		return record.Fingerprint != query.Fingerprint || record.Result.Status != command.StatusApplied
+	}), err
+}
+
+func (s *transactionShard) FindPart(query *intents.PartQuery) (part intents.StoredPart, _ error) {
+	receipts, err := s.listReceipts(query)
+	if err != nil {
+		return part, err
+	}
+	executions, err := s.listRestoredExecutions(query)
+	if lost := s.handle.clock.lost; lost.ranges != "" && (query.RecoveryLimit > 0 || s.handle.transactionSummary.RestorePeriod != 0) {
+		isLost := lost.containsSlot(transaction.MakeReceiptID(query.Fingerprint))
+		part.HasRecord, part.MayHaveKey = isLost, isLost
+	}
+	if err != nil || len(receipts)+len(executions) == 0 {
+		return part, err
+	}
+	rewindRecords, _, err := s.batch.listSlots(s.handle, nil)
+	if err != nil {
+		return part, err
+	}
+	rewinds := command.CollectRewinds(rewindRecords)
+	for index := range slices.Backward(receipts) {
+		record := receipts[index].MakeRequestRecord(query.Fingerprint)
+		if slices.ContainsFunc(query.Keys, func(key []byte) bool { return rewinds.ComputePresence(&record, key) != command.PresenceRemoved }) {
+			part.Receipt = &receipts[index]
+		}
+		executions = append(executions, record)
+	}
+	part.HasRecord, part.HasAllKeys = true, true
+	for _, key := range query.Keys {
+		presence := command.PresenceRemoved
+		for index := range executions {
+			presence = min(presence, rewinds.ComputePresence(&executions[index], key))
+		}
+		part.HasAllKeys = part.HasAllKeys && presence == command.PresenceKept
+		part.MayHaveKey = part.MayHaveKey || presence != command.PresenceRemoved
+	}
+	return part, nil
 }
 
 func (s *transactionShard) GetRecoveryVersion() base.Version {
@@ -75,13 +125,15 @@ func (s *transactionShard) hasLaterReceipt(candidate *transaction.Intent, genera
 	if !candidate.NeedsReceipt(s.handle.Shard) {
 		return false, nil
 	}
-	receipt, isFound, err := s.FindReceipt(candidate.Fingerprint, candidate.Writes[0].Key, candidate.Attempt.Term.GetRecoveryNumber())
-	return isFound && computeEndedGeneration(base.MakeRecoveryTerm(receipt.HomeRecoveryNumber)) >= generation, err
+	part, err := s.FindPart(&intents.PartQuery{
+		Fingerprint: candidate.Fingerprint, Keys: [][]byte{candidate.Writes[0].Key}, RecoveryLimit: candidate.Attempt.Term.GetRecoveryNumber(),
+	})
+	return part.Receipt != nil && computeEndedGeneration(base.MakeRecoveryTerm(part.Receipt.HomeRecoveryNumber)) >= generation, err
 }
 
 // expireReceipts accompanies the deletion of the request IDs of period.
 func (b *Batch) expireReceipts(handle *shardHandle, period uint32) {
-	if handle.transactionSummary.ReceiptPeriods.ExpirePeriod(period) {
+	if handle.transactionSummary.EndPeriod(period, b.epoch) {
 		schema.DeletePrefix(b.writes, handle.appendTransactionKey(nil, transaction.AppendReceiptPrefix(nil, period)))
 	}
 }
@@ -100,4 +152,47 @@ func (s *Image) findReceiptKey(commit *transaction.Commit) ([]byte, error) {
 		}
 	}
 	return nil, nil
+}
+
+// IterateReceipts yields the receipts with a commit epoch from first up to but excluding end, in the form that a backup holds.
+// It stops after an error.
+func (s *Image) IterateReceipts(first, end base.Epoch) iter.Seq2[StoredRequest, error] {
+	return func(yield func(StoredRequest, error) bool) {
+		summary := &s.record.transactionSummary
+		for period, newest := s.GetRequestPeriods(); period <= newest && summary.IsUsed; period++ {
+			if period < newest && summary.PeriodEndEpochs[newest-period-1] < first {
+				continue
+			}
+			for start := s.record.appendTransactionKey(nil, transaction.AppendReceiptPrefix(nil, period)); start != nil; {
+				page, next, err := s.readReceiptPage(period, start)
+				for _, record := range page {
+					if record.Epoch >= first && record.Epoch < end && !yield(record, nil) {
+						return
+					}
+				}
+				if start = next; err != nil {
+					yield(StoredRequest{}, err)
+					return
+				}
+			}
+		}
+	}
+}
+
+// readReceiptPage is readRequestPage for receipts.
+func (s *Image) readReceiptPage(period uint32, start []byte) (page []StoredRequest, next []byte, err error) {
+	prefix := s.record.appendTransactionKey(nil, transaction.AppendReceiptPrefix(nil, period))
+	err = engine.ScanValues(s.view, start, schema.MakePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+		if len(page) == requestPageLength {
+			next = slices.Clone(key)
+			return false, nil
+		}
+		receipt, err := transaction.DecodeReceipt(value)
+		if err != nil || len(key) != len(prefix)+8 {
+			return false, schema.MakeRecordError(key)
+		}
+		page = append(page, StoredRequest{Period: period, RequestRecord: receipt.MakeRequestRecord(binary.BigEndian.Uint64(key[len(prefix):]))})
+		return true, nil
+	})
+	return page, next, err
 }

@@ -123,15 +123,17 @@ func (s *transactionShard) HasAbortedAttempt(requestID []byte) (bool, error) {
 	return false, nil
 }
 
-func (s *transactionShard) IsResultImported(requestID []byte) (isImported bool, _ error) {
+func (s *transactionShard) FindLastSuccess(requestID []byte) (success command.RequestRecord, _ error) {
 	records, _, err := s.batch.listSlots(s.handle, requestID)
 	for _, record := range records {
 		if record.Result.Status == command.StatusApplied {
-			isImported = record.IsImported
+			success = record
 		}
 	}
-	return isImported, err
+	return success, err
 }
+
+func (s *transactionShard) GetSummary() *transaction.Summary { return &s.handle.transactionSummary }
 
 func (s *transactionShard) LoadPart(intent *transaction.Intent) error {
 	b, handle := s.batch, s.handle

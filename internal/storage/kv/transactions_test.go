@@ -237,7 +237,7 @@ func TestHomeAppliesRequestIDOnce(t *testing.T) {
 	f.installImage()
 	require.Zero(t, f.loadTable().CountRetainedRecords())
 
-	expected.Replayed = true
+	expected.Replayed, expected.CommitEpoch = true, f.epoch
 	retry := f.prepareRequest("id", makeCredit("a", 5))
 	require.Equal(t, transaction.StatusAnswered, retry.Status)
 	require.Equal(t, expected, retry.Result)
@@ -255,7 +255,7 @@ func TestOutdatedRecoveryTokenOnlyReplaysMultiTagRequest(t *testing.T) {
 	commit := makeCommit(f.applyStep(prepare))
 	require.Equal(t, command.StatusKeyLocked, f.applyData(replay).Status)
 	f.applyStep(commit)
-	require.Equal(t, command.Result{Status: command.StatusApplied, Replayed: true, Parts: commit.Votes}, f.applyData(replay))
+	require.Equal(t, command.Result{Status: command.StatusApplied, Replayed: true, Parts: commit.Votes, CommitEpoch: commit.CommitEpoch}, f.applyData(replay))
 }
 
 func TestRejectionReportsAbortedAttempt(t *testing.T) {

@@ -63,7 +63,7 @@ func TestWideTransactionsRunBesideTransfers(t *testing.T) {
 		indexSum := f.sumLogIndexes()
 		require.True(t, f.retryRequest(first.request).Result.Replayed)
 		f.RunFor(100 * time.Millisecond)
-		require.EqualValues(t, 2, f.sumLogIndexes()-indexSum, "a replay has entries in other shards")
+		require.EqualValues(t, 2+f.Options.ShardCount-1, f.sumLogIndexes()-indexSum, "a replay has more than an inspection in other shards")
 	})
 }
 

@@ -28,7 +28,6 @@ func (n *Node) GetMaxWriteStall() time.Duration          { return 10 * time.Seco
 func (n *Node) GetLayout(base.ShardID) *topology.Layout  { return &topology.Layout{Peer} }
 func (n *Node) IsReachable(base.NodeID) bool             { return true }
 func (n *Node) FindLocalLeader(base.ShardID) base.NodeID { return 0 }
-func (n *Node) HasRecovery() bool                        { return false }
 func (n *Node) MustHold(base.Epoch) bool                 { return false }
 
 func (n *Node) SendMessage(_ base.NodeID, message *txmessage.Message) { n.DeliverMessage(message) }
