@@ -103,8 +103,8 @@ func (i *Item) ReadMetadata(reader *codec.Reader) {
 
 func (h *Header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, byte(h.Kind)), h.Index), h.SettledEpoch)
-	if buffer = codec.AppendBytes(buffer, h.RequestID); h.IsPart() {
-		buffer = codec.AppendUvarint(codec.AppendUvarint(h.Attempt.AppendTo(buffer), h.CommitEpoch), h.PartCount)
+	if buffer = codec.AppendBytes(appendSigned(buffer, int64(h.CommitEpoch-h.SettledEpoch)), h.RequestID); h.IsPart() {
+		buffer = codec.AppendUvarint(h.Attempt.AppendTo(buffer), h.PartCount)
 	}
 	if h.Kind == KindReset {
 		buffer = codec.AppendBytes(codec.AppendUint64(buffer, h.ResetID), h.ResetPrefix)
@@ -115,10 +115,11 @@ func (h *Header) appendTo(buffer []byte) []byte {
 func readHeader(reader *codec.Reader, isPart bool) Header {
 	h := Header{
 		Kind: Kind(reader.ReadBounded(uint64(kindCount - 1))), Index: base.LogIndex(reader.ReadUvarint()),
-		SettledEpoch: base.ReadEpoch(reader), RequestID: reader.ReadBytes(),
+		SettledEpoch: base.ReadEpoch(reader),
 	}
+	h.CommitEpoch, h.RequestID = h.SettledEpoch+base.Epoch(readSigned(reader)), reader.ReadBytes()
 	if isPart {
-		h.Attempt, h.CommitEpoch, h.PartCount = transaction.ReadAttemptID(reader), base.ReadEpoch(reader), int(reader.ReadBounded(math.MaxInt32))
+		h.Attempt, h.PartCount = transaction.ReadAttemptID(reader), int(reader.ReadBounded(math.MaxInt32))
 	}
 	if h.Kind == KindReset {
 		h.ResetID, h.ResetPrefix = command.JobID(reader.ReadUint64()), reader.ReadBytes()

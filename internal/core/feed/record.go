@@ -29,14 +29,15 @@ type Header struct {
 	Index base.LogIndex
 	// RequestID is empty in each part of a multi-tag transaction but that of its home.
 	RequestID []byte
-	// Attempt is set in each part of a multi-tag transaction, and so is CommitEpoch. PartCount is set only at its home.
-	Attempt     transaction.AttemptID
+	// CommitEpoch decides the Window. It is the epoch of the entry with Index, unless Attempt is set.
 	CommitEpoch base.Epoch
-	PartCount   int
+	// Attempt is set in each part of a multi-tag transaction, and PartCount at its home.
+	Attempt   transaction.AttemptID
+	PartCount int
 	// ResetID and ResetPrefix are set with KindReset. All shards of one restore or revert have the same.
 	ResetID     command.JobID
 	ResetPrefix []byte
-	// SettledEpoch is at most the CommitEpoch of every part from this one on in the log, and the epoch of every such entry.
+	// SettledEpoch is at most the CommitEpoch of every record from this one on in the log.
 	SettledEpoch base.Epoch
 }
 
@@ -53,7 +54,8 @@ const (
 	OperationDelete
 	// OperationAdd sets Value, which is the sum of the previous one and Amount.
 	OperationAdd
-	// OperationDelta adds Amount and has no Value, because concurrent additions of multi-tag transactions have no order.
+	// OperationDelta adds Amount and has no Value, because concurrent additions have no order. Those are the additions of
+	// multi-tag transactions, and a KindReapplied one to a key on which those have an intent.
 	OperationDelta
 	operationCount
 )

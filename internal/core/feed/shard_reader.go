@@ -9,7 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 )
 
-// The pages of a Window also have the parts that the log has written among its own, although their commit epoch is outside
+// The pages of a Window also have the parts and the deltas that the log has written among its own, although their commit epoch is outside
 // it. They are no Records. But a counter in log order includes their deltas, which the sum at Window.To must correct for.
 
 // ShardReader assembles the pages of one shard in one Window. The zero value is at the start. Its results alias the pages.
@@ -62,9 +62,9 @@ func (r *ShardReader) AddPage(window Window, page *ShardPage, stateID base.State
 
 func (r *ShardReader) addHeader(window Window, header *Header, stateID base.StateID) {
 	switch {
-	case header.IsPart() && header.CommitEpoch < window.From.Epoch:
+	case header.CommitEpoch < window.From.Epoch:
 		r.placement = placementBefore
-	case header.IsPart() && header.CommitEpoch >= window.To.Epoch:
+	case header.CommitEpoch >= window.To.Epoch:
 		r.placement = placementAfter
 	default:
 		r.placement = placementInside

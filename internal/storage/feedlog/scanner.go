@@ -55,11 +55,9 @@ func (s *Scanner) ReadShard(reader engine.Reader, keyspace Keyspace, start feed.
 			page.Next = position
 			return false, nil
 		}
-		if position.Epoch >= s.To.Epoch && !s.item.IsPart {
-			s.RemainingSize -= omittedItemCost
-			return true, nil
-		}
-		return true, s.addItem(cursor, valueOffset)
+		// A part may belong to the window although it is written after that, and its counter then includes the deltas before it.
+		isNeeded := position.Epoch < s.To.Epoch || s.item.IsPart || s.item.Write.Operation == feed.OperationDelta
+		return true, s.addItem(cursor, valueOffset, isNeeded)
 	})
 	s.releaseHeader(false)
 	page.Items = slices.Clip(s.items[offset:])
@@ -67,15 +65,15 @@ func (s *Scanner) ReadShard(reader engine.Reader, keyspace Keyspace, start feed.
 }
 
 // addItem takes the cursor of s.item.
-func (s *Scanner) addItem(cursor engine.Cursor, valueOffset int) error {
+func (s *Scanner) addItem(cursor engine.Cursor, valueOffset int, isNeeded bool) error {
 	item := &s.item
 	switch {
 	case item.HasHeader && item.Header.Kind == feed.KindReset:
-		if bytes.HasPrefix(s.Prefix, item.Header.ResetPrefix) || bytes.HasPrefix(item.Header.ResetPrefix, s.Prefix) {
+		if isNeeded && (bytes.HasPrefix(s.Prefix, item.Header.ResetPrefix) || bytes.HasPrefix(item.Header.ResetPrefix, s.Prefix)) {
 			s.appendItem(item)
 			return nil
 		}
-	case len(item.Write.Key) > 0 && bytes.HasPrefix(item.Write.Key, s.Prefix):
+	case isNeeded && len(item.Write.Key) > 0 && bytes.HasPrefix(item.Write.Key, s.Prefix):
 		value, err := cursor.ReadValue()
 		if err == nil {
 			s.releaseHeader(true)

@@ -63,7 +63,7 @@ func (b *Batch) beginFeedEntry(handle *shardHandle, index base.LogIndex) {
 
 // describeFeedCommand returns the header for a write of b.command that belongs to no part.
 func (b *Batch) describeFeedCommand(handle *shardHandle) feed.Header {
-	c, header := &b.command, feed.Header{Index: b.entry.Index}
+	c, header := &b.command, feed.Header{Index: b.entry.Index, CommitEpoch: b.epoch}
 	switch {
 	case c.IsExpiration:
 		header.Kind = feed.KindExpiry
@@ -103,13 +103,22 @@ func (b *Batch) recordFeedWrite(handle *shardHandle, write *command.Write, store
 		f.AddWrite(feed.Write{Operation: feed.OperationDelete, Key: write.Key}, 0, engine.Origin{})
 	case addition == nil:
 		f.AddWrite(item, 0, b.findOrigin(write.Value))
-	case f.GetOpenHeader().IsPart() && f.sharedKeys[string(write.Key)]:
+	case f.isShared(handle, write.Key):
 		counter, _ := command.ParseCounter(write.Value)
 		f.addDelta(write.Key, addition.Amount, counter, stored.Expiry)
 	default:
 		item.Operation, item.Amount = feed.OperationAdd, addition.Amount
 		f.AddWrite(item, 0, engine.Origin{})
 	}
+}
+
+// isShared reports whether an addition of the open record to key is concurrent with others. Only a reapplied transaction
+// passes an intent without being a part (see reapplyShard.IsLocked), and it has then loaded the table.
+func (f *feedRecorder) isShared(handle *shardHandle, key []byte) bool {
+	if f.GetOpenHeader().IsPart() {
+		return f.sharedKeys[string(key)]
+	}
+	return handle.transactions != nil && handle.transactions.FindLocks(key) != nil
 }
 
 func (f *feedRecorder) addDelta(key []byte, amount, counter int64, expiry schema.Expiry) {

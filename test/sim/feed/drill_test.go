@@ -9,6 +9,8 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -71,6 +73,11 @@ func (d *drill) loseSite() {
 	}
 	heals = append(heals, d.Network.CutLink())
 	d.runWorkload(sim.DrawItem(d.Cluster, []time.Duration{time.Millisecond, 10 * time.Second}))
+	for range d.Random.IntN(100) {
+		d.workload.submitCommand(command.Command{Writes: []command.Write{makeDeposit(d.Random.IntN(poolCount))}})
+		d.workload.submitTransfer()
+		d.RunFor(d.DrawDuration(0, time.Millisecond))
+	}
 	options, removals := promotion.PromoteOptions{KeepsAllWrites: d.DrawChance(0.3), ConfirmDataLoss: sim.ClusterName}, sim.RemovalRecorder{}
 	if !options.KeepsAllWrites {
 		options.Exports = removals
@@ -96,6 +103,13 @@ func (d *drill) applyExports(lostSite base.SiteID, removals sim.RemovalRecorder)
 	require.NoError(d.T, writer.Flush())
 	dropped, _ := d.ExportDisks(d.GetSiteNodes(lostSite)...)
 	d.PartSize = sim.DrawItem(d.Cluster, []int{0, 300})
+	d.BeforeStep = func(*failoverpb.Request) bool { // The reapplied additions meet the intents of these transfers, and the end of a window.
+		for range 3 {
+			d.Schedule(d.DrawDuration(0, 2*time.Millisecond), d.workload.submitTransfer)
+		}
+		d.Schedule(d.DrawDuration(0, 2*time.Millisecond), func() { d.RequestSnapshot(func(base.Snapshot) {}) })
+		return false
+	}
 	_, err := d.TryApply(append(file.Bytes(), dropped...), false)
 	require.NoError(d.T, err)
 }

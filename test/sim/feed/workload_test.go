@@ -11,7 +11,11 @@ import (
 	"github.com/puvela/twinkv/test/sim"
 )
 
-const accountCount = 8
+const (
+	accountCount = 8
+	// The first poolCount accounts also have a counter that only gets additions, so none of those has a conflict in an export.
+	poolCount = 3
+)
 
 // workload sends transactions on few keys. Its bursts overlap snapshot rounds, so parts are written after their commit epoch.
 type workload struct {
@@ -41,14 +45,30 @@ func (w *workload) startBurst() {
 }
 
 func (w *workload) submitTransaction() {
-	w.requestCount++
-	update := command.Command{RequestID: fmt.Appendf(nil, "request-%d", w.requestCount)}
+	var update command.Command
 	for _, account := range w.Random.Perm(accountCount)[:1+w.Random.IntN(3)] {
 		update.Writes = append(update.Writes, w.drawWrites(account)...)
 	}
 	if w.DrawChance(0.1) {
 		update.Conditions = []command.Condition{{Key: makeKey(w.Random.IntN(accountCount), "hold")}}
 	}
+	w.submitCommand(update)
+}
+
+func makeDeposit(account int) command.Write {
+	return command.Write{Key: makeKey(account, "pool"), Add: &command.Addition{Amount: 1, Min: math.MinInt64, Max: math.MaxInt64}}
+}
+
+func (w *workload) submitTransfer() {
+	accounts := w.Random.Perm(poolCount)
+	debit := makeDeposit(accounts[0])
+	debit.Add.Amount = -1
+	w.submitCommand(command.Command{Writes: []command.Write{debit, makeDeposit(accounts[1])}})
+}
+
+func (w *workload) submitCommand(update command.Command) {
+	w.requestCount++
+	update.RequestID = fmt.Appendf(nil, "request-%d", w.requestCount)
 	home, err := command.ValidateTransaction(&update, w.Options.ShardCount)
 	if err != nil {
 		w.Failf("%v", err)
