@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -48,6 +50,25 @@ func TestCopiesFollowNodeFailuresMovesAndSwitchover(t *testing.T) {
 	f.verifyCopies("switchover", append(copies, f.startCopy(client.FeedOptions{Snapshot: start}))...)
 }
 
+// promoteSecondary kills the primary site behind its cut link.
+func (f *fixture) promoteSecondary() (exportDirectory string) {
+	require.NoError(f.T, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	require.NoError(f.T, f.Cluster.HealLink(f.Context))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	exportDirectory = f.T.TempDir()
+	f.RunCommand("dr", "promote", "--export-directory", exportDirectory)
+	return exportDirectory
+}
+
+func (f *fixture) applyDroppedWrites(exportDirectory string) {
+	export := f.RunCommand("dr", "reconcile", filepath.Join(f.Cluster.GetDirectory(), "data"))
+	require.NoError(f.T, os.WriteFile(filepath.Join(exportDirectory, "dropped.jsonl"), []byte(export), 0o600))
+	paths, err := filepath.Glob(filepath.Join(exportDirectory, "*.jsonl"))
+	require.NoError(f.T, err)
+	applied := f.TryCommand(append([]string{"dr", "reconcile", "apply"}, paths...)...)
+	require.Contains(f.T, []int{0, 5}, applied.ExitCode, applied.Stderr) // The load causes conflicts.
+}
+
 func TestCopiesFollowLinkCutPromotionApplyAndRejoin(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	start := f.enableFeed()
@@ -68,20 +89,11 @@ func TestCopiesFollowLinkCutPromotionApplyAndRejoin(t *testing.T) {
 	f.WaitUntilSettled()
 
 	cutLink("dropped")
-	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
-	require.NoError(t, f.Cluster.HealLink(f.Context))
-	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
-	exportDirectory := t.TempDir()
-	f.RunCommand("dr", "promote", "--export-directory", exportDirectory)
+	exportDirectory := f.promoteSecondary()
 	f.verifyCopies("promotion", singleSiteCopy)
 	require.NotContains(t, singleSiteCopy.getLastState().values, "dropped")
 
-	export := f.RunCommand("dr", "reconcile", filepath.Join(f.Cluster.GetDirectory(), "data"))
-	require.NoError(t, os.WriteFile(filepath.Join(exportDirectory, "dropped.jsonl"), []byte(export), 0o600))
-	paths, err := filepath.Glob(filepath.Join(exportDirectory, "*.jsonl"))
-	require.NoError(t, err)
-	applied := f.TryCommand(append([]string{"dr", "reconcile", "apply"}, paths...)...)
-	require.Contains(t, []int{0, 5}, applied.ExitCode, applied.Stderr) // The load causes conflicts.
+	f.applyDroppedWrites(exportDirectory)
 	f.verifyCopies("apply", singleSiteCopy)
 
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.SiteEast))
@@ -94,6 +106,30 @@ func TestCopiesFollowLinkCutPromotionApplyAndRejoin(t *testing.T) {
 	require.Positive(t, countsByCause[client.CauseReapplied])
 	_, rollbackCount := singleSiteCopy.getCounts()
 	require.Equal(t, 1, rollbackCount)
+}
+
+// A reapplied addition with one tag does not wait for the intents of the transfers on its counter.
+func TestCopyFollowsApplyOfHotCounters(t *testing.T) {
+	const accountCount, batchCount, batchSize = 4, 20, 200
+	f := startFixture(t, devcluster.Options{})
+	start := f.enableFeed()
+	f.waitForCursor(f.startCopy(client.FeedOptions{Snapshot: start}), f.createSnapshot())
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
+	for range batchCount {
+		operations := make([]client.Operation, batchSize)
+		for index := range operations {
+			payer := fmt.Sprintf("account/{%d}", rand.IntN(accountCount))
+			payee := []string{payer + "/fees", fmt.Sprintf("account/{%d}", rand.IntN(accountCount))}[index%2]
+			operations[index].Transaction = &client.Transaction{Writes: []client.Write{makeAddition(payer, -1), makeAddition(payee, 1)}}
+		}
+		_, err := f.store.RunBatch(f.Context, operations)
+		require.NoError(t, err)
+	}
+	exportDirectory := f.promoteSecondary()
+	singleSiteCopy := f.startCopy(client.FeedOptions{Snapshot: start, IncludeSingleSite: true})
+	f.applyDroppedWrites(exportDirectory)
+	f.verifyCopies("apply", singleSiteCopy)
 }
 
 func TestForcedRecoveryEndsCursor(t *testing.T) {
