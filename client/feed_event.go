@@ -73,8 +73,8 @@ type FeedWrite struct {
 	ExpiresAt time.Time
 }
 
-// IsDelta reports whether w is an [Addition] of a transaction with several tags. Those have no order, and so no Value. A later
-// Change before the next cursor has the value of the counter.
+// IsDelta reports whether w is an [Addition] of a transaction with several tags, or one that was reapplied beside such a transaction.
+// Those have no order, and so no Value. A later Change before the next cursor has the value of the counter.
 func (w *FeedWrite) IsDelta() bool { return w.Add != nil && len(w.Value) == 0 }
 
 func convertFeedEvent(event *feedreader.Event, hasStateID bool) FeedEvent {

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/feed"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 func (c *testCluster) requireEachTransferOnce(events []Event, err error) {
@@ -113,6 +114,18 @@ func TestReaderSkipsNoShard(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestShardWithoutReplicasIsNotExpired(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.addEpoch(1)
+		next := *c.topology
+		next.Version, next.Layouts = 1, make([]topology.Layout, testShardCount)
+		c.router.SetTopology(&next, 10*time.Second)
+		c.getStatus = func(base.NodeID, base.ShardID) feed.Status { return feed.StatusUnavailable }
+		_, err := c.readAll(Options{RetryTimeout: 10 * time.Second}, nil)
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
 }
 
 func TestRefusalOfAllNodesEndsFeed(t *testing.T) {

@@ -246,7 +246,7 @@ func (w *windowReader) handleFailure(shard base.ShardID, node base.NodeID, statu
 		return nil
 	}
 	mayHaveRecords := func(id base.NodeID) bool { return id != 0 && !slices.Contains(failure.expiredNodes, id) }
-	if now-failure.since >= confirmationDelay && failure.passCount >= fullPassPeriod &&
+	if now-failure.since >= confirmationDelay && failure.passCount >= fullPassPeriod && len(failure.expiredNodes) > 0 &&
 		!slices.ContainsFunc(w.caller.router.GetTopology().Layouts[shard][:], mayHaveRecords) {
 		return fmt.Errorf("%w: no replica of shard=%d has them", ErrExpired, shard)
 	}
