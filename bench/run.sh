@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Starts a local cluster, runs `twinkv bench` with the given flags, and prints one line of JSON: the
-# bench figures, and the CPU time and disk traffic per operation of the whole machine.
+# bench figures, and the CPU time and disk traffic per operation of the whole machine. acknowledged_per_second counts the
+# writes by the time of their answer. Use it under overload, where writes_per_second omits the backlog of the warmup.
 #
 #   bench/run.sh --rate 60000 --connections 2000 --duration 60s --warmup 10s     # the reference run
 #
@@ -18,6 +19,8 @@ directory=$(mktemp -d)
 trap '"$twinkv" dev down --dir "$directory/cluster" --delete >/dev/null; rm -rf "$directory"' EXIT
 # shellcheck disable=SC2086
 "$twinkv" dev up --dir "$directory/cluster" --nodes "${NODES:-60}" --shards "${SHARDS:-20000}" --detach ${DEV_FLAGS:-} >/dev/null
+# A node that has started late gets its leaderships only after some seconds.
+until "$twinkv" status --config "$directory/cluster/client.toml" -o json | jq --exit-status '.unsettled_shard_count == 0' >/dev/null; do sleep 0.5; done
 if [[ ${CERTIFICATE_PREFIX:-} ]]; then
 	"$twinkv" cert issue generator --role write --prefix "$CERTIFICATE_PREFIX" --config "$directory/cluster/cluster.toml" >/dev/null
 	set -- --identity generator "$@"
@@ -63,9 +66,11 @@ jq -c --argjson before "$(<"$directory/before.json")" --argjson after "$(read_co
 	([.timeline[] | .write_count + .read_count] | add) as $count
 	| (if .workload == "transfers" then {is_total_conserved: (.transfers != null and .transfers.closing_total == .transfers.opening_total)} else {} end
 	   + if .settlements then {settlements} else {} end) as $transfers
+	| (.timeline[-1].end_seconds - .duration_seconds) as $warmup
+	| ([.timeline[:-1][] | select(.end_seconds > $warmup + 0.5) | .write_count] | (add // 0) / ([length, 1] | max)) as $acknowledged_per_second
 	| .errors as $errors | .write_p99_ms_by_minute as $write_p99_ms_by_minute
 	| def per_operation(i): ($after[i] - $before[i]) / $count;
-	{writes_per_second, write_p50_ms, write_p99_ms, write_p999_ms, max_stall_ms, sync_fraction, error_count, wrong_answer_count}
+	{writes_per_second, $acknowledged_per_second, write_p50_ms, write_p99_ms, write_p999_ms, max_stall_ms, sync_fraction, error_count, wrong_answer_count}
 	+ if .warmup_turnover_count then {warmup_turnover_count} else {} end
 	+ if .reads_per_second > 0 then {reads_per_second, read_p50_ms, read_p99_ms} else {} end
 	+ if .reads_per_second == 0 and (.operations | length) > 1 then .operations | map({key: "\(.keys)_p99_ms", value: .p99_ms}) | from_entries else {} end

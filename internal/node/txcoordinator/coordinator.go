@@ -93,6 +93,7 @@ type Coordinator struct {
 	// isFullCheck makes the check at checkAt include the recent attempts.
 	isFullCheck      bool
 	outages          outageTable
+	backlog          backlogDetector
 	blockedCallCount int
 	// decoded is scratch space.
 	decoded command.Command
@@ -120,8 +121,14 @@ func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
 		return
 	}
 	// The kind matters: the late rejection of a prepare must not count as the result of a fence.
-	switch p := a.findPart(reply.Shard); {
-	case p == nil || p.state == partDone || reply.Step.Kind != a.stepKind:
+	p := a.findPart(reply.Shard)
+	if p == nil || p.state == partDone || reply.Step.Kind != a.stepKind {
+		return
+	}
+	if reply.Kind == txmessage.KindResult && p != &a.parts[0] {
+		c.backlog.observeReply(p.startedAt, c.host.GetInstant())
+	}
+	switch {
 	case reply.Kind == txmessage.KindRefusal:
 		a.handleRefusal(p, from, reply.Code)
 	case a.stepKind == stepCopyCheck:

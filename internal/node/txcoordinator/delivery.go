@@ -255,6 +255,7 @@ func (a *attempt) repeatSteps(now env.Instant) {
 			p.mayBeAppended = true
 			a.sendStep(index, txmessage.KindStep)
 		case p.state != partUnsent && p.state != partSent || now < p.retryAt:
+		case p.state == partSent && a.coordinator.backlog.isQueued(p.startedAt, now):
 		case p.state == partSent && a.stepKind == transaction.StepPrepare:
 			p.isPolled = true
 			a.sendStep(index, txmessage.KindPoll)

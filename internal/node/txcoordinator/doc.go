@@ -5,6 +5,7 @@
 //	attempt.go   the votes, the decide and the resolves of one attempt
 //	attempt_table.go  finds the attempts, and selects those that the timers check
 //	delivery.go  sends the steps, and repeats those that may be lost
+//	backlog.go   keeps the steps that wait in a queue from being repeated
 //	inspection.go  compares a replay or a rejection with the receipts of the other shards
 //	copy_check.go  delays a result that requires both sites
 //	outages.go   sends one probe at a time to a shard without a leader

@@ -57,10 +57,14 @@ func (c *Coordinator) recoverAttempt(home Home, intent *transaction.Intent) {
 // terms that can ever commit, and knows the attempts of its own term. So a deposed one can be wrong only about later terms.
 func (c *Coordinator) ReceiveQuery(home Home, from base.NodeID, query *txmessage.Message) {
 	id := query.Step.Attempt
-	if a := c.attempts.findAttempt(id); a != nil && a.request != nil {
+	a := c.attempts.findAttempt(id)
+	if a != nil && a.request != nil {
 		if query.Kind == txmessage.KindAbortRequest {
 			a.handleAbortRequest(query.IsOlder)
 		}
+		return
+	}
+	if a != nil && a.hasQueuedStep(query.Shard, from) {
 		return
 	}
 	if !home.HasCommittedInTerm() || id.Term > home.GetTerm() {
@@ -73,6 +77,12 @@ func (c *Coordinator) ReceiveQuery(home Home, from base.NodeID, query *txmessage
 	if query.Shard != id.Home {
 		c.exchange.SendMessage(from, max(resolve.CommitEpoch, home.GetEpoch()), &txmessage.Message{Kind: txmessage.KindStep, Shard: query.Shard, Step: resolve})
 	}
+}
+
+// hasQueuedStep reports whether node is about to receive the step of shard.
+func (a *attempt) hasQueuedStep(shard base.ShardID, node base.NodeID) bool {
+	c, p := a.coordinator, a.findPart(shard)
+	return p != nil && p.state == partSent && p.node == node && c.backlog.isQueued(p.startedAt, c.host.GetInstant())
 }
 
 // handleAbortRequest aborts only an attempt of this term. The leader that began an inherited one may have acknowledged it.
