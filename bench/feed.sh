@@ -42,7 +42,7 @@ go build -o "$directory/consumer" ./bench/feed
 run_dev up --nodes "${NODES:-60}" --shards "${SHARDS:-20000}" --detach >/dev/null 2>&1
 if [[ $feed_state == on ]]; then
 	"$twinkv" settings set --feed-retention 1h >/dev/null 2>&1
-	"$twinkv" feed >/dev/null &
+	"$twinkv" feed >/dev/null 2>&1 &
 fi
 sleep 3
 before=$(read_cpu_seconds)
