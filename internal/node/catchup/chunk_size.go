@@ -16,10 +16,10 @@ const (
 // computeChunkSize returns the size limit of the next request to target. A small chunk of an image uses only a part
 // of each block that its source reads. Images are offloaded only across a fast link, so theirs can be larger.
 func (p *puller) computeChunkSize(target *source) int {
-	limiter := p.getPacer(target.isRemote)
+	limiter := p.getLimiter(target.isRemote)
 	switch {
 	case target.queue[0].offloadNode != 0:
-		return max(limiter.getChunkSize(), min(int(limiter.computeSize(maxChunkDuration)), p.inSitePacer.getChunkSize()))
+		return max(limiter.getChunkSize(), min(int(limiter.computeSize(maxChunkDuration)), p.inSiteLimiter.getChunkSize()))
 	case target.isRemote:
 		return max(limiter.getChunkSize(), p.computeBusyChunkSize(target))
 	default:
@@ -32,7 +32,7 @@ func (p *puller) computeChunkSize(target *source) int {
 func (p *puller) computeBusyChunkSize(target *source) int {
 	sourceCount := max(p.countActiveSources(p.environment.GetInstant(), true), 1)
 	size := int64(float64(p.protectedRate) * target.responseInterval.Seconds() / float64(sourceCount))
-	return int(min(size, p.remotePacer.computeSize(maxBusyChunkDuration), maxChunkSize))
+	return int(min(size, p.remoteLimiter.computeSize(maxBusyChunkDuration), maxChunkSize))
 }
 
 // observeDataResponse ignores the answers to probes, which take their turns in between. Only with further requests

@@ -123,7 +123,7 @@ func (p *puller) rebuildChunk(t *transfer, answer *result) {
 			p.reusedSize += int64(reusedSize)
 			p.recentDataSize += float64(reusedSize) // Report.RemainingBytes treats reuse as compression.
 			// The link's budget no longer limits the disks of either node, so the limit for copies in the site does.
-			p.inSitePacer.charge(now, int64(len(rebuilt)))
+			p.inSiteLimiter.chargeSize(now, int64(len(rebuilt)))
 			chunk.data, t.lacksBasis = rebuilt, !hasBasis
 			p.stageChunk(t, answer)
 			if t.lacksBasis && t.state == statePulling {

@@ -159,8 +159,7 @@ func New(environment env.Environment, host Host, store *kv.Store, options Option
 		options.InSiteBytesPerSecond = DefaultInSiteBytesPerSecond
 	}
 	shared := dependencies{environment: environment, host: host, store: store, self: options.Self, logger: options.Logger}
-	puller := newPuller(shared, options.InSiteBytesPerSecond)
-	puller.basis = options.Basis
+	puller := newPuller(shared, &options)
 	server := &server{dependencies: shared, isCrossing: puller.isCrossing}
 	server.imagePacer.Pacer = options.Scheduler.NewPacer(makeImageRates(0))
 	server.entryPacer.Pacer = options.Scheduler.NewPacer(entryRates)
@@ -210,7 +209,7 @@ func (m *Manager) Advance() env.Instant {
 
 // SetBudget sets the rate of cross-site pulls. A rate below MinBytesPerSecond is raised to it.
 func (m *Manager) SetBudget(bytesPerSecond int64) {
-	m.puller.remotePacer.setRate(m.puller.environment.GetInstant(), bytesPerSecond)
+	m.puller.remoteLimiter.setRate(m.puller.environment.GetInstant(), bytesPerSecond)
 }
 
 // SetProtectedRate sets the part of the budget that foreground traffic does not displace.
@@ -218,9 +217,9 @@ func (m *Manager) SetProtectedRate(bytesPerSecond int64) { m.puller.protectedRat
 
 // ObserveForeground takes the size of a foreground frame that has arrived from the other site.
 func (m *Manager) ObserveForeground(now env.Instant, size int) {
-	limiter := &m.puller.remotePacer
+	limiter := &m.puller.remoteLimiter
 	if excessSize := m.foreground.measureExcess(now, size, limiter.rate-m.puller.protectedRate); excessSize > 0 {
-		limiter.charge(now, excessSize)
+		limiter.chargeSize(now, excessSize)
 	}
 }
 

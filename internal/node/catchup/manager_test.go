@@ -341,7 +341,7 @@ func TestRandomFaultsConverge(t *testing.T) {
 		c.runFor(time.Minute)
 		for _, node := range c.nodes {
 			puller := node.manager.puller
-			require.Zero(t, puller.bufferedSize+puller.remotePacer.reservedSize+puller.inSitePacer.reservedSize)
+			require.Zero(t, puller.bufferedSize+puller.remoteLimiter.reservedSize+puller.inSiteLimiter.reservedSize)
 		}
 	})
 }

@@ -23,7 +23,7 @@ func startRebuild(t *testing.T, hasSpareLink bool, budget int64) *testCluster {
 	c.link = nil
 	c.nodes[learnerNode].restartManager(budget)
 	c.hasSpareLink, c.nodes[voterNode].extraTaskDuration = hasSpareLink, 20*time.Millisecond
-	c.nodes[learnerNode].manager.puller.inSitePacer.setRate(c.now, 4<<20) // Each shard takes several chunks.
+	c.nodes[learnerNode].manager.puller.inSiteLimiter.setRate(c.now, 4<<20) // Each shard takes several chunks.
 	c.startCatchUp(learnerNode)
 	return c
 }

@@ -93,8 +93,8 @@ type puller struct {
 	transfers        []*transfer
 	transfersByShard map[base.ShardID]*transfer
 	sources          []*source
-	remotePacer      pacer
-	inSitePacer      pacer
+	remoteLimiter    pullLimiter
+	inSiteLimiter    pullLimiter
 	nextRequestID    uint64
 	sweepAt          env.Instant
 	// protectedRate is the part of the budget that foreground traffic does not displace.
@@ -112,16 +112,16 @@ type puller struct {
 	siteShare                      siteShareMeter
 }
 
-func newPuller(shared dependencies, inSiteBytesPerSecond int64) *puller {
+func newPuller(shared dependencies, options *Options) *puller {
 	p := &puller{
 		dependencies: shared, transfersByShard: map[base.ShardID]*transfer{}, noticesByNode: map[base.NodeID][]base.ShardID{}, sweepAt: env.Never,
 	}
 	// A random first ID keeps a response to an earlier process from matching a request of this one.
 	p.nextRequestID = shared.environment.GetRandom().Uint64() >> 1
-	p.basisCloseAt, p.spaceLimit, p.newReplicaLimit = env.Never, NoSpaceLimit, NoSpaceLimit
+	p.basis, p.basisCloseAt, p.spaceLimit, p.newReplicaLimit = options.Basis, env.Never, NoSpaceLimit, NoSpaceLimit
 	now := shared.environment.GetInstant()
-	p.remotePacer.setRate(now, MinBytesPerSecond)
-	p.inSitePacer.setRate(now, inSiteBytesPerSecond)
+	p.remoteLimiter = makePullLimiter(options.Scheduler, now, MinBytesPerSecond)
+	p.inSiteLimiter = makePullLimiter(options.Scheduler, now, options.InSiteBytesPerSecond)
 	return p
 }
 

@@ -25,7 +25,7 @@ func (p *puller) receiveResponse(from base.NodeID, response envelope) {
 	sender.progressAt = now
 	index := slices.IndexFunc(sender.requests, func(pending *pendingRequest) bool { return pending.id == response.requestID })
 	if index < 0 {
-		p.getPacer(sender.isRemote).charge(now, wireSize)
+		p.getLimiter(sender.isRemote).chargeSize(now, wireSize)
 		return
 	}
 	// A source answers in order, so the earlier requests or their responses were lost.
@@ -35,7 +35,7 @@ func (p *puller) receiveResponse(from base.NodeID, response envelope) {
 	if !pending.isProbe {
 		sender.observeDataResponse(now)
 	}
-	p.getPacer(sender.isRemote).settle(now, pending.reservedSize, wireSize)
+	p.getLimiter(sender.isRemote).settleReservation(now, pending.reservedSize, wireSize)
 	p.siteShare.recordResponse(sender.isRemote, wireSize)
 
 	var results []result

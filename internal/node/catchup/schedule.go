@@ -90,16 +90,16 @@ func (p *puller) setReachable(target *source, isReachable bool) {
 	target.isReachable = isReachable
 }
 
-func (p *puller) getPacer(isRemote bool) *pacer {
+func (p *puller) getLimiter(isRemote bool) *pullLimiter {
 	if isRemote {
-		return &p.remotePacer
+		return &p.remoteLimiter
 	}
-	return &p.inSitePacer
+	return &p.inSiteLimiter
 }
 
-// sendRequests sends what one pacer allows, and returns when it may allow more.
+// sendRequests sends what one limiter allows, and returns when it may allow more.
 func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
-	limiter := p.getPacer(isRemote)
+	limiter := p.getLimiter(isRemote)
 	for {
 		var best *source
 		for _, candidate := range p.sources {
@@ -115,7 +115,7 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 			return now.Add(backpressureDelay)
 		}
 		if best.queue[0].isDelta && best.queue[0].isProbed {
-			if readyAt := p.inSitePacer.computeReadyAt(now, 0); readyAt > now {
+			if readyAt := p.inSiteLimiter.computeReadyAt(now, 0); readyAt > now {
 				return readyAt
 			}
 		}
@@ -128,7 +128,7 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 }
 
 // sendRequest sends either the queue's probes, or pulls from its head until they fill a chunk.
-func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
+func (p *puller) sendRequest(now env.Instant, target *source, limiter *pullLimiter) {
 	p.nextRequestID++
 	message := request{id: p.nextRequestID, sourceCount: p.computeSourceCount(now, target)}
 	pending := &pendingRequest{id: message.id, isProbe: !target.queue[0].isProbed}
@@ -164,7 +164,7 @@ func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 		return
 	}
 	pending.reservedSize = int64(message.sizeLimit + responseOverhead + resultOverhead*len(message.pulls))
-	limiter.reserve(pending.reservedSize)
+	limiter.reserveSize(now, pending.reservedSize)
 	if len(target.requests) == 0 {
 		target.progressAt = now
 	}
@@ -247,7 +247,7 @@ func (p *puller) failRequests(now env.Instant, target *source, count int) {
 	failed := target.requests[:count]
 	target.requests = target.requests[count:]
 	for _, pending := range failed {
-		p.getPacer(target.isRemote).settle(now, pending.reservedSize, pending.reservedSize)
+		p.getLimiter(target.isRemote).settleReservation(now, pending.reservedSize, pending.reservedSize)
 		for _, failedPull := range pending.pulls {
 			if !failedPull.isObsolete() {
 				p.selectSource(failedPull.transfer)

@@ -61,7 +61,7 @@ func TestPrimaryReplicasAreRebuiltFromBothSites(t *testing.T) {
 		rebuilt := newTestCluster(t, offloadedShardCount, followerNode).nodes[followerNode]
 		rebuilt.cluster, c.nodes[followerNode], c.link = c, rebuilt, nil
 		c.hasSpareLink, c.nodes[leaderNode].extraTaskDuration = true, 20*time.Millisecond
-		rebuilt.manager.puller.inSitePacer.setRate(c.now, 4<<20)
+		rebuilt.manager.puller.inSiteLimiter.setRate(c.now, 4<<20)
 		c.startCatchUp(followerNode)
 		c.runFor(200 * time.Millisecond)
 		require.Less(t, rebuilt.manager.puller.siteShare.computeInSiteShare(), 0.5)

@@ -49,10 +49,10 @@ type slicing struct {
 func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 	entries := answer.entries
 	t.pulledSize += int64(computeEntriesSize(entries))
-	affordableSize := p.remotePacer.computeSize(sliceRoundDuration) / int64(len(p.transfers))
+	affordableSize := p.remoteLimiter.computeSize(sliceRoundDuration) / int64(len(p.transfers))
 	t.sliceSize = maxSliceRoundSize / int64(len(p.transfers))
 	if t.source.isRemote {
-		t.sliceSize = max(min(t.priority/sliceCount, t.sliceSize), min(affordableSize, p.remotePacer.computeSize(chunkDuration)), minSliceSize)
+		t.sliceSize = max(min(t.priority/sliceCount, t.sliceSize), min(affordableSize, p.remoteLimiter.computeSize(chunkDuration)), minSliceSize)
 	}
 	t.epoch = max(t.epoch, view.Applied.Epoch, 1) // A shard that has no write yet has epoch zero.
 	if len(entries) > 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -29,7 +30,7 @@ func TestSourceDividesItsShareOfRepairRateAmongPullers(t *testing.T) {
 		require.Len(t, c.link, 2*maxRequestCount)
 		// The last response is sent before its bytes are paid off.
 		last := c.link[len(c.link)-1]
-		rate := float64(c.sumLinkSize(voterNode, learnerNode)-last.size) / (last.at.Sub(startedAt) + burstDuration).Seconds()
+		rate := float64(c.sumLinkSize(voterNode, learnerNode)-last.size) / (last.at.Sub(startedAt) + maintenance.BurstDuration).Seconds()
 		require.InEpsilon(t, repairBytesPerSecond/max(sourceCount, minSourceCount), rate, 0.1)
 		require.NotEqual(t, last.to, c.link[len(c.link)-2].to, "the pullers alternate")
 	}

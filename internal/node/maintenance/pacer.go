@@ -78,6 +78,16 @@ func (p *Pacer) RefundCost(cost int) {
 	p.optional.unpaidCost -= float64(cost)
 }
 
+// ChangeFixedRate replaces rates from MakeFixedRates. The earlier rate has covered the cost so far, so a higher rate
+// shortens the pause for it and a lower one does not prolong that.
+func (p *Pacer) ChangeFixedRate(now env.Instant, rate Rate) {
+	paidAt := p.GetStartAt()
+	if paidAt > now && rate > p.Rates.Min {
+		paidAt = now.Add(time.Duration(float64(paidAt.Sub(now)) * float64(p.Rates.Min/rate)))
+	}
+	p.Rates, p.required, *p.optional = MakeFixedRates(rate), bucket{chargedAt: paidAt}, bucket{chargedAt: paidAt}
+}
+
 // ComputeCost returns the cost that the work may have in duration.
 func (p *Pacer) ComputeCost(duration time.Duration) int {
 	return int(float64(max(p.getRequiredRate(), p.getOptionalRate())) * duration.Seconds())
