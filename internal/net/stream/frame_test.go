@@ -45,9 +45,11 @@ func TestRequestRoundTrip(t *testing.T) {
 
 func TestResponseRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		// Steps stay in the node.
+		// Steps, and the origin of a stored result, stay in the node.
 		expected := rapid.MakeCustom[command.Response](rapid.MakeConfig{Fields: map[reflect.Type]map[string]*rapid.Generator[any]{
-			reflect.TypeFor[command.Result](): {"Steps": rapid.Just[any](nil)},
+			reflect.TypeFor[command.Result](): {
+				"Steps": rapid.Just[any](nil), "IsImported": rapid.Just[any](false), "CommitEpoch": rapid.Just[any](base.Epoch(0)),
+			},
 		}}).Draw(t, "response")
 		expected.Result.Parts = command.MakeParts(rapid.SliceOfN(rapid.Make[command.Part](), 0, 3).Draw(t, "parts")...)
 		if expected.Deferral != nil {
