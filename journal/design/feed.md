@@ -25,6 +25,7 @@ A forced recovery ends every earlier cursor, even with the verdict `no-data-loss
 `test/sim/feed` runs the production consumer, and compares its copy at each cursor with the snapshot that the replicas serve. Each safety rule above has a mutation.
 
 - In 200 seeds of random promotions, 20,121 cursors were compared and none differed. 28 seeds ended a cursor at the promotion. Each had lost or rolled back at least two secondary nodes, or half of them.
+- In about 200 further seeds, one promotion without a single secondary node ended a cursor. The floor had advanced with that node alone while the other was paused.
 - The consumer was also attached once to 50 seeds of the random recoveries, with the real `restore`, `revert`, `dr import` and `dr recover`. 10,345 cursors were equal. That combination is no standing test.
 - The first version recorded a reapplied addition as a value. But it passes the intents of shared additions, so the consumer found cycles, and sums that included a later window. A test on real processes
   found that in 3 of 5 runs, and the drill in 1 of 100 seeds. Such an addition is now a delta, and the drill sends transfers during `apply`.

@@ -57,22 +57,23 @@ func hasLossyRecovery(c *sim.Cluster) bool {
 
 // excuseLostDisks accepts the errors that the manual documents for the faults that destroy data.
 func excuseLostDisks(c *sim.Cluster) func(error) bool {
-	// A node is lost if its disk is gone or has been rolled back while its site is the secondary one.
-	isLost := map[*sim.Process]bool{}
-	var markLostNodes func()
-	markLostNodes = func() {
-		for _, p := range c.GetNodes() {
-			current := c.GetTopology()
-			isLost[p] = isLost[p] || (p.IsDamaged || p.IsHeldDown) && (current == nil || p.Spec.Site != current.PrimarySite)
+	// The floor advances with one secondary replica while the other is behind, so a promotion without the disk of one
+	// node can take back a change. Its topology gives such a node another store.
+	generation, hasLostNode := c.Generation, false
+	var observePromotions func()
+	observePromotions = func() {
+		if current := c.GetTopology(); current != nil && current.Generation > max(generation, 1) {
+			generation = current.Generation
+			hasLostNode = hasLostNode || slices.ContainsFunc(c.GetSiteNodes(current.PrimarySite), func(p *sim.Process) bool {
+				return p.IsDamaged || current.FindNode(p.Spec.ID) == nil || current.FindNode(p.Spec.ID).StoreSerial != p.InspectDisk().Identity.Store.GetStoreSerial()
+			})
 		}
-		c.Schedule(10*time.Millisecond, markLostNodes)
+		c.Schedule(10*time.Millisecond, observePromotions)
 	}
-	markLostNodes()
+	observePromotions()
 	return func(err error) bool {
-		promoted := c.GetSiteNodes(c.GetTopology().PrimarySite)
-		lostCount := len(slices.DeleteFunc(slices.Clone(promoted), func(p *sim.Process) bool { return !isLost[p] }))
 		if errors.Is(err, feedreader.ErrLost) {
-			return hasLossyRecovery(c) || c.Generation > 1 && lostCount >= min(2, len(promoted)-1)
+			return hasLossyRecovery(c) || hasLostNode
 		}
 		return errors.Is(err, feedreader.ErrExpired) && c.Counts["low disk space"]+c.Counts["unreadable values"]+c.Counts["unreadable key range"] > 0
 	}

@@ -146,6 +146,31 @@ func TestOnlySingleSiteConsumerPassesFloorAndRollsBack(t *testing.T) {
 	})
 }
 
+func TestCursorSurvivesPromotionWithoutOneCurrentReplica(t *testing.T) {
+	t.Parallel()
+	for _, slot := range []int{topology.SlotSecondaryVoter, topology.SlotLearner} {
+		t.Run(fmt.Sprint(slot), func(t *testing.T) {
+			runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 3}, func(f *fixture) {
+				consumer, layout := f.StartConsumer(Options{}), f.GetLayout(0)
+				workload := startWorkload(f.Cluster)
+				f.RunFor(5 * time.Second)
+				f.DestroySite(simtest.East)
+				f.RunFor(time.Second)
+				layout[slot].HoldDown()
+				simtest.CutPowerOfAll(layout[2:])
+				simtest.StartAllExcept(f.Cluster)
+				f.RunFor(time.Second)
+				f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{KeepsAllWrites: true, ConfirmDataLoss: sim.ClusterName})
+				consumer.MayBePartial, workload.isStopped = func() bool { return true }, true
+				f.RestoreSite(simtest.West)
+				f.Rejoin(simtest.East)
+				f.WaitUntilSettled()
+				consumer.CheckCompleteness()
+			})
+		})
+	}
+}
+
 func TestPromotionWithoutDeliveredWriteEndsCursor(t *testing.T) {
 	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
 		consumer, layout := f.StartConsumer(expectError(feedreader.ErrLost)), f.GetLayout(0)
