@@ -24,13 +24,17 @@ func (a Attempt) GetID() TransactionID {
 // UnwrittenStep is the ExportedPart.WriteStep of a part that was still prepared at the end of its log.
 const UnwrittenStep = math.MaxInt32
 
+// UndoneStep is the ExportedPart.WriteStep of an intent that a consistent promotion has deleted. Only the export of another part
+// shows that its transaction may have committed.
+const UndoneStep = UnwrittenStep - 1
+
 // ExportedPart says that an exported transaction is one shard's part of a multi-tag transaction. Its additions have no sums.
 type ExportedPart struct {
 	Attempt
 	// VoteVersion and VoteStep locate the prepare in the shard's log. The version of the writes and WriteStep locate the commit.
 	VoteVersion         base.Version
 	VoteStep, WriteStep int
-	// CommitEpoch is zero with UnwrittenStep.
+	// CommitEpoch is zero unless IsWritten holds.
 	CommitEpoch base.Epoch
 	// PartCount is the number of shards of the transaction at its home, and zero elsewhere.
 	PartCount int
@@ -38,6 +42,9 @@ type ExportedPart struct {
 
 // IsHome reports whether the shard of p decides the transaction as a whole.
 func (p *ExportedPart) IsHome() bool { return p.PartCount > 0 }
+
+// IsWritten reports whether the shard of p had performed its writes.
+func (p *ExportedPart) IsWritten() bool { return p.WriteStep < UndoneStep }
 
 // IsSet reports whether p is not the zero value.
 func (p *ExportedPart) IsSet() bool { return *p != ExportedPart{} }

@@ -68,8 +68,11 @@ func (r *applyRun) applyThrough(epoch base.Epoch) error {
 		if t.epoch > epoch {
 			return false
 		}
-		if complete = append(complete, t); t.multiTag != nil {
+		if t.multiTag != nil {
 			delete(r.byAttempt, t.multiTag.parts[0].Part.Attempt)
+		}
+		if t.multiTag == nil || t.multiTag.mayHaveCommitted() {
+			complete = append(complete, t)
 		}
 		return true
 	})

@@ -30,9 +30,16 @@ func (m *multiTagTransaction) addPart(part *Transaction) {
 		m.parts = slices.Insert(m.parts, 0, part)
 	case index < 0:
 		m.parts = append(m.parts, part)
-	case m.parts[index].withheldReason != "" || part.withheldReason == "" && part.Part.WriteStep != command.UnwrittenStep:
+	case m.parts[index].withheldReason != "" || part.withheldReason == "" && (part.Part.IsWritten() || isUndone(m.parts[index])):
 		m.parts[index] = part
 	}
+}
+
+func isUndone(part *Transaction) bool { return part.Part.WriteStep == command.UndoneStep }
+
+// mayHaveCommitted is false if the exports have only intents that the promotion has deleted.
+func (m *multiTagTransaction) mayHaveCommitted() bool {
+	return slices.ContainsFunc(m.parts, func(part *Transaction) bool { return !isUndone(part) })
 }
 
 func (m *multiTagTransaction) getID() ConflictID {

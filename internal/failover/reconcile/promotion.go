@@ -72,7 +72,7 @@ func (p *promotion) classifyTransaction(t *Transaction) {
 	switch removedVersion := base.Version(affected.GetRemovedVersions().GetLast()); {
 	case affected.GetUnavailable():
 		t.withheldReason = ReasonShardUnavailable
-	case isLastExport && t.Part.WriteStep != command.UnwrittenStep && isVersionRetained(affected, t.Version):
+	case isLastExport && t.Part.IsWritten() && isVersionRetained(affected, t.Version):
 		t.isRetained = true
 	case hasOtherLog && cmp.Or(t.ResumedAt, resumption.PlannedEnd) > resumption.End:
 		t.withheldReason = ReasonExportOutdated

@@ -31,7 +31,12 @@ func (r openReplica) captureRecords() {
 
 // hasCompleteRecords reports whether a record that t.records lack was not in the old site.
 func (t *shardTask) hasCompleteRecords() bool {
-	return t.records.table != nil && !t.records.isBehind && t.isCovered && t.partial == nil
+	return t.records.table != nil && !t.records.isBehind && t.isCovered && t.partial == nil && !t.isBehindPromotedLog()
+}
+
+// isBehindPromotedLog reports whether the promoted site has committed entries that no store has, as it can during a switchover.
+func (t *shardTask) isBehindPromotedLog() bool {
+	return t.logs[0].GetLastID().IsBehind(t.retained.Committed.EntryID)
 }
 
 // exportUnwrittenParts takes the finished task of every shard.

@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -95,7 +94,7 @@ func (x *Index) addTransaction(run *sortedRun, t *reconcile.Transaction, size in
 	switch {
 	case !t.Part.IsSet():
 		run.firstVersion, run.lastVersion, run.needsOutline = cmp.Or(run.firstVersion, t.Version), t.Version, run.needsOutline || t.NeedsOutline()
-	case t.Part.WriteStep == command.UnwrittenStep:
+	case !t.Part.IsWritten():
 		run.hasParts, x.lateEpochs[t.Epoch] = true, base.MaxEpoch
 	default:
 		run.hasParts, x.lateEpochs[t.Part.CommitEpoch] = true, max(x.lateEpochs[t.Part.CommitEpoch], t.Epoch)

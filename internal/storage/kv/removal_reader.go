@@ -43,6 +43,8 @@ type RemovalReader struct {
 	items []removalItem
 	// followingItems are those of the next epoch that has any.
 	followingItems []removalItem
+	// undoneItems follow the last epoch.
+	undoneItems []removalItem
 }
 
 // RemovalPage is a consecutive part of a removal.
@@ -119,6 +121,9 @@ func newRemovalReader(image *Image, epoch base.Epoch, lastVersion base.Version, 
 	}
 	start := RemovalStart{FirstVersion: units.next.version, FirstEpoch: units.next.epoch}
 	r := &RemovalReader{RemovalStart: start, readsValues: readsValues, unitReader: units}
+	if r.undoneItems, err = listUndoneItems(image, epoch, lastVersion); err != nil {
+		return nil, err
+	}
 	return r, r.advanceEpoch()
 }
 
@@ -169,6 +174,9 @@ func (r *RemovalReader) advanceEpoch() (err error) {
 	r.items, r.followingItems = r.followingItems, nil
 	for err == nil && len(r.followingItems) == 0 && r.hasMore() {
 		r.followingItems, err = r.readEpoch()
+	}
+	if len(r.followingItems) == 0 {
+		r.followingItems, r.undoneItems = r.undoneItems, nil
 	}
 	// The version of a unit orders it among the prepares of multi-tag transactions, so ReadPage then adds an empty one.
 	if len(r.items) > 0 && len(r.followingItems) == 0 && !r.image.record.transactionSummary.IsUsed {

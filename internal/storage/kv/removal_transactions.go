@@ -47,6 +47,29 @@ func makeTransactionUndo(image *Image, target base.Epoch) (transactionUndo, erro
 	return u, nil
 }
 
+// listUndoneItems returns the parts of the intents that an undo to target deletes, at lastVersion. Their homes may have acknowledged
+// them, and during a switchover no disk of the other site need have them. A home has decided each attempt that it has acknowledged.
+func listUndoneItems(image *Image, target base.Epoch, lastVersion base.Version) (items []removalItem, _ error) {
+	table, err := image.record.readTransactions(image.view)
+	if err != nil {
+		return nil, err
+	}
+	for _, intent := range table.ListIntents() {
+		if intent.Epoch < target || intent.Attempt.Home == image.record.Shard {
+			continue
+		}
+		part, err := intent.ExportUnwritten(image.record.Shard, lastVersion)
+		if err != nil {
+			return nil, err
+		}
+		part.Part.WriteStep = command.UndoneStep
+		for index := range part.Writes {
+			items = append(items, removalItem{unit: lastVersion, epoch: intent.Epoch, transaction: part, write: &part.Writes[index]})
+		}
+	}
+	return items, nil
+}
+
 // extendStep leaves a positive remainingSize only after the last record. Deletions come first, because a repeated prepare may
 // have stored another intent under the key of a restored one.
 func (u *transactionUndo) extendStep(step *command.RemovalStep, remainingSize *int) error {
