@@ -235,7 +235,8 @@ func (e *earlierConflicts) describeConflict(t *Transaction, result command.Resul
 // describeKeys returns the Conflict that the keys of t have, which lacks a Reason if there is none.
 func (e *earlierConflicts) describeKeys(t *Transaction, result command.Result) (*Conflict, error) {
 	conflict, writeIndex := &Conflict{Shard: t.Shard, Version: t.Version, Reason: reasonsByStatus[result.Status]}, 0
-	hasEarlierKey := false
+	// The shard previews no counter if it rebases no addition of t, for example because a restore has imported its result.
+	hasEarlierKey, refusesRebase := false, result.Status == command.StatusApplicable && result.Counters == ""
 	for piece, err := range t.IteratePieces {
 		if err != nil {
 			return conflict, err
@@ -244,7 +245,7 @@ func (e *earlierConflicts) describeKeys(t *Transaction, result command.Result) (
 		for index := 0; index < len(piece.Writes) && !hasEarlierKey; index, writeIndex = index+1, writeIndex+1 {
 			write := &piece.Writes[index]
 			hasOnlyDeltas, isBlocked := e.hasOnlyDeltas[xxhash.Sum64(write.Key)]
-			if isBlocked && (!hasOnlyDeltas || !t.isCommutative(write)) {
+			if isBlocked && (!hasOnlyDeltas || !t.isCommutative(write) || refusesRebase) {
 				conflict.Reason, conflict.Key, hasEarlierKey = ReasonEarlierConflict, bytes.Clone(write.Key), true
 			} else if writeIndex == result.FailedCondition && slices.Contains(statusesWithKey, result.Status) {
 				conflict.Key = bytes.Clone(write.Key)

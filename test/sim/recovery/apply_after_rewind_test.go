@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"fmt"
+	"maps"
 	"os"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -92,6 +95,49 @@ func (s *scenario) exportAndApply(site base.SiteID) {
 		s.Failf("write the export: %v", err)
 	}
 	for _, reason := range s.runApply([]string{"dropped.jsonl"}) {
+		s.counts["conflict "+reason]++
+	}
+}
+
+func TestDryRunListsAdditionWhoseResultRestoreHasImported(t *testing.T) {
+	assert.Equal(t, 1, runChild(t, 1, "-script=dry-run-after-prefix-restore").Counts["conflict earlier_conflict"])
+}
+
+// previewAfterPrefixRestore drops two additions to one counter, of which the first gets a conflict. A restore of other keys imports the
+// result of the second, which then depends on the first.
+func (s *scenario) previewAfterPrefixRestore() {
+	a, o := s.accounts[len(s.accounts)-1], &outage{scenario: s, primarySite: s.getPrimarySite()}
+	o.blockNodes(s.GetSite(0), s.GetSite(1))
+	s.RunFor(30 * time.Second)
+	addition := command.Write{Key: []byte(a.prefix + "counter"), Add: &command.Addition{Amount: 1, Max: 10}}
+	for _, writes := range [][]command.Write{{addition, {Key: []byte(a.prefix + "contested"), Value: []byte("dropped")}}, {addition}} {
+		update := command.Command{RequestID: fmt.Append(nil, "addition-", len(writes)), Writes: writes}
+		s.startCall(a, &call{request: command.Request{Command: command.AppendCommand(nil, &update)}, handleResponse: func(*command.Response) {}})
+		s.waitForCalls()
+	}
+	s.requireSuccess(s.runCommand("backup", "outage"), nil)
+	s.DestroySite(o.primarySite)
+	s.RunFor(6 * time.Second)
+	for _, arguments := range [][]string{
+		{"dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, "--no-evidence"},
+		{"dr", "promote", "--operator=simulation"},
+		{"put", a.prefix + "contested", "new"},
+		{"restore", "outage", overwriteFlag, "--prefix={a"},
+	} {
+		s.requireSuccess(s.runCommand(arguments...), nil)
+	}
+	arguments := []string{"dr", "reconcile"}
+	for _, node := range s.GetSiteNodes(o.primarySite) {
+		arguments = append(arguments, node.String())
+	}
+	if err := os.WriteFile("dropped.jsonl", []byte(s.runCommand(arguments...).stdout), 0o600); err != nil {
+		s.Failf("write the export: %v", err)
+	}
+	preview, reasons := s.runApply([]string{"dropped.jsonl", "--dry-run"}), s.runApply([]string{"dropped.jsonl"})
+	if !maps.Equal(preview, reasons) {
+		s.Failf("the dry run listed the conflicts %v, and the run %v", preview, reasons)
+	}
+	for _, reason := range reasons {
 		s.counts["conflict "+reason]++
 	}
 }

@@ -21,6 +21,7 @@ var scripts = map[string]func(*scenario){
 	"restore-after-transfer":             func(s *scenario) { s.rewindAfterTransfer(true) },
 	"revert-after-transfer":              func(s *scenario) { s.rewindAfterTransfer(false) },
 	"retry-after-promotion":              (*scenario).retryAfterRevertAndPromotion,
+	"dry-run-after-prefix-restore":       (*scenario).previewAfterPrefixRestore,
 	"finished-revert-with-lagging-shard": (*scenario).repeatFinishedRevert,
 	"revert-after-removal":               (*scenario).revertAfterRemoval,
 	"revert-to-late-time":                (*scenario).revertToUnreplicatedTime,
