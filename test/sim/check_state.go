@@ -287,5 +287,12 @@ func (c *Cluster) ForgetUnusedState() {
 	record.directiveStateID, record.StateID = min(record.directiveStateID, usedID), min(record.StateID, usedID)
 }
 
-// ForgetDirectives lets the next controller announce an earlier state than a lost one has. Only dead processes may know the later state.
-func (c *Cluster) ForgetDirectives() { c.GetGenerationRecord(c.Generation).directiveStateID = 0 }
+// ForgetDirectives lets the next controller announce an earlier state than a lost one has, but none below that of a running node.
+func (c *Cluster) ForgetDirectives() {
+	var knownID base.StateID
+	for _, p := range c.SelectProcesses(func(p *Process) bool { return p.GetNode() != nil }) {
+		knownID = max(knownID, p.GetNode().GetIdentity().StateID)
+	}
+	record := c.GetGenerationRecord(c.Generation)
+	record.directiveStateID = min(record.directiveStateID, knownID)
+}

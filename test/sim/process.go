@@ -21,6 +21,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -231,7 +232,7 @@ func (p *Process) handleStop(cause error) {
 		p.Start()
 	case errors.Is(cause, version.ErrUnsupported) && p.Versions != (version.Range{}):
 		p.VersionError = cause
-	case errors.Is(cause, errInjected):
+	case errors.Is(cause, errInjected), errors.Is(cause, intents.ErrPartlyApplied) && strings.Contains(cause.Error(), errInjected.Error()):
 		c.Counts["stop on I/O error"]++
 		c.Schedule(c.DrawDuration(100*time.Millisecond, 3*time.Second), p.Start)
 	default:

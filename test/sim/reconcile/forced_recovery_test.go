@@ -125,14 +125,17 @@ func TestMergedExportKeepsKeysThatOnlyPromotedSiteRetained(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2, CheckpointSize: 8 << 10, MaxArchiveSize: 8 << 10}, func(s *simtest.ReconciledShard) {
 		survivor := s.GetLayout(0)[1]
 		retained := recoverFromLaggingReplica(s)
-		s.CommitPayments(200)
+		for range 200 { // With an addition, the history would export each transaction separately.
+			s.CommitTransaction(s.MakePut("created0", 0), s.MakePut("balance0", 500))
+		}
 		s.RunFor(30 * time.Second)
 		s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
 		file, _ := s.ExportDisks(survivor)
+		require.Contains(s.T, string(file), `"merged":true`)
 		require.Contains(s.T, string(file), "balance0")
 		require.NotContains(s.T, string(file), "missed0")
 		expected := reconcile.ReasonKeyDiverged // A retained entry may have deleted any key that the merged transaction writes.
-		require.Equal(s.T, []reconcile.Reason{expected}, s.ApplyExport(file)[:1])
+		require.Equal(s.T, []reconcile.Reason{expected}, s.ApplyExport(file))
 		require.Equal(s.T, retained, s.ReadContents())
 	})
 }

@@ -153,6 +153,9 @@ func (w *changeWatch) keepLastGeneration() {
 func (w *changeWatch) checkReadOrder(final map[*account]map[string]string) {
 	var initialReads, finalReads []shardRead
 	for _, read := range w.reads {
+		if p := w.promotion; p != nil && p.promotedAt > w.startedAt && p.rewoundShards[read.shard] && read.generation == w.Generation {
+			continue
+		}
 		if !maps.Equal(read.values, w.selectShardValues(w.initialValues, read.shard)) {
 			finalReads = append(finalReads, read)
 		} else if !maps.Equal(read.values, w.selectShardValues(final, read.shard)) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -35,6 +36,8 @@ type backupRecord struct {
 	ScannedShardCount  int       `json:"scanned_shard_count"`
 	path               string
 	startedAt, endedAt time.Duration
+	// reachableStores are those of the nodes that ran throughout the backup. Each has registered it, and was asked for its base.
+	reachableStores []base.StoreID
 }
 
 // runBackup adds a backup to chain if the command succeeds. Clients may write meanwhile.
@@ -45,11 +48,20 @@ func (s *scenario) runBackup(chain *backupChain, flags ...string) commandResult 
 	}
 	record := backupRecord{path: fmt.Sprintf("%s/%02d", chain.directory, chain.attemptCount), startedAt: s.GetTime()}
 	chain.attemptCount++
+	instances := map[*sim.Process]*node.Node{}
+	for _, p := range s.GetNodes() {
+		instances[p] = p.GetNode()
+	}
 	result := s.runWithFaults(append([]string{"backup", record.path}, flags...)...)
 	stopTraffic()
 	s.waitForCalls()
 	if record.endedAt = s.GetTime(); result.exitCode == 0 {
 		s.decodeJSON(result.stdout, &record)
+		for _, p := range s.GetNodes() {
+			if p.IsRunning() && p.GetNode() == instances[p] {
+				record.reachableStores = append(record.reachableStores, p.GetNode().GetIdentity().Store)
+			}
+		}
 		chain.backups = append(chain.backups, record)
 	}
 	return result
@@ -75,7 +87,8 @@ func (s *scenario) takeIncrementalBackup() {
 	}
 	var record backupRecord
 	if s.requireSuccess(result, &record); record.ScannedShardCount > 0 {
-		if s.hasHistory(convertTime(previous.SnapshotTime)) {
+		knowsBase := func(store base.StoreID) bool { return slices.Contains(previous.reachableStores, store) }
+		if s.hasHistory(convertTime(previous.SnapshotTime)) && slices.ContainsFunc(chain.backups[len(chain.backups)-1].reachableStores, knowsBase) {
 			s.Failf("the history since the previous backup is within history_retention, but shards were scanned: %s", result)
 		}
 		s.counts["incremental backup without history"]++

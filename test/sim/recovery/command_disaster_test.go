@@ -50,13 +50,16 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 	o.destroyDuringCommand(arguments...)
 	s.promoteAfterOutage(o)
 	s.counts["disaster during a restore or a revert"]++
-	s.accounts, s.promotion.mayDropRewind = accounts, true
+	s.accounts, s.promotion.mayDropRewind, s.promotion.rewoundShards = accounts, true, map[base.ShardID]bool{}
+	maySplitRewind := !s.promotion.report.Consistent && len(s.promotion.report.Shards) > 0
 	states, hasChangedKey := s.readAccounts(), false
 	for _, a := range selected { // watchRewind verifies that each shard has the keys from before the command or after it.
 		partial, previous := states[a], a.getState()
 		partial.deadlines, partial.hasLostKey, partial.isPartlyRewound = previous.deadlines, previous.hasLostKey, true
 		partial.partlyReverted = previous.partlyReverted
-		hasChangedKey = hasChangedKey || !maps.Equal(partial.values, previous.values)
+		if !maps.Equal(partial.values, previous.values) {
+			hasChangedKey, s.promotion.rewoundShards[s.computeShard(a)] = true, maySplitRewind
+		}
 		s.requireCut("an interrupted command", a, partial, cut{0, len(a.history) - 1})
 		a.history = append(a.history, revision{state: partial, startedAt: startedAt, endedAt: s.GetTime()})
 	}
@@ -121,7 +124,7 @@ func (s *scenario) interruptApply() {
 				if e.account == a {
 					next.reapplied = append(next.reapplied, &lostExecution{
 						execution: e.execution, account: a, deadline: e.deadline, isAcknowledged: exitCode == 0 || exitCode == exitConflicts,
-						isReapplied: true, reappliedWrites: first.reapplyExecution(units[id], e, next.state),
+						reappliedAt: startedAt, reappliedWrites: first.reapplyExecution(units[id], e, next.state),
 					})
 				}
 			}
@@ -150,6 +153,11 @@ func (s *scenario) interruptApply() {
 			return dropped.execution == e.execution && s.promotion.reasons[dropped.unit] != ""
 		})
 	}
+	hasReturnedRetry := func(e *lostExecution) bool { // The later export has put back another execution of the same request.
+		return slices.ContainsFunc(s.promotion.lost, func(dropped *lostExecution) bool {
+			return dropped.transaction == e.transaction && dropped.execution != e.execution && e.account.getState().deadlines[dropped.execution] != 0
+		})
+	}
 	ids = slices.DeleteFunc(undecidedIDs, func(id unitID) bool { // A dropped conflict is decided again, after later additions.
 		return conflicts[id] != "" && (reasons[id] != "" || conflicts[id] != "out_of_bounds" && conflicts[id] != "earlier_conflict")
 	})
@@ -162,7 +170,7 @@ func (s *scenario) interruptApply() {
 		for _, e := range units[id].executions {
 			switch {
 			case e.account.getState().deadlines[e.execution] != 0:
-			case reasons[id] == "" && isOnWorkList(e):
+			case reasons[id] == "" && (isOnWorkList(e) || hasReturnedRetry(e)):
 			case reasons[id] == "":
 				first.reapplyExecution(units[id], e, getExpectedState(expected, e.account))
 			case (reasons[id] == "possibly_rejected" || reasons[id] == "possibly_deleted") && first.salvagedShards[id.Shard]: // As in predictConflicts.

@@ -54,12 +54,13 @@ func (s *scenario) checkLastLedger(operation string) {
 
 // checkPromotedLedgers records the transactions that the exports of p must have.
 func (s *scenario) checkPromotedLedgers(p *promotion, stoppedAt time.Duration) {
-	if !s.usesLedgers || s.isRewinding {
+	mayBePartial := p.report.MultiTagTransactions == verdict.TransactionsPossiblyPartial
+	if s.mayHavePartial = s.mayHavePartial || mayBePartial; !s.usesLedgers || s.isRewinding { // A later audit has the history from before the rewind.
 		return
 	}
-	ledgers, report := s.Bank.ListCheckedLedgers(), s.ReadPlan().Report
-	s.Bank.CheckPromotion(report, stoppedAt, false)
-	s.checkAudit(ledgers, report.MultiTagTransactions == verdict.TransactionsPossiblyPartial)
+	ledgers := s.Bank.ListCheckedLedgers()
+	s.Bank.CheckPromotion(s.ReadPlan().Report, stoppedAt, false)
+	s.checkAudit(ledgers, mayBePartial)
 	for _, ledger := range s.Bank.ListCheckedLedgers() {
 		for _, t := range ledger.ListLost() {
 			p.lostTransfers = append(p.lostTransfers, lostTransfer{t, ledger})

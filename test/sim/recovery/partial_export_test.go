@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/test/sim"
 )
 
-var partialShardPattern = regexp.MustCompile(`shard=(\d+) is exported only in part`)
+var partialShardPattern = regexp.MustCompile(`shard=(\d+) is exported only in part(.*)`)
 
 // logRange describes the log of one replica at a disaster.
 type logRange struct {
@@ -81,15 +81,19 @@ func findPartialShards(logs []logRange, lostDisk *sim.Process) map[base.ShardID]
 	return shards
 }
 
-// checkPartialShards verifies that `dr reconcile` has failed only for predicted shards, and returns those that it names.
+// checkPartialShards verifies that `dr reconcile` has failed only for predicted shards, and returns those that it names. The value
+// is unset if the export is only unproven, and must still have every key.
 func (s *scenario) checkPartialShards(result commandResult) map[base.ShardID]bool {
 	shards := map[base.ShardID]bool{}
 	for _, match := range partialShardPattern.FindAllStringSubmatch(result.stderr, -1) {
 		number, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
-		if s.mayLackParts(base.ShardID(number), result) {
-			s.promotion.partialShards[base.ShardID(number)] = true
+		shard := base.ShardID(number)
+		isPartial, isPredicted := s.promotion.partialShards[shard]
+		if shards[shard] = isPartial; !isPredicted && s.mayLackParts(shard, commandResult{stderr: match[2]}) {
+			s.promotion.partialShards[shard], isPredicted = false, true
+			s.counts["shard with merged parts"]++
 		}
-		if shards[base.ShardID(number)] = true; !s.promotion.partialShards[base.ShardID(number)] || result.exitCode != 1 {
+		if !isPredicted || result.exitCode != 1 {
 			s.Failf("unpredicted partial export of shard=%d, expected exit code=1 for %v at most: %s", number, s.promotion.partialShards, result)
 		}
 		s.counts["shard that is exported in part"]++

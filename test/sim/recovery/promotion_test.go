@@ -81,7 +81,9 @@ type promotion struct {
 	mayDropRewind bool
 	// undecidedShards is the result of findUndecidedShards.
 	undecidedShards map[base.ShardID]bool
-	// partialShards is the result of findPartialShards.
+	// rewoundShards has the shards that have kept an interrupted restore or revert, if the report admits that others lack it.
+	rewoundShards map[base.ShardID]bool
+	// partialShards is the result of findPartialShards. It also has, as false, each shard whose export has merged parts.
 	partialShards map[base.ShardID]bool
 	// isExportPartial is set if `dr reconcile` has named one of those.
 	isExportPartial bool
@@ -139,7 +141,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		fence = append(fence, "--confirm-no-promotion", sim.ClusterName)
 	}
 	result := s.runWithSignals(fence...)
-	if p.missingNode != nil && s.isMovingReplica() && strings.Contains(result.stderr, promoter.ErrShardsUncovered.Error()) {
+	if p.missingNode != nil && (s.isMovingReplica() || s.hasLogOnlyVoterWith(p.missingNode)) && strings.Contains(result.stderr, promoter.ErrShardsUncovered.Error()) {
 		s.counts["refusal: fence without the node of a moved replica"]++
 		s.startMissingNode(p)
 		result = s.runWithSignals(fence...)
@@ -150,10 +152,11 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		s.startMissingNode(p)
 		result = s.runWithSignals(fence...)
 	}
+	if p.missingNode != nil && o.isDuringSwitchover && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
+		s.startMissingNode(p) // The fence may need it, and so does a shard that has another voter in the lost site.
+		result = s.runWithSignals(fence...)
+	}
 	if o.isDuringSwitchover && strings.Contains(result.stderr, failover.ErrNoMajority.Error()) {
-		if p.missingNode != nil { // A shard with a voter in the lost site needs both others.
-			s.startMissingNode(p)
-		}
 		s.checkFinishedSwitchover(o, result, stoppedAt)
 		return
 	}
@@ -228,6 +231,20 @@ func (s *scenario) isMovingReplica() bool {
 	return false
 }
 
+// hasLogOnlyVoterWith reports whether a log-only voter in the site of missing lists that node as a voter. It has replaced the
+// site's other replica, so missing has the only current data there.
+func (s *scenario) hasLogOnlyVoterWith(missing *sim.Process) bool {
+	isMissingVoter := func(member raft.Member) bool { return member.Voter && member.ID.GetNode() == missing.Spec.ID }
+	for shard := range base.ShardID(s.Options.ShardCount) {
+		for _, p := range s.GetSiteNodes(missing.Spec.Site) {
+			if group := p.GetGroup(shard); group != nil && group.IsLogOnly() && slices.ContainsFunc(group.GetConfig().Members, isMissingVoter) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasMemberWithoutReplica reports whether a log in site lists a member on a running node of site that has no log of that shard.
 func (s *scenario) hasMemberWithoutReplica(site base.SiteID) bool {
 	for shard := range base.ShardID(s.Options.ShardCount) {
@@ -274,7 +291,7 @@ func (s *scenario) mayKeepHold(site base.SiteID) bool {
 
 // promoteSite follows the runbook after the command line fence.
 func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
-	promote, generation := []string{"dr", "promote", "--operator=simulation"}, s.GetTopology().Generation
+	promote, generation := []string{"dr", "promote", "--operator=simulation"}, s.Generation
 	if s.areWritesHeld = s.DrawChance(0.4); s.areWritesHeld {
 		promote = append(promote, "--hold-writes")
 		s.counts["promotion with held writes"]++
@@ -290,7 +307,7 @@ func (s *scenario) promoteSite(p *promotion, o *outage, fence []string) {
 			s.CheckUnprovenOrder(p.fencedSite.GetOther(), s.commandStartedAt)
 		}
 		switch {
-		case result.exitCode != 0 && s.GetTopology().Generation != generation:
+		case result.exitCode != 0 && s.Generation != generation:
 			s.Failf("I14: a refused promotion has started a generation: %s", result)
 		case p.missingNode != nil && refusal != nil:
 			s.counts["refusal: consistent promotion without a node"]++

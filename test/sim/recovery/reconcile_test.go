@@ -24,8 +24,9 @@ type lostExecution struct {
 	deadline time.Duration
 	// isAcknowledged is set if a client or `dr reconcile apply` has reported the execution.
 	isAcknowledged bool
-	// isReapplied is set if the promotion took back its `dr reconcile apply`. A removal has such an epoch as one transaction.
-	isReapplied bool
+	// reappliedAt is the start of its `dr reconcile apply` if the promotion took that back, and otherwise zero. A removal has such an
+	// epoch as one transaction.
+	reappliedAt time.Duration
 	// reappliedWrites, unless it is nil, has the values that this apply wrote.
 	reappliedWrites map[string]string
 	// unit is zero until an export has the execution.
@@ -316,7 +317,7 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 		s.counts["transaction passed after its retry"]++
 		// A retry after the deduplication window is another execution, unless the shard still remembers it.
 		if e := u.executions[0]; retry.sentAt > p.promotedAt+deduplicationWindow {
-			getExpectedState(expected, e.account).addIfRepeated(e.execution, s.readAccounts()[e.account])
+			getExpectedState(expected, e.account).addIfRepeated(e, s.readAccounts()[e.account])
 		}
 		return
 	}
@@ -354,7 +355,8 @@ func (p *promotion) findRetry(u *unit) *execution {
 	}
 	executions := u.executions[0].transaction.executions
 	for _, later := range executions[slices.Index(executions, u.executions[0].execution)+1:] {
-		if later.isApplied() && !slices.ContainsFunc(p.lost, func(lost *lostExecution) bool { return lost.execution == later }) {
+		isAfterApply := later.sentAt >= u.executions[0].reappliedAt // The first promotion took back an earlier one.
+		if later.isApplied() && isAfterApply && !slices.ContainsFunc(p.lost, func(lost *lostExecution) bool { return lost.execution == later }) {
 			return later
 		}
 	}
@@ -373,9 +375,10 @@ func (p *promotion) hasRestoredExecution(u *unit, expected map[*account]state) b
 }
 
 // addIfRepeated performs the additions of e if actual has a higher receipt than s.
-func (s state) addIfRepeated(e *execution, actual state) {
+func (s state) addIfRepeated(e *lostExecution, actual state) {
 	if receiptKey := e.transaction.receiptKey; actual.values[receiptKey] != s.values[receiptKey] {
 		s.applyExecution(s.evaluateTransaction(e.transaction), 0)
+		s.deadlines[e.execution] = e.deadline // A further retry replays the exported result.
 	}
 }
 
@@ -397,7 +400,7 @@ func (s *scenario) reapplyRevert(u *unit, expected map[*account]state) {
 }
 
 func (p *promotion) isRemovedReapplication(e *lostExecution) bool {
-	return e.isReapplied && e.unit.Transaction <= p.report.findShard(e.unit.Shard).RemovedVersions.Last
+	return e.reappliedAt != 0 && e.unit.Transaction <= p.report.findShard(e.unit.Shard).RemovedVersions.Last
 }
 
 // getExpectedState adds a copy of the current state of a to expected, unless that has one.
@@ -436,7 +439,8 @@ func (s *scenario) predictConflicts(u *unit, expected map[*account]state) (permi
 			requirement = fmt.Sprint(reason, " applies to ", subject)
 		}
 	}
-	addReason("unproven", "", len(u.lines) > 0 && p.partialShards[u.lines[0].Shard], false)
+	_, isPartial := p.partialShards[u.lines[0].Shard]
+	addReason("unproven", "", isPartial, false)
 	addReason("writes_not_held", "", u.needsHeldWrites && !s.areWritesHeld, false)
 	addReason("restore_dropped", "", p.mayDropRewind && (len(u.executions) == 0 || u.isMerged), false)
 	for _, key := range u.keys {
