@@ -40,6 +40,11 @@ func recordLocalCluster(ctx context.Context, options localOptions) (err error) {
 		_, stopError := faults.RunCommand(context.WithoutCancel(ctx), "dev", "down", "--dir", faults.ClusterDirectory)
 		err = errors.Join(err, stopError)
 	}()
+	if load.FollowsFeed {
+		if _, err := faults.RunCommand(ctx, "settings", "set", "--feed-retention", "24h"); err != nil {
+			return err
+		}
+	}
 	ctx, stop := context.WithCancel(ctx)
 	driverResult := make(chan error)
 	go func() {

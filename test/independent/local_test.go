@@ -41,7 +41,7 @@ func checkLocalCluster(t *testing.T, transferRate int, scenarios ...string) (*re
 		directory:    t.TempDir(),
 		clusterFlags: []string{"--nodes", "6", "--shards", "64", "--async-after", "1s", "--recover-after", "1s"},
 		transferRate: transferRate,
-		load:         recorder.Options{Rate: 300, GroupCount: 50},
+		load:         recorder.Options{Rate: 300, GroupCount: 50, FollowsFeed: transferRate > 0},
 		faults: driver.Options{
 			Operator:  driver.Operator{BinaryPath: devtest.GetBinaryPath(t)},
 			Scenarios: scenarios,

@@ -34,6 +34,7 @@ func main() {
 func addLoadFlags(command *cobra.Command, options *recorder.Options) {
 	command.Flags().IntVar(&options.Rate, "rate", 2000, "actions that start each second")
 	command.Flags().IntVar(&options.GroupCount, "groups", 20000, "number of {tag} groups")
+	command.Flags().BoolVar(&options.FollowsFeed, "feed", false, "follow the change feed with consumers that are killed and restarted")
 }
 
 func newRunCommand() *cobra.Command {

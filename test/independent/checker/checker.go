@@ -46,6 +46,14 @@ const (
 	PromiseExport            = "export"
 	PromiseSerializable      = "strict-serializability"
 	PromiseWholeTransfers    = "whole-transfers"
+	PromiseExpiry            = "expiry"
+	PromiseRecoveryToken     = "recovery-token"
+	PromisePartlyApplied     = "partly-applied"
+	PromiseFeedOnce          = "feed-once"
+	PromiseFeedWhole         = "feed-whole"
+	PromiseFeedCopy          = "feed-copy"
+	PromiseFeedFinal         = "feed-final"
+	PromiseFeedCursors       = "feed-cursors"
 	// PromiseOperations covers what the driver sees by itself: recovery, replica checksums and crashes.
 	PromiseOperations = "operations"
 )
@@ -109,6 +117,7 @@ func CheckRecord(input *record.Record, options Options) *Result {
 	c.checkCalls()
 	c.collectWrites()
 	c.collectReads()
+	c.checkFeeds()
 	c.checkWrites()
 	for _, name := range c.sortedKeys {
 		c.checkKey(c.keys[name])
@@ -122,6 +131,8 @@ func CheckRecord(input *record.Record, options Options) *Result {
 	c.checkEvents()
 	c.checkExports()
 	c.checkTransfers()
+	c.checkExpiries()
+	c.checkTokenWrites()
 	return c.result
 }
 
@@ -156,8 +167,7 @@ func (c *checker) findEvent(kind string, matches func(*record.Event) bool) *reco
 }
 
 func formatInterval(interval record.Interval) string {
-	const layout = "15:04:05.000000"
-	return fmt.Sprintf("[%s, %s]", time.Unix(0, interval.Start).UTC().Format(layout), time.Unix(0, interval.End).UTC().Format(layout))
+	return fmt.Sprintf("[%s, %s]", formatTime(interval.Start), formatTime(interval.End))
 }
 
 // getMode returns the mode that stateID stands for.

@@ -28,10 +28,12 @@ func (c *checker) checkTransfers() {
 		}
 		c.reportLedgerError(PromiseSerializable, history, history.CheckCalls())
 		for _, segment := range history.Segments {
-			c.reportLedgerError(PromiseWholeTransfers, history, segment.CheckSplitRetries())
+			c.reportLedgerError(PromisePartlyApplied, history, segment.CheckSplitRetries())
 		}
 		if final := findReadBack(history); !history.IsBroken() {
 			c.reportLedgerError(PromiseWholeTransfers, history, checkReadBack(history, final))
+		} else {
+			c.checkSplitReceipts(history, final.Values)
 		}
 	}
 	if len(c.Ledgers.Histories) > 0 && c.fails(PromiseOperations, c.result.Figures["transfers/transactions/ok"] > 0) {
@@ -122,6 +124,16 @@ func (c *checker) checkLedgerSnapshot(history *record.LedgerHistory, state *reco
 	cut := bank.Cut{Values: state.Values, End: end, IsOrdered: true, IsProtected: func(call *bank.Call) bool { return call.End < start }}
 	if err := history.FindSegment(start).CheckCut(cut); c.fails(PromiseWholeTransfers, err == nil) {
 		c.addExample(PromiseWholeTransfers, "ledger=%s in the %s at %s: %v", history.Prefix, state.Source, formatInterval(state.Interval), err)
+	}
+}
+
+// checkSplitReceipts requires that each split transaction has the same parts in final as after its promotion.
+func (c *checker) checkSplitReceipts(history *record.LedgerHistory, final bank.Values) {
+	promoted := history.GetSegment().Values
+	for _, t := range history.ListBroken(promoted) {
+		if c.fails(PromisePartlyApplied, !slices.ContainsFunc(t.ListReceiptKeys(), func(key string) bool { return final[key] != promoted[key] })) {
+			c.addExample(PromisePartlyApplied, "ledger=%s has other parts of %.600s in the read-back than after the promotion", history.Prefix, t)
+		}
 	}
 }
 

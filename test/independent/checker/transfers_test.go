@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"testing"
@@ -20,7 +21,7 @@ type ledgerFixture struct {
 }
 
 func makeTransfer(index int, amount int64) *bank.Transaction {
-	t := &bank.Transaction{Index: index}
+	t := &bank.Transaction{Index: index, RequestID: fmt.Sprint("l/", index)}
 	for account, sign := range map[string]int64{"l/{a}/": -1, "l/{b}/": 1} {
 		t.Writes = append(t.Writes,
 			bank.Write{Key: account + "balance", Add: &bank.Addition{Amount: sign * amount, Min: -bank.BalanceLimit, Max: math.MaxInt64}},
@@ -56,23 +57,39 @@ func (f *ledgerFixture) keepPartOfAsyncTransfer() {
 	f.promoted.Values["l/{b}/balance"], f.promoted.Values["l/{b}/receipt/1"] = "12", "1"
 }
 
+// retryAsyncTransfer adds an answer from after the promotion.
+func (f *ledgerFixture) retryAsyncTransfer(outcome bank.Outcome) {
+	f.Ledgers.AddEvent(&record.LedgerEvent{Call: &bank.Call{
+		Transaction: f.asyncCall.Transaction, Start: 80 * time.Second, Answer: bank.Answer{End: 81 * time.Second, Outcome: outcome},
+	}})
+}
+
+func (f *ledgerFixture) splitAndRetryAsyncTransfer(outcome bank.Outcome) {
+	f.keepPartOfAsyncTransfer()
+	f.promotion.HasConfirmedLoss, f.finalRead.Values = true, maps.Clone(f.promoted.Values)
+	f.retryAsyncTransfer(outcome)
+}
+
 func TestWrongTransfersAreReported(t *testing.T) {
 	for name, test := range map[string]struct {
 		change func(*ledgerFixture)
 		// promise is empty for a correct record.
 		promise string
 	}{
-		"unchanged":               {func(*ledgerFixture) {}, ""},
-		"stale get":               {func(f *ledgerFixture) { f.get.Values = nil }, PromiseSerializable},
-		"part in an export":       {func(f *ledgerFixture) { delete(f.export.Values, "l/{a}/receipt/0") }, PromiseWholeTransfers},
-		"money in an export":      {func(f *ledgerFixture) { f.export.Values["l/{a}/balance"] = "-4" }, PromiseWholeTransfers},
-		"lost sync transfer":      {func(f *ledgerFixture) { f.promoted.Values = nil }, PromiseWholeTransfers},
-		"lost both-sites request": {func(f *ledgerFixture) { f.asyncCall.IsInBothSites = true }, PromiseWholeTransfers},
-		"split by a promotion":    {(*ledgerFixture).keepPartOfAsyncTransfer, PromiseWholeTransfers},
-		"split by a confirmed loss": {func(f *ledgerFixture) {
-			f.keepPartOfAsyncTransfer()
-			f.promotion.HasConfirmedLoss = true
-		}, ""},
+		"unchanged":                     {func(*ledgerFixture) {}, ""},
+		"stale get":                     {func(f *ledgerFixture) { f.get.Values = nil }, PromiseSerializable},
+		"part in an export":             {func(f *ledgerFixture) { delete(f.export.Values, "l/{a}/receipt/0") }, PromiseWholeTransfers},
+		"money in an export":            {func(f *ledgerFixture) { f.export.Values["l/{a}/balance"] = "-4" }, PromiseWholeTransfers},
+		"lost sync transfer":            {func(f *ledgerFixture) { f.promoted.Values = nil }, PromiseWholeTransfers},
+		"lost both-sites request":       {func(f *ledgerFixture) { f.asyncCall.IsInBothSites = true }, PromiseWholeTransfers},
+		"split by a promotion":          {(*ledgerFixture).keepPartOfAsyncTransfer, PromiseWholeTransfers},
+		"split by a confirmed loss":     {func(f *ledgerFixture) { f.splitAndRetryAsyncTransfer(bank.OutcomePartlyApplied) }, ""},
+		"acknowledged retry of a part":  {func(f *ledgerFixture) { f.splitAndRetryAsyncTransfer(bank.OutcomeOK) }, PromisePartlyApplied},
+		"partly_applied without a part": {func(f *ledgerFixture) { f.retryAsyncTransfer(bank.OutcomePartlyApplied) }, PromisePartlyApplied},
+		"retry that repeats a part": {func(f *ledgerFixture) {
+			f.splitAndRetryAsyncTransfer(bank.OutcomePartlyApplied)
+			f.finalRead.Values["l/{b}/receipt/1"] = "2"
+		}, PromisePartlyApplied},
 		"repeated transfer": {func(f *ledgerFixture) { f.finalRead.Values["l/{a}/receipt/0"] = "2" }, PromiseWholeTransfers},
 		"apply without the transfer": {func(f *ledgerFixture) {
 			f.Events = append(f.Events, &record.Event{Kind: record.EventRestoration, Generation: 1, Interval: makeCall(200, 201).Interval})

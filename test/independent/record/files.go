@@ -28,6 +28,11 @@ type Line struct {
 	Snapshot *Snapshot    `json:"snapshot,omitempty"`
 	Status   *Status      `json:"status,omitempty"`
 	Ledger   *LedgerEvent `json:"ledger,omitempty"`
+
+	Expiry         *Expiry         `json:"expiry,omitempty"`
+	TokenWrite     *TokenWrite     `json:"token_write,omitempty"`
+	FeedBatch      *FeedBatch      `json:"feed_batch,omitempty"`
+	FeedCheckpoint *FeedCheckpoint `json:"feed_checkpoint,omitempty"`
 }
 
 // Writer creates the operations file of a record. It is safe for concurrent use.
@@ -131,6 +136,14 @@ func (r *Record) addLine(line *Line) {
 		r.Statuses = append(r.Statuses, line.Status)
 	case line.Ledger != nil:
 		r.Ledgers.AddEvent(line.Ledger)
+	case line.Expiry != nil:
+		r.Expiries = append(r.Expiries, line.Expiry)
+	case line.TokenWrite != nil:
+		r.TokenWrites = append(r.TokenWrites, line.TokenWrite)
+	case line.FeedBatch != nil:
+		r.FeedBatches = append(r.FeedBatches, line.FeedBatch)
+	case line.FeedCheckpoint != nil:
+		r.FeedCheckpoints = append(r.FeedCheckpoints, line.FeedCheckpoint)
 	}
 }
 

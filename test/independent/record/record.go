@@ -16,12 +16,16 @@ const (
 	CodeConditionFailed = "condition_failed"
 	CodeOutOfBounds     = "out_of_bounds"
 	CodeOverloaded      = "overloaded"
+	CodeTokenChanged    = "recovery_token_changed"
+	CodeUnavailable     = "unavailable"
 	CodeRequestIDReused = "request_id_reused"
 	CodeLimitExceeded   = "limit_exceeded"
 	// CodeConnectionFailed is the recorder's code for a gRPC or HTTP call that ended without a response.
 	CodeConnectionFailed = "connection_failed"
 	// CodeNoResponse is the recorder's code for a gRPC or HTTP call that it abandoned after max_write_stall.
 	CodeNoResponse = "no_response"
+	// CodeKilled is the recorder's code for a read of the feed that it ended.
+	CodeKilled = "killed"
 )
 
 // The values of Call.Transport. TransportGRPC and TransportHTTP call one storage node.
@@ -41,6 +45,11 @@ type Record struct {
 	Statuses  []*Status
 	Events    []*Event
 	Ledgers   Ledgers
+
+	Expiries        []*Expiry
+	TokenWrites     []*TokenWrite
+	FeedBatches     []*FeedBatch
+	FeedCheckpoints []*FeedCheckpoint
 }
 
 // Interval is the time from the start of something to its end.

@@ -231,14 +231,18 @@ func (r *recorder) scanNewSnapshot(ctx context.Context, prefix string) (*record.
 }
 
 func scanValues(ctx context.Context, source *client.Client, prefix string) (bank.Values, error) {
-	values, options := bank.Values{}, client.ScanOptions{Prefix: []byte(prefix), Unordered: true, Limit: client.MaxScanLimit}
-	for {
+	values := bank.Values{}
+	return values, scanItems(ctx, source, prefix, func(item client.Item) { values[string(item.Key)] = string(item.Value) })
+}
+
+func scanItems(ctx context.Context, source *client.Client, prefix string, consume func(client.Item)) error {
+	for options := (client.ScanOptions{Prefix: []byte(prefix), Unordered: true, Limit: client.MaxScanLimit}); ; {
 		page, err := source.Scan(ctx, options)
 		for _, item := range page.Items {
-			values[string(item.Key)] = string(item.Value)
+			consume(item)
 		}
 		if options.Cursor = page.Cursor; err != nil || len(page.Cursor) == 0 {
-			return values, err
+			return err
 		}
 	}
 }

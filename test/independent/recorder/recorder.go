@@ -38,6 +38,8 @@ type Options struct {
 	Rate int
 	// GroupCount is the number of {tag} groups. A few of them get most requests.
 	GroupCount int
+	// FollowsFeed adds two consumers of the change feed, which must be enabled.
+	FollowsFeed bool
 	// Restrictions may change while Record runs. Nil means none.
 	Restrictions *Restrictions
 	// Transfers may be nil.
@@ -83,6 +85,10 @@ func Record(ctx context.Context, options Options) (err error) {
 	if r.writer, err = record.CreateWriter(options.Directory); err != nil {
 		return err
 	}
+	feeds, err := r.startFeeds()
+	if err != nil {
+		return err
+	}
 	options.Transfers.attachRecorder(r)
 	var saveError error
 	r.actions.Go(func() { saveError = r.publishHighestStateID() })
@@ -90,9 +96,11 @@ func Record(ctx context.Context, options Options) (err error) {
 	r.runPeriodically(2*time.Second, r.writeAtLimit)
 	r.runPeriodically(5*time.Second, r.scanRecentPayments)
 	r.runPeriodically(snapshotInterval, r.readSnapshot)
+	r.runPeriodically(probeInterval, r.probeExpiry)
+	r.runPeriodically(probeInterval, r.probeRecoveryToken)
 	r.generateActions()
 	r.actions.Wait()
-	return errors.Join(saveError, r.readBack(), options.Transfers.readBack(), r.writer.Close())
+	return errors.Join(saveError, r.readBack(), options.Transfers.readBack(), feeds.finishReads(), r.writer.Close())
 }
 
 func (r *recorder) closeConnections() {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// LedgerClientCommand is the subcommand of the running executable that calls RunLedgerClient.
 	LedgerClientCommand = "ledger-client"
 	ledgerProcessCount  = 3
+	// ledgerPrefix precedes the prefix of the run in each key of a ledger.
+	ledgerPrefix = "ledgers/"
 	// maxClientLifetime bounds the random time after which a client process gets SIGKILL.
 	maxClientLifetime = 15 * time.Second
 	exportInterval    = 3 * time.Second
@@ -47,6 +50,8 @@ type Transfers struct {
 	processes  sync.WaitGroup
 	// allPrefixes has the prefix of each ledger of all rounds.
 	allPrefixes []string
+	// roundPrefix is prefix, for other goroutines than the driver's.
+	roundPrefix atomic.Value
 }
 
 // NewTransfers returns nil if rate, in requests per second, is zero.
@@ -59,7 +64,7 @@ func NewTransfers(rate int) *Transfers {
 
 func (t *Transfers) attachRecorder(r *recorder) {
 	if t != nil {
-		t.client = &ledgerClient{recorder: r, keyPrefix: "ledgers/" + r.prefix, emitEvent: t.recordEvent}
+		t.client = &ledgerClient{recorder: r, keyPrefix: ledgerPrefix + r.prefix, emitEvent: t.recordEvent}
 		close(t.isAttached)
 	}
 }
@@ -84,6 +89,7 @@ func (t *Transfers) StartRound(ctx context.Context) {
 	}
 	t.roundCount++
 	t.prefix = fmt.Sprint(t.client.keyPrefix, t.roundCount, "/")
+	t.roundPrefix.Store(t.prefix)
 	for slot := range ledgerProcessCount {
 		t.processes.Go(func() {
 			for serial := 0; ctx.Err() == nil; serial++ {
@@ -100,6 +106,25 @@ func (t *Transfers) StartRound(ctx context.Context) {
 	})
 }
 
+func (t *Transfers) getRoundPrefix() (prefix string) {
+	if t != nil {
+		prefix, _ = t.roundPrefix.Load().(string)
+	}
+	return prefix
+}
+
+// limitLifetime returns a context that ends after lifetime, or when the restriction to a site changes.
+func (r *recorder) limitLifetime(ctx context.Context, site string, lifetime time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, lifetime)
+	go func() {
+		for r.options.Restrictions.getSite() == site && sleepFor(ctx, 10*time.Millisecond) {
+			continue
+		}
+		cancel()
+	}()
+	return ctx, cancel
+}
+
 func sleepFor(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-ctx.Done():
@@ -113,14 +138,8 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 func (t *Transfers) runProcess(ctx context.Context, prefix string) (histories []*record.LedgerHistory) {
 	options := t.client.options
 	site := options.Restrictions.getSite()
-	ctx, kill := context.WithTimeout(ctx, time.Second+rand.N(maxClientLifetime))
+	ctx, kill := t.client.limitLifetime(ctx, site, time.Second+rand.N(maxClientLifetime))
 	defer kill()
-	go func() {
-		for options.Restrictions.getSite() == site && sleepFor(ctx, 10*time.Millisecond) {
-			continue
-		}
-		kill()
-	}()
 	command := exec.CommandContext(ctx, "/proc/self/exe", LedgerClientCommand, options.ConfigPath, prefix, "--binary", options.BinaryPath,
 		"--site", site, "--rate", strconv.Itoa(max(1, t.rate/ledgerProcessCount)))
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
@@ -199,7 +218,8 @@ func repeatUntilSuccess(ctx context.Context, attempt func() error) error {
 	}
 }
 
-// RecordPromotion reads all ledgers of the round. It must follow each promotion, and precede its "dr reconcile apply".
+// RecordPromotion reads all ledgers of the round, and retries their split transactions.
+// It must follow each promotion, and precede its "dr reconcile apply".
 func (t *Transfers) RecordPromotion(ctx context.Context) error {
 	if t == nil {
 		return nil
@@ -211,8 +231,23 @@ func (t *Transfers) RecordPromotion(ctx context.Context) error {
 		}
 		state.Source = record.LedgerSourcePromotion
 		t.recordStates(state, math.MaxInt)
+		t.retrySplit(state.Values)
 		return nil
 	})
+}
+
+// retrySplit repeats each transaction of which values has only a part.
+func (t *Transfers) retrySplit(values bank.Values) {
+	groups := record.SplitValues(values)
+	var calls sync.WaitGroup
+	t.client.mutex.Lock()
+	for _, history := range t.ledgers.Histories {
+		for _, transaction := range history.ListBroken(groups[history.Prefix]) {
+			calls.Go(func() { t.client.sendCall(history, transaction, "") })
+		}
+	}
+	t.client.mutex.Unlock()
+	calls.Wait()
 }
 
 // FinishRound kills the clients, and scans each account. A scan waits for the locks of its keys, so this fails if one remains.
