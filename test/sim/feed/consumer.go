@@ -239,7 +239,8 @@ func (c *Consumer) compareCheckpoints() {
 // CheckCompleteness waits until the consumer has a checked cursor after all writes so far. It then requires each of those
 // once, as far as they were acknowledged in the current generation.
 func (c *Consumer) CheckCompleteness() {
-	acknowledgments, last := c.observer.acknowledgments, c.cluster.CreateSnapshot(catchUpTimeout)
+	acknowledgments := c.observer.acknowledgments // Later ones can follow the snapshot.
+	last := c.cluster.CreateSnapshot(catchUpTimeout)
 	c.cluster.PollUntil("a checked cursor of the feed after the last write", catchUpTimeout, func() bool {
 		c.compareCheckpoints()
 		return c.reader != nil && slices.ContainsFunc(c.checkpoints[1:], func(p *checkpoint) bool {
